@@ -1,0 +1,1 @@
+"""Legal text from the weighted blend of models that nobody may pool."""

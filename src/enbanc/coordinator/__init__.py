@@ -1,0 +1,1 @@
+"""Drafts, collects scores, blends and commits."""

@@ -1,0 +1,1 @@
+"""The rule that defines every token. Pure arrays, no I/O."""

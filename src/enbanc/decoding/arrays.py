@@ -1,0 +1,50 @@
+"""The columns that carry a whole pass, so that no token is ever a Python object."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+U8 = NDArray[np.uint8]
+I32 = NDArray[np.int32]
+I64 = NDArray[np.int64]
+F32 = NDArray[np.float32]
+F64 = NDArray[np.float64]
+Records = NDArray[np.void]
+
+ASK = np.dtype(
+    [
+        ("handle", np.int64),  # names the session's cache, and nothing else
+        ("trunk", np.int64),  # the prefix is tokens[trunk:][:trunk_size] + tokens[branch:][:branch_size]
+        ("trunk_size", np.int64),
+        ("branch", np.int64),
+        ("branch_size", np.int64),
+        ("k", np.int64),  # the most entries to list
+        ("top_p", np.int64),  # in units of 1/65536
+        ("key", np.int64),  # the session's noise key
+        ("heat", np.int64),  # the temperature to rank under, in units of 1/65536; 0 ranks by probability
+        ("reach", np.int64),  # list only entries within this factor of the best; 0 sets no such limit
+    ]
+)
+
+
+class Batch(NamedTuple):
+    """The positions of one pass. Those of one session are adjacent, parents first, and share a trunk."""
+
+    tokens: I32
+    asks: Records
+
+    def prefix(self, position: int) -> I32:
+        ask = self.asks[position]
+        trunk = self.tokens[ask["trunk"] :][: ask["trunk_size"]]
+        return np.concatenate((trunk, self.tokens[ask["branch"] :][: ask["branch_size"]]))
+
+
+class Lists(NamedTuple):
+    """One list for each position. List `i` is `entries[ends[i]:ends[i + 1]]`, in order of token."""
+
+    ends: I64
+    entries: I64
+    """Each is `token << 16 | code`."""
+    cutoffs: F64
+    """For each list, a bound on the score of every token left out. It is 0 if only zeros were."""

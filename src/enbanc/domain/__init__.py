@@ -1,0 +1,1 @@
+"""Rosters, session settings, tokenizers and text."""

@@ -1,0 +1,33 @@
+"""The settings that, with the prompt and the roster, define a session's text."""
+
+import enum
+
+import msgspec
+
+RULE = 1
+"""The version of the decoding rule in docs/decoding.md."""
+
+
+class Reconstruction(enum.StrEnum):
+    """How the coordinator rebuilds a firm's distribution from its list."""
+
+    RENORMALIZE = "renormalize"
+    UNIFORM = "uniform"
+
+
+DEFAULT_RECONSTRUCTION = Reconstruction.RENORMALIZE
+DEFAULT_K = 64
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True):
+    """A session's settings after validation, with every default filled in."""
+
+    seed: int
+    max_tokens: int = 512
+    temperature: float = 0.7
+    top_p: float = 1.0
+    k: int = DEFAULT_K
+    reconstruction: Reconstruction = DEFAULT_RECONSTRUCTION
+    stop: tuple[str, ...] = ()
+    ignore_eos: bool = False
+    rule: int = RULE

@@ -1,0 +1,1 @@
+"""HTTP, streams, keys and the page."""

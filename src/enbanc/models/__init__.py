@@ -1,0 +1,1 @@
+"""Firms' models and drafters."""

@@ -1,0 +1,1 @@
+"""The only truth: sessions, tokens, provenance, rosters, users, ownership."""

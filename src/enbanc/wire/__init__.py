@@ -1,0 +1,1 @@
+"""Frames, transport and identities."""

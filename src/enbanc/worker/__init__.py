@@ -1,0 +1,1 @@
+"""Serves one firm's model to every coordinator."""
