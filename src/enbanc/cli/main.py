@@ -1,0 +1,34 @@
+"""The `enbanc` command. Each module beside this one that defines `app` is a subcommand."""
+
+import importlib
+import os
+import pkgutil
+import sys
+
+import typer
+
+import enbanc.cli
+
+
+def build(wanted: str | None = None) -> typer.Typer:
+    """The command tree. Naming a subcommand imports only that one, so a node loads only its own role."""
+    root = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    root.callback(help="Legal text from the weighted blend of models that nobody may pool.")(lambda: None)
+    modules = {
+        module.name.replace("_", "-"): module.name for module in pkgutil.iter_modules(enbanc.cli.__path__)
+    }
+    for name in [wanted] if wanted in modules else modules:
+        app = getattr(importlib.import_module(f"enbanc.cli.{modules[name]}"), "app", None)
+        if app is None:
+            continue
+        if len(app.registered_commands) == 1 and not (app.registered_groups or app.registered_callback):
+            root.command(name)(app.registered_commands[0].callback)
+        else:
+            root.add_typer(app, name=name)
+    return root
+
+
+def main() -> None:
+    # Nothing here uses BLAS, whose idle pool would cost every node a thread for each core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    build(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="enbanc")

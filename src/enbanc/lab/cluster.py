@@ -1,0 +1,137 @@
+"""A handle on `enbanc up`, for tests, benchmarks and fault runs."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+import psutil
+
+from enbanc.lab.conditions import Conditions, plain
+from enbanc.lab.manifest import Manifest, read_manifest, write_json
+
+Direction = Literal["up", "down", "both"]
+"""`up` is from a firm to the coordinators."""
+
+_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class ClusterError(RuntimeError):
+    """The cluster did not reach the state that was waited for."""
+
+
+class Traffic(msgspec.Struct, frozen=True):
+    """Bytes carried since the link emulator started, by firm."""
+
+    up: list[int]
+    down: list[int]
+
+
+class Cluster:
+    """Runs `enbanc up` on `directory` for the length of a `with` block.
+
+    `options` are further flags of `up`. The cluster also stops if the calling process dies.
+    """
+
+    def __init__(
+        self, directory: Path, conditions: Conditions | None = None, options: Sequence[str] = ()
+    ) -> None:
+        self.directory = directory
+        self.conditions = conditions or plain()
+        self.options = list(options)
+        self._up: subprocess.Popen[bytes] | None = None
+
+    def __enter__(self) -> Self:
+        return self.start()
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    @property
+    def manifest(self) -> Manifest:
+        """The current `cluster.json`, read afresh."""
+        return read_manifest(self.directory)
+
+    @property
+    def url(self) -> str:
+        return self.manifest.url
+
+    def start(self, timeout: float = 900) -> Self:
+        """Return once the cluster can serve. After `stop` or `crash` it carries on with the same data."""
+        conditions = self.directory / "conditions.json"
+        write_json(conditions, self.conditions)
+        command = [sys.executable, "-m", "enbanc", "up", "--dir", str(self.directory), "--port", "0"]
+        command += ["--conditions", str(conditions), "--parent", str(os.getpid()), *self.options]
+        with (self.directory / "up.log").open("ab") as log:
+            self._up = up = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+        try:
+            self._wait(lambda manifest: manifest.supervisor == up.pid, timeout)
+        except BaseException:
+            self.stop()
+            raise
+        return self
+
+    def stop(self) -> None:
+        if self._up is not None:
+            self._up.terminate()
+            self._up.wait()
+            self._up = None
+
+    def crash(self) -> None:
+        """SIGKILL the supervisor and every node at once."""
+        if self._up is None:
+            raise ClusterError("this handle has no cluster of its own running")
+        self._up.send_signal(signal.SIGSTOP)
+        nodes = psutil.Process(self._up.pid).children(recursive=True)
+        for node in nodes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                node.kill()
+        self._up.kill()
+        self.stop()
+
+    def signal(self, name: str, number: int) -> int:
+        """Send a signal to one node, and return its pid. SIGSTOP freezes it and SIGCONT wakes it."""
+        pid = self.manifest.process(name).pid
+        os.kill(pid, number)
+        return pid
+
+    def kill(self, name: str, timeout: float = 120) -> None:
+        """SIGKILL one node, and return once the supervisor has started another in its place."""
+        pid = self.signal(name, signal.SIGKILL)
+        self._wait(lambda manifest: manifest.process(name).pid != pid, timeout)
+
+    def cut(self, firm: int, direction: Direction = "both") -> None:
+        """Silence a firm's link. As in a real partition, connections stay open and nothing arrives."""
+        self._links("POST", f"/firms/{firm}/cut?direction={direction}")
+
+    def heal(self, firm: int) -> None:
+        self._links("POST", f"/firms/{firm}/heal")
+
+    def traffic(self) -> Traffic:
+        return msgspec.json.decode(self._links("GET", "/traffic"), type=Traffic)
+
+    def _links(self, method: str, path: str) -> bytes:
+        manifest = self.manifest
+        headers = {"Authorization": f"Bearer {manifest.admin_key}"}
+        request = urllib.request.Request(f"{manifest.links}{path}", headers=headers, method=method)
+        with _DIRECT.open(request, timeout=30) as response:
+            return bytes(response.read())
+
+    def _wait(self, reached: Callable[[Manifest], bool], timeout: float) -> None:
+        deadline = time.monotonic() + timeout
+        while time.monotonic() < deadline and (self._up is None or self._up.poll() is None):
+            with contextlib.suppress(FileNotFoundError):
+                if reached(self.manifest):
+                    return
+            time.sleep(0.05)
+        log = (self.directory / "up.log").read_text(encoding="utf-8", errors="replace")
+        raise ClusterError(f"the cluster in {self.directory} is not serving:\n{log[-4000:]}")

@@ -1,0 +1,77 @@
+"""What a local cluster pretends about its firms: weights, links, compute time and stalls."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+from msgspec.structs import replace
+
+from enbanc.domain.roster import MAX_FIRMS
+
+_Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
+_Amount = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
+class ConditionsError(ValueError):
+    """A conditions file that cannot be used."""
+
+
+class Firm(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One firm. The defaults inject nothing."""
+
+    weight: _Positive = 1
+    rtt_ms: _Amount = 0
+    link_mbit_s: _Positive | None = None
+    pass_ms: _Amount = 0
+    position_us: _Amount = 0
+    stall_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0
+    stall_ms: tuple[_Amount, _Amount] = (0, 0)
+    stalls_per_s: _Amount = 0
+
+    def __post_init__(self) -> None:
+        if self.stall_ms[0] > self.stall_ms[1]:
+            raise ValueError("stall_ms is [shortest, longest]")
+
+
+class Conditions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    firms: Annotated[tuple[Firm, ...], msgspec.Meta(min_length=1, max_length=MAX_FIRMS)]
+    ingress_mbit_s: _Positive | None = None
+    faults: Any = None
+    """A fault schedule may travel in the same file. It is not a condition."""
+
+
+def firm_name(index: int) -> str:
+    return f"firm-{index:02d}"
+
+
+def plain(firms: int = 24) -> Conditions:
+    """Equal firms with nothing injected."""
+    return Conditions((Firm(),) * firms)
+
+
+def reference(firms: int = 24) -> Conditions:
+    """The conditions of the headline figure: round trips spread evenly from 10 to 40 ms."""
+    firm = Firm(link_mbit_s=100, pass_ms=20, position_us=10, stall_rate=0.01, stall_ms=(200, 800))
+    trips = (round(10 + 30 * index / max(firms - 1, 1), 1) for index in range(firms))
+    return Conditions(tuple(replace(firm, rtt_ms=trip) for trip in trips), ingress_mbit_s=1000)
+
+
+NAMED: dict[str, Callable[[], Conditions]] = {"plain": plain, "reference": reference}
+
+
+def load_conditions(source: str | Path) -> Conditions:
+    """The conditions in a JSON file or, failing that, the built-in ones of that name."""
+    path = Path(source)
+    if not path.exists() and str(source) in NAMED:
+        return NAMED[str(source)]()
+    try:
+        return msgspec.convert(json.loads(path.read_text(encoding="utf-8-sig")), Conditions)
+    except OSError as error:
+        known = ", ".join(NAMED)
+        raise ConditionsError(f"{path}: {error.strerror}. The built-in conditions are: {known}") from error
+    except UnicodeDecodeError as error:
+        raise ConditionsError(f"{path} is not UTF-8 text") from error
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
+        raise ConditionsError(f"{path}: {error}") from error

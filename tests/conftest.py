@@ -1,0 +1,30 @@
+"""Fixtures that every package's tests may use."""
+
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from enbanc.lab.cluster import Cluster
+from enbanc.lab.conditions import Conditions, Firm, plain
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
+    """Starts clusters of the test's own: `start_cluster(conditions, *flags_of_up)`."""
+    clusters: list[Cluster] = []
+
+    def start(conditions: Conditions | None = None, *options: str) -> Cluster:
+        clusters.append(Cluster(tmp_path_factory.mktemp("cluster"), conditions or plain(3), options))
+        return clusters[-1].start()
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Three firms of uneven weight, for tests that break nothing."""
+    conditions = Conditions((Firm(weight=1), Firm(weight=2), Firm(weight=4.5)))
+    with Cluster(tmp_path_factory.mktemp("shared"), conditions) as cluster:
+        yield cluster
