@@ -1,0 +1,94 @@
+"""Output tokens to text: the seam with the prompt, unfinished characters, stop strings, the end."""
+
+import codecs
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+from enbanc.domain.settings import Settings
+from enbanc.domain.tokenizer import INVALID_BYTES, Tokenizer
+
+Finish = Literal["stop", "length"]
+
+_Decoder = codecs.getincrementaldecoder("utf-8")
+_LONGEST_UNFINISHED = 3
+
+
+class Fed(NamedTuple):
+    """What a call to `TextStream.feed` made of its tokens."""
+
+    taken: int
+    """How many of them belong to the session. The rest come after its end."""
+    text: str
+    """The text that they released. It is never taken back."""
+
+
+class TextStream:
+    """Follows one session's output tokens.
+
+    The text released through token N depends only on the first N tokens, however they were fed.
+    To resume at N, feed the first N and ignore what they release. When the session has ended, for
+    whatever reason, its whole text is all that was released followed by `held`.
+    """
+
+    def __init__(self, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings) -> None:
+        self.count = 0
+        """The output tokens taken so far."""
+        self.finish_reason: Finish | None = None
+        self._pieces = pieces = tokenizer.pieces
+        self._eos = None if settings.ignore_eos else tokenizer.vocabulary.eos
+        self._max_tokens = settings.max_tokens
+        self._stops = [stop for stop in settings.stop if stop]
+        self._doubtful = ""
+        self._drop_space = tokenizer.leading_space and not any(pieces[token] for token in prompt)
+        # A prompt given as tokens may end inside a character, which the output then finishes.
+        self._decoder = _Decoder(INVALID_BYTES)
+        self._decoder.decode(b"".join([pieces[token] for token in prompt[-_LONGEST_UNFINISHED:]]))
+
+    @property
+    def held(self) -> str:
+        """The text held back: a possible start of a stop string, and an unfinished character."""
+        return self._doubtful + self._decoder.getstate()[0].decode(errors=INVALID_BYTES)
+
+    def feed(self, tokens: Sequence[int]) -> Fed:
+        """Take the next output tokens, as far as the session's end."""
+        if self.finish_reason is not None:
+            return Fed(0, "")
+        tokens = tokens[: self._max_tokens - self.count]
+        if self._eos is not None and self._eos in tokens:
+            tokens = tokens[: tokens.index(self._eos) + 1]
+        fed = self._until_stop(tokens) if self._stops else Fed(len(tokens), self._decode(tokens))
+        self.count += fed.taken
+        if fed.taken and tokens[fed.taken - 1] == self._eos:
+            self.finish_reason = "stop"
+        if self.finish_reason is None and self.count == self._max_tokens:
+            self.finish_reason = "length"
+        return fed
+
+    def _decode(self, tokens: Sequence[int]) -> str:
+        data = b"".join([self._pieces[token] for token in tokens])
+        if self._drop_space and data:
+            self._drop_space = False
+            data = data.removeprefix(b" ")
+        return self._decoder.decode(data)
+
+    def _until_stop(self, tokens: Sequence[int]) -> Fed:
+        released = []
+        for taken, token in enumerate(tokens, 1):
+            text = self._doubtful + self._decode([token])
+            if matches := [text.index(stop) for stop in self._stops if stop in text]:
+                self.finish_reason = "stop"
+                self._doubtful = ""
+                self._decoder.reset()
+                return Fed(taken, "".join([*released, text[: min(matches)]]))
+            safe = min(_possible_start(text, stop) for stop in self._stops)
+            released.append(text[:safe])
+            self._doubtful = text[safe:]
+        return Fed(len(tokens), "".join(released))
+
+
+def _possible_start(text: str, stop: str) -> int:
+    """The first place from which the rest of `text` could grow into `stop`."""
+    start = text.find(stop[0])
+    while start >= 0 and not stop.startswith(text[start:]):
+        start = text.find(stop[0], start + 1)
+    return len(text) if start < 0 else start
