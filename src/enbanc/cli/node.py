@@ -1,0 +1,59 @@
+"""What the commands that run one node share."""
+
+import asyncio
+import inspect
+import signal
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+import typer
+import uvloop
+
+from enbanc import config
+
+_Config = TypeVar("_Config", bound=config.Config)
+
+
+def configured(kind: type[_Config]) -> Callable[[Callable[[_Config], None]], Callable[..., None]]:
+    """Turn a function of a node's settings into a command with `--config` and a flag for each key."""
+
+    def decorate(run: Callable[[_Config], None]) -> Callable[..., None]:
+        def command(context: typer.Context, file: Path | None, **flags: Any) -> None:
+            if context.invoked_subcommand:
+                return
+            try:
+                run(config.load(kind, file, flags))
+            except config.ConfigError as error:
+                typer.echo(f"error: {error}", err=True)
+                raise typer.Exit(2) from None
+
+        options = {"file": (Path, typer.Option("--config", help="A TOML file. Flags override it."))}
+        defaults = {field.name: field.default for field in msgspec.structs.fields(kind)}
+        for key, (plain, meta) in config.describe(kind).items():
+            shown = False if defaults[key] in (None, msgspec.NODEFAULT) else str(defaults[key])
+            options[key] = plain, typer.Option(help=meta.description, show_default=shown)
+        keyword = inspect.Parameter.KEYWORD_ONLY
+        parameters = [inspect.Parameter("context", keyword, annotation=typer.Context)]
+        for key, (plain, option) in options.items():
+            annotation = Annotated[plain | None, option]  # type: ignore[valid-type]
+            parameters.append(inspect.Parameter(key, keyword, default=None, annotation=annotation))
+        command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+        command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+        command.__doc__ = run.__doc__
+        return command
+
+    return decorate
+
+
+def serve(node: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
+    """Run a node. SIGTERM or Ctrl-C sets the event that it is given, and it then winds down."""
+
+    async def main() -> None:
+        stop = asyncio.Event()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+        await node(stop)
+
+    uvloop.run(main())

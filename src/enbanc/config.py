@@ -1,0 +1,135 @@
+"""The settings of the three kinds of node. Each key can come from a TOML file or from a flag."""
+
+import difflib
+import json
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, TypeVar, get_args, get_type_hints
+
+import msgspec
+from msgspec import Meta
+
+from enbanc.wire import address
+
+
+class ConfigError(Exception):
+    """A setting is missing or wrong. The message says where, and how to put it right."""
+
+
+def _help(text: str, **limits: Any) -> Meta:
+    return Meta(description=text, **limits)
+
+
+_ADDRESS = {"kind": "address"}
+_PATH = {"kind": "path"}
+"""A relative path in a file is relative to that file."""
+
+_Store = Annotated[str, _help("The store's URL, such as sqlite:///var/lib/enbanc/store.db.", min_length=1)]
+
+
+class Config(msgspec.Struct, frozen=True, kw_only=True):
+    def toml(self) -> str:
+        """The text of a file that `load` reads back as this."""
+        values = {key: value for key, value in msgspec.to_builtins(self).items() if value is not None}
+        return "".join(f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in values.items())
+
+
+class GatewayConfig(Config, frozen=True, kw_only=True):
+    store: _Store
+    name: Annotated[str, _help("This gateway's name in logs.")] = "gateway"
+    listen: Annotated[str, _help("The host:port to serve HTTP on.", extra=_ADDRESS)] = "127.0.0.1:8400"
+    max_k: Annotated[int, _help("The largest k that a session may ask for.", ge=1)] = 1024
+    admission_wait_s: Annotated[float, _help("Seconds that a new session waits for a firm.", ge=0)] = 3.0
+
+
+class CoordinatorConfig(Config, frozen=True, kw_only=True):
+    store: _Store
+    name: Annotated[str, _help("A name that no other coordinator has.", min_length=1)] = "coordinator-0"
+    listen: Annotated[str, _help("The host:port that workers dial.", extra=_ADDRESS)] = "127.0.0.1:8401"
+    feed: Annotated[str, _help("The host:port to serve gateways on.", extra=_ADDRESS)] = "127.0.0.1:0"
+    advertise: Annotated[str | None, _help("The host by which gateways reach the feed.")] = None
+    drafter: Annotated[str | None, _help("The drafter's folder.", extra=_PATH)] = None
+    draft_tokens: Annotated[int, _help("The most tokens to draft ahead, 0 to 64.", ge=0, le=64)] = 8
+    link_timeout_s: Annotated[float, _help("Seconds of silence that end a firm's link.", ge=1)] = 4.0
+
+
+class WorkerConfig(Config, frozen=True, kw_only=True):
+    firm: Annotated[str, _help("The firm's name in the roster.", min_length=1)]
+    server: Annotated[int, _help("This server's number within the firm, 0 to 255.", ge=0, le=255)] = 0
+    models: Annotated[list[str], _help("A list of model folders to serve.", min_length=1, extra=_PATH)]
+    coordinators: Annotated[
+        list[str], _help("A list with every coordinator's host:port.", min_length=1, extra=_ADDRESS)
+    ]
+    max_entries: Annotated[int, _help("The most entries to disclose for one position.", ge=1)] = 1 << 24
+    audits: Annotated[bool, _help("Whether audits may ask for full lists: true or false.")] = True
+    link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
+    pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0
+    position_us: Annotated[float, _help("Injected: the microseconds that each token adds.", ge=0)] = 0.0
+    stall_rate: Annotated[float, _help("Injected: the share of passes that stall.", ge=0, le=1)] = 0.0
+    stalls_per_s: Annotated[float, _help("Injected: stalls a second, at random times.", ge=0)] = 0.0
+    stall_ms: Annotated[
+        tuple[float, float], _help("Injected: the shortest and the longest stall, as [200, 800].")
+    ] = (0.0, 0.0)
+    stall_seed: Annotated[int | None, _help("Injected: a whole number that fixes the stalls.")] = None
+
+
+_Config = TypeVar("_Config", bound=Config)
+
+
+def describe(kind: type[Config]) -> dict[str, tuple[Any, Meta]]:
+    """Each key's plain type and its description."""
+    hints = get_type_hints(kind, include_extras=True)
+    return {key: get_args(hints[key]) for key in kind.__struct_fields__}
+
+
+def flag(key: str) -> str:
+    return "--" + key.replace("_", "-")
+
+
+def load(kind: type[_Config], file: Path | None, flags: Mapping[str, Any] | None = None) -> _Config:
+    """The settings in `file`, overridden by the `flags` that are not None."""
+    keys = describe(kind)
+    values = {}
+    if file is not None:
+        for key, value in _read(file).items():
+            if key not in keys:
+                close = difflib.get_close_matches(key, keys, n=1)
+                fix = f"did you mean {close[0]}?" if close else f"the keys are {', '.join(keys)}"
+                raise ConfigError(f"{file}: unknown key {key}; {fix}")
+            values[key] = _check(f"{file}: {key}", value, *keys[key], file.parent)
+    for key, value in (flags or {}).items():
+        if value is not None:
+            values[key] = _check(flag(key), value, *keys[key], Path())
+    for field in msgspec.structs.fields(kind):
+        if field.required and field.name not in values:
+            fix = f"set it in {file or 'a file given by --config'} or pass {flag(field.name)}"
+            raise ConfigError(f"{field.name} is missing; {fix}. {keys[field.name][1].description}")
+    return kind(**values)
+
+
+def _read(file: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(file.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise ConfigError(f"{file}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigError(f"{file}: not UTF-8; save it again with the UTF-8 encoding") from None
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigError(f'{file}: not TOML: {error}. Write one key = "value" a line') from None
+
+
+def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
+    def settle(item: str) -> str:
+        if meta.extra == _PATH:
+            return str(base / Path(item).expanduser())
+        address.split(item)
+        return item
+
+    try:
+        value = msgspec.convert(value, Annotated[plain, meta])
+        if meta.extra:
+            return [settle(item) for item in value] if isinstance(value, list) else settle(value)
+    except (msgspec.ValidationError, ValueError) as error:
+        raise ConfigError(f"{where}: {error}. {meta.description}") from None
+    return value

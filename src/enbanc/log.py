@@ -1,0 +1,27 @@
+"""One line an event on stderr. Prompts, output text and keys are never passed to it."""
+
+import logging
+import sys
+
+import structlog
+
+
+def configure(node: str) -> None:
+    """Send this process's events to stderr: readable on a terminal, logfmt elsewhere."""
+    render: list[structlog.typing.Processor]
+    if sys.stderr.isatty():
+        # Rich tracebacks would print local variables, and with them prompts.
+        render = [structlog.dev.ConsoleRenderer(exception_formatter=structlog.dev.plain_traceback)]
+    else:
+        first = ["timestamp", "level", "node", "event"]
+        render = [structlog.processors.format_exc_info, structlog.processors.LogfmtRenderer(key_order=first)]
+    structlog.configure(
+        processors=[
+            lambda _logger, _level, event: {"node": node, **event},
+            structlog.processors.add_log_level,
+            structlog.processors.TimeStamper(fmt="iso"),
+            *render,
+        ],
+        wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
+        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+    )

@@ -1,0 +1,72 @@
+"""What coordinators and gateways tell each other. It only saves time: the store is the truth."""
+
+from typing import Literal
+
+import msgspec
+
+SILENCE_S = 2.0
+"""How long a firm may be silent before sessions count as paused."""
+
+
+class Commit(msgspec.Struct, array_like=True, gc=False):
+    """Tokens that the store has acknowledged as durable. Only a last commit may be empty."""
+
+    session: str
+    start: int
+    tokens: list[int]
+    ended: bool
+    """Whether the same write finished or failed the session. The store says why."""
+
+
+class Commits(msgspec.Struct, tag=1, array_like=True):
+    """One group commit. A gateway can miss some, so it must check each `start`."""
+
+    commits: list[Commit]
+
+
+class ServerStatus(msgspec.Struct):
+    """One connected server, as one coordinator sees it."""
+
+    firm: str
+    server: int
+    state: Literal["serving", "silent", "refused"]
+    detail: str
+    """Why it is refused."""
+    models: list[str]
+    bytes_in: int
+    passes: int
+    """This and the counts below are the server's own since it started, over all its coordinators."""
+    scored: int
+    read: int
+
+
+class Status(msgspec.Struct, tag=2):
+    """Sent on connecting, four times a second, and at once when a firm comes or goes."""
+
+    coordinator: str
+    sessions: int
+    absent: dict[str, list[str]]
+    """For each roster served, the firms that could not answer right now."""
+    silent: dict[str, list[str]]
+    """For each roster served, the firms absent for SILENCE_S. Its sessions here are paused."""
+    paused: dict[str, list[str]]
+    """Sessions paused for a reason of their own, and the firms that each waits for."""
+    servers: list[ServerStatus]
+    counters: dict[str, int]
+    """Monotonic since the coordinator started."""
+
+
+class Nudge(msgspec.Struct, tag=3, array_like=True):
+    """Take this session, which is in the store, if no live coordinator has it."""
+
+    session: str
+
+
+class Cancel(msgspec.Struct, tag=4, array_like=True):
+    """This session was closed in the store, so stop working on it."""
+
+    session: str
+
+
+ToGateway = Commits | Status
+ToCoordinator = Nudge | Cancel
