@@ -38,4 +38,5 @@ class Model(ABC):
 
     def score(self, batch: Batch) -> Lists:
         """The list that each position of a pass asks for."""
-        return select_rows(self.rows(batch), batch.asks, np.array(self.vocabulary.banned, np.int32))
+        banned = np.array(self.vocabulary.banned, np.int32)
+        return select_rows(self.rows(batch), batch.asks, banned, self.vocabulary.size)

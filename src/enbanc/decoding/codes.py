@@ -1,0 +1,43 @@
+"""Probabilities as 16-bit codes, and codes as integer masses.
+
+A code is a float32 cut down to ten bits of mantissa, so rounding needs no logarithm and comes out
+the same everywhere.
+"""
+
+import numpy as np
+
+from enbanc.jit import kernel
+
+WHOLE = 1 << 40
+"""The mass of probability 1."""
+MAX_CODE = 40 << 10
+UNIT = 1 << 16
+"""Temperature and top_p are integers in units of 1 / UNIT."""
+
+_LOWEST_EXPONENT = 127 - 40
+
+
+def fixed(value: float) -> int:
+    """A temperature or a top_p as the integer that the rule uses."""
+    return int(value * UNIT + 0.5)
+
+
+@kernel
+def code_of(probability: float) -> int:
+    bits = np.int64(np.float32(probability).view(np.int32))
+    return min(max(int((bits + 0x1000) >> 13) - (_LOWEST_EXPONENT << 10), 0), MAX_CODE)
+
+
+@kernel
+def mass_of(code: int) -> int:
+    return ((1024 + (code & 1023)) << (code >> 10)) >> 10 if code else 0
+
+
+@kernel
+def entry_token(entry: int) -> int:
+    return entry >> 16
+
+
+@kernel
+def entry_mass(entry: int) -> int:
+    return mass_of(entry & 0xFFFF)

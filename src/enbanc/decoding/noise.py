@@ -1,0 +1,57 @@
+"""The shared noise: one unit-exponential draw E for each (seed, position, token).
+
+A token's score is its mass times its boost, E ** -temperature. The boost comes from two integer
+tables whose entries all lie far from a rounding tie, so no maths library can change them.
+"""
+
+import hashlib
+
+import numpy as np
+
+from enbanc.decoding.arrays import F64
+from enbanc.jit import kernel
+
+STEPS = 4096
+"""Boosts are powers of 2 ** (1 / STEPS)."""
+
+
+def unrounded_tables() -> tuple[F64, F64]:
+    cell = np.arange(33 << 10)
+    uniform = np.ldexp(1024.5 + (cell & 1023), (cell >> 10) - 43)
+    return -STEPS * np.log2(-np.log1p(-uniform)), np.exp2(23 + np.arange(STEPS) / STEPS)
+
+
+_GUMBEL, _POWER = (np.rint(table).astype(np.int32) for table in unrounded_tables())
+
+
+def session_key(seed: int) -> int:
+    digest = hashlib.sha256(b"enbanc noise 1" + seed.to_bytes(8, "little")).digest()
+    return int.from_bytes(digest[:8], "little", signed=True)
+
+
+@kernel
+def mix(state: int, value: int) -> int:
+    """Output number `value` of the SplitMix64 generator that starts from `state`."""
+    x = np.uint64(state) + np.uint64(value + 1) * np.uint64(0x9E3779B97F4A7C15)
+    x = (x ^ (x >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    x = (x ^ (x >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return int(np.int64(x ^ (x >> np.uint64(31))))
+
+
+@kernel
+def draw(position_key: int, token: int) -> np.uint32:
+    """32 uniform bits. Everything stays within 32 bits so that a row of draws vectorises."""
+    u32 = np.uint32
+    x = u32(u32(u32(token) ^ u32(position_key)) * u32(0x9E3779B1))
+    x = u32(u32(x ^ u32(x >> u32(16))) + u32(position_key >> 32))
+    x = u32(x * u32(0x21F0AAAD))
+    return u32(u32(x ^ u32(x >> u32(15))) * u32(0x735A2D97))
+
+
+@kernel
+def boost(position_key: int, token: int, heat: int) -> float:
+    odd = np.float64(2 * np.int64(draw(position_key, token)) + 1)
+    cell = (np.float64(odd).view(np.int64) >> 42) - (1023 << 10)
+    steps = (np.int64(_GUMBEL[cell]) * heat) >> 16
+    octave = np.int64(((steps >> 12) + 1023 - 23) << 52).view(np.float64)
+    return float(np.float64(_POWER[steps & (STEPS - 1)]) * octave)

@@ -1,0 +1,176 @@
+"""From one dense row of probabilities to the short list that a firm uploads.
+
+One vectorised sweep bounds the logarithm of every token's score from the bits of its probability
+and of its draw. Only the few tokens whose bound could reach the list are scored exactly, so the
+sweep changes the time and never the result.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records
+from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
+from enbanc.decoding.noise import boost, draw, mix
+from enbanc.decoding.nucleus import checked, restrict
+from enbanc.jit import kernel
+
+_COLUMNS = 1024
+_OCTAVE = 1 << 16
+_SLACK = _OCTAVE // 10  # reading a float's bits as its logarithm is at most 0.087 octaves short
+_NOTHING = -(1 << 30)
+
+
+class Scratch(NamedTuple):
+    """Working memory for one thread."""
+
+    bounds: I32
+    peaks: I32
+    columns: I32
+    found: I64
+    scores: F64
+    spare: F64
+
+
+def new_scratch(size: int) -> Scratch:
+    padded = -(-size // _COLUMNS) * _COLUMNS
+    columns = (np.empty(_COLUMNS, np.int32) for _ in range(2))
+    scores = (np.empty(padded) for _ in range(2))
+    return Scratch(np.full(padded, _NOTHING, np.int32), *columns, np.empty(padded, np.int64), *scores)
+
+
+def new_lists(asks: Records, size: int) -> Lists:
+    room = int(np.minimum(asks["k"], size).sum())
+    return Lists(np.zeros(len(asks) + 1, np.int64), np.empty(room, np.int64), np.empty(len(asks)))
+
+
+@kernel
+def nth_largest(values: F64, count: int, n: int) -> float:
+    """Quickselect among the first `count` values, which it reorders. The largest is n = 1."""
+    low, high, target = 0, count - 1, n - 1
+    while low < high:
+        pivot, left, right = values[target], low, high
+        while left <= right:
+            while values[left] > pivot:
+                left += 1
+            while values[right] < pivot:
+                right -= 1
+            if left <= right:
+                values[left], values[right] = values[right], values[left]
+                left += 1
+                right -= 1
+        if right < target:
+            low = left
+        if target < left:
+            high = right
+    return float(values[target])
+
+
+@kernel
+def _sweep(row: F32, key: int, heat: int, bounds: I32, peaks: I32) -> None:
+    """Bound log2 of each score, using E >= u, and keep the peak of each column of the bounds."""
+    bits = row.view(np.int32)
+    slope = np.float32(heat / UNIT / 128)
+    shift = np.float32((40 - 127 + (127 + 31) * heat / UNIT) * _OCTAVE + _SLACK)
+    for token in range(len(row)):
+        uniform = np.float32(np.int32(draw(key, token) >> np.uint32(1)))
+        noise = slope * np.float32(np.float32(uniform).view(np.int32))
+        bounds[token] = np.int32(np.float32(bits[token] >> 7) - noise + shift)
+    peaks[:] = _NOTHING
+    for first in range(0, len(bounds), _COLUMNS):
+        line = bounds[first : first + _COLUMNS]
+        for column in range(_COLUMNS):
+            peaks[column] = max(peaks[column], line[column])
+
+
+@kernel
+def _likely_floor(peaks: I32, wanted: int, spare: F64) -> int:
+    """A bound that at least `wanted` tokens reach, and not many more."""
+    if wanted > _COLUMNS:
+        return _NOTHING
+    width = 32
+    while width < min(2 * wanted, _COLUMNS):
+        width *= 2
+    spare[:width] = _NOTHING
+    for first in range(0, _COLUMNS, width):
+        line = peaks[first : first + width]
+        for column in range(width):
+            spare[column] = max(spare[column], np.float64(line[column]))
+    return int(nth_largest(spare, width, wanted)) - 2 * _SLACK
+
+
+@kernel
+def _gather(row: F32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
+    """Score every token of some mass whose bound reaches `floor`, in order of token."""
+    bounds, peaks, columns, found, scores, _ = scratch
+    floor = max(floor, _NOTHING + 1)
+    open_columns = 0
+    for column in range(_COLUMNS):
+        columns[open_columns] = column
+        open_columns += peaks[column] >= floor
+    count = 0
+    for first in range(0, len(bounds), _COLUMNS):
+        for at in range(open_columns):
+            token = first + columns[at]
+            found[count] = token
+            count += bounds[np.uint32(token)] >= floor
+    kept = 0
+    for at in range(count):
+        token = found[at]
+        code = code_of(row[token])
+        if code:
+            found[kept] = token << 16 | code
+            scores[kept] = entry_mass(found[kept]) * boost(key, entry_token(found[kept]), heat)
+            kept += 1
+    return kept
+
+
+@kernel
+def _nth_score(scratch: Scratch, count: int, n: int) -> float:
+    if count < n:
+        return 0.0
+    for at in range(count):
+        scratch.spare[at] = scratch.scores[at]
+    return nth_largest(scratch.spare, count, n)
+
+
+@kernel
+def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lists, index: int) -> None:
+    """Write list number `index`, after those before it. This may overwrite `row`."""
+    restrict(row, banned, ask["top_p"])
+    k, heat = ask["k"], ask["heat"]
+    key = mix(ask["key"], ask["trunk_size"] + ask["branch_size"])
+    _sweep(row, key, heat, scratch.bounds, scratch.peaks)
+    floor = _likely_floor(scratch.peaks, k + 1, scratch.spare)
+    count = _gather(row, key, heat, floor, scratch)
+    runner_up = _nth_score(scratch, count, k + 1)
+    safe_floor = int((np.float64(runner_up).view(np.int64) >> 36) - 1023 * _OCTAVE)
+    if safe_floor < floor:
+        count = _gather(row, key, heat, safe_floor, scratch)
+        runner_up = _nth_score(scratch, count, k + 1)
+
+    found, scores = scratch.found, scratch.scores
+    best, ties = 0.0, k
+    for at in range(count):
+        best = max(best, scores[at])
+        ties -= scores[at] > runner_up
+    least = best / ask["reach"] if ask["reach"] else 0.0
+    end, cutoff = lists.ends[index], 0.0
+    for at in range(count):
+        score = scores[at]
+        ties -= score == runner_up
+        if score >= least and (score > runner_up or (score == runner_up and ties >= 0)):
+            lists.entries[end] = found[at]
+            end += 1
+        else:
+            cutoff = max(cutoff, score)
+    lists.ends[index + 1] = end
+    lists.cutoffs[index] = cutoff
+
+
+def select_rows(rows: Iterable[F32], asks: Records, banned: I32, size: int) -> Lists:
+    lists, scratch = new_lists(asks, size), new_scratch(size)
+    for index, (row, ask) in enumerate(zip(rows, asks, strict=True)):
+        select_row(checked(row, size), ask, banned, scratch, lists, index)
+    return lists

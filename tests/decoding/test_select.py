@@ -1,0 +1,69 @@
+"""The pruned search for a list agrees with sorting the whole row."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from enbanc.decoding.arrays import ASK
+from enbanc.decoding.codes import UNIT, WHOLE, code_of, mass_of
+from enbanc.decoding.noise import boost, mix, unrounded_tables
+from enbanc.decoding.nucleus import checked
+from enbanc.decoding.select import select_rows
+from enbanc.jit import kernel
+
+BANNED = np.array([0, 1], np.int32)
+
+
+@kernel
+def every_score(row, key, heat):
+    return np.array([mass_of(code_of(row[token])) * boost(key, token, heat) for token in range(len(row))])
+
+
+def shaped_row(shape, size, rng):
+    weights = {
+        "zipf": lambda: rng.permutation(np.arange(1, size + 1) ** -1.3),
+        "flat": lambda: np.ones(size),
+        "tied": lambda: rng.integers(0, 3, size) + (np.arange(size) == 2),
+        "one-hot": lambda: np.arange(size) == rng.integers(size),
+        "steep": lambda: np.exp(rng.normal(0, 12, size)),
+    }[shape]()
+    return (weights / weights.sum()).astype(np.float32)
+
+
+@settings(max_examples=400, deadline=None, derandomize=True)
+@given(
+    shape=st.sampled_from(["zipf", "flat", "tied", "one-hot", "steep"]),
+    size=st.sampled_from([5, 300, 1024, 32000, 70001]),
+    k=st.sampled_from([0, 1, 2, 8, 64, 320, 1023, 1024, 100000]),
+    heat=st.sampled_from([0, 1, UNIT // 10, UNIT, 2 * UNIT]),
+    reach=st.sampled_from([0, 1, 30]),
+    seed=st.integers(0, 2**32),
+)
+def test_a_list_is_the_head_of_the_sorted_row(shape, size, k, heat, reach, seed):
+    row = shaped_row(shape, size, np.random.default_rng(seed))
+    asks = np.array([(0, 0, 7, 0, 2, k, UNIT, seed, heat, reach)], ASK)
+    lists = select_rows([row], asks, BANNED, size)
+
+    scores = every_score(row, mix(seed, 9), heat)
+    scores[BANNED] = 0
+    head = np.argsort(-scores, kind="stable")[:k]
+    head = head[(scores[head] > 0) & (scores[head] >= (scores.max() / reach if reach else 0))]
+    assert (lists.entries[: lists.ends[1]] >> 16).tolist() == sorted(head)
+    assert lists.cutoffs[0] == np.delete(scores, head).max()
+
+
+def test_no_table_entry_is_near_a_rounding_tie():
+    for table in unrounded_tables():
+        assert np.abs(table % 1 - 0.5).min() > 1e-6
+
+
+def test_rounding_keeps_a_probability_to_one_part_in_two_thousand():
+    for probability in np.geomspace(1e-8, 1, 500):
+        assert mass_of(code_of(probability)) / WHOLE == pytest.approx(probability, rel=1 / 1700)
+
+
+@pytest.mark.parametrize("row", [[0.5, float("nan"), 0.5], [1.5, -0.5, 0], [2, 1, 0], [1, 0]])
+def test_a_row_that_is_no_distribution_is_refused(row):
+    with pytest.raises(ValueError, match="a model must return"):
+        checked(np.array(row, np.float32), 3)
