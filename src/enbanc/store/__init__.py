@@ -1,1 +1,23 @@
-"""The only truth: sessions, tokens, provenance, rosters, users, ownership."""
+"""The only truth: sessions, tokens, provenance, rosters, users and ownership."""
+
+from enbanc.store.accounts import Key, User
+from enbanc.store.base import Store
+from enbanc.store.errors import RosterRetired, StoreError, Unavailable
+from enbanc.store.ledger import Append, Committed, Lease, Receipt
+from enbanc.store.registry import Coordinator
+from enbanc.store.rosters import RosterRecord
+
+__all__ = [
+    "Append",
+    "Committed",
+    "Coordinator",
+    "Key",
+    "Lease",
+    "Receipt",
+    "RosterRecord",
+    "RosterRetired",
+    "Store",
+    "StoreError",
+    "Unavailable",
+    "User",
+]

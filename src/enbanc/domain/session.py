@@ -1,0 +1,78 @@
+"""A session: what was asked for, how far it has got, and who wrote each token."""
+
+from typing import Literal
+
+import msgspec
+
+from enbanc.domain.settings import Settings
+
+FinishReason = Literal["stop", "length", "cancelled", "roster_retired", "failed"]
+State = Literal["queued", "running", "paused", "finished", "cancelled", "failed"]
+
+
+class NewSession(msgspec.Struct, frozen=True, kw_only=True):
+    """The part of a session that is fixed when it is created."""
+
+    user: str
+    """The id of the user it belongs to."""
+    roster: str
+    prompt: list[int]
+    settings: Settings
+    prompt_text: str = ""
+    matter: str = ""
+    """The user's own label."""
+    parent: str | None = None
+    """The session that this one continues or retries."""
+
+
+class Session(NewSession, frozen=True, kw_only=True):
+    """A session as the store holds it."""
+
+    id: str
+    created_at: float
+    """Unix time on the creator's clock. It is shown and ages sessions out, but never orders them."""
+    count: int = 0
+    """How many output tokens are committed."""
+    dropped: float = 0.0
+    """The weighted dropped mass, summed over the committed tokens."""
+    owner: str | None = None
+    """The coordinator that is writing it."""
+    epoch: int = 0
+    """Grows whenever the owner changes."""
+    finish_reason: FinishReason | None = None
+    failure: str | None = None
+    """Why the session failed, in words for its user."""
+
+    @property
+    def open(self) -> bool:
+        return self.finish_reason is None
+
+    @property
+    def state(self) -> State:
+        """The durable state. Only the owner knows whether a running session is paused."""
+        match self.finish_reason:
+            case None:
+                return "queued" if self.owner is None else "running"
+            case "stop" | "length":
+                return "finished"
+            case "cancelled":
+                return "cancelled"
+            case _:
+                return "failed"
+
+
+class Transcript(msgspec.Struct, frozen=True):
+    """A session with its output tokens from `start` up to `session.count`."""
+
+    session: Session
+    start: int
+    tokens: list[int]
+
+
+class Span(msgspec.Struct, frozen=True):
+    """A run of tokens that the same servers produced."""
+
+    start: int
+    count: int
+    servers: bytes
+    """Each firm's server number, in roster order."""

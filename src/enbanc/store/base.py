@@ -1,0 +1,34 @@
+"""The store's one interface, the same over SQLite and PostgreSQL.
+
+Whatever a method returns is durable. Any method but `ledger.append` may raise `Unavailable`.
+"""
+
+from typing import Self
+
+from enbanc.store.accounts import Accounts
+from enbanc.store.database import Database
+from enbanc.store.ledger import Ledger
+from enbanc.store.registry import Registry
+from enbanc.store.rosters import Rosters
+from enbanc.store.sessions import Sessions
+
+
+class Store:
+    """The only truth. It belongs to the event loop that opened it, and calls may overlap freely."""
+
+    def __init__(self, database: Database) -> None:
+        self.database = database
+        self.accounts = Accounts(database)
+        self.rosters = Rosters(database)
+        self.sessions = Sessions(database)
+        self.ledger = Ledger(database, self.sessions)
+        self.registry = Registry(database)
+
+    async def close(self) -> None:
+        await self.database.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

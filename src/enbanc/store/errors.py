@@ -1,0 +1,13 @@
+"""What the store raises."""
+
+
+class StoreError(Exception):
+    """The store cannot do what was asked, and asking again will not help. The message says why."""
+
+
+class Unavailable(StoreError):
+    """The store cannot be reached or cannot write just now. A write may or may not have happened."""
+
+
+class RosterRetired(StoreError):
+    """The roster is retired or was never added."""

@@ -1,0 +1,143 @@
+"""Sessions as coordinators see them: who may write each, and the fenced append."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import NewType
+
+import msgspec
+import structlog
+
+from enbanc.domain.session import FinishReason, Transcript
+from enbanc.store import segments
+from enbanc.store.database import Batch, Database
+from enbanc.store.errors import Unavailable
+from enbanc.store.sessions import Sessions, searchable
+
+_RETRY_S = 0.1
+
+
+class Lease(msgspec.Struct, frozen=True):
+    """Who is writing an open session."""
+
+    session: str
+    owner: str | None
+    epoch: int
+
+
+class Append(msgspec.Struct, frozen=True):
+    """The next tokens of one session. It may have none, if it only ends the session."""
+
+    session: str
+    epoch: int
+    start: int
+    """How many output tokens come before these."""
+    tokens: list[int]
+    servers: bytes
+    """The tokens x firms matrix of the server numbers that were blended."""
+    dropped: float = 0.0
+    """The weighted dropped mass, summed over these tokens."""
+    finish_reason: FinishReason | None = None
+    failure: str | None = None
+    text: str = ""
+    """With `finish_reason`: the session's whole output, for searching."""
+
+
+Committed = NewType("Committed", Append)
+"""An append that is durable. Only `Ledger.append` makes one."""
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    committed: list[Committed]
+    refused: list[Append]
+    """The session has ended, has another epoch, or is at another position: stop writing it."""
+
+
+class Ledger:
+    def __init__(self, database: Database, sessions: Sessions) -> None:
+        self._database = database
+        self._sessions = sessions
+
+    async def leases(self) -> list[Lease]:
+        """Every open session, oldest first."""
+        rows = await self._database.read("SELECT id, owner, epoch FROM live ORDER BY number")
+        return [Lease(*row) for row in rows]
+
+    async def claim(self, owner: str, leases: Sequence[Lease]) -> list[Transcript]:
+        """Takes over those sessions that are still open at the lease's epoch, and fences off its holder."""
+        await self.transfer(owner, leases)
+        epochs = {lease.session: lease.epoch + 1 for lease in leases}
+        return [
+            transcript
+            for transcript in await self._sessions.read_many(list(epochs))
+            if (transcript.session.owner, transcript.session.epoch) == (owner, epochs[transcript.session.id])
+        ]
+
+    async def transfer(self, owner: str | None, leases: Sequence[Lease]) -> None:
+        """Hands sessions to another coordinator, or to nobody, on the same condition as `claim`."""
+        await self._database.write(
+            """UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {batch}
+               WHERE live.id = batch.id AND live.epoch = batch.epoch""",
+            owner,
+            batch=Batch("id TEXT, epoch INTEGER", [(lease.session, lease.epoch) for lease in leases]),
+        )
+
+    async def append(self, appends: Sequence[Append]) -> Receipt:
+        """Saves at most one append a session, all in one write.
+
+        It waits out any outage, so its caller never has to handle an unknown outcome.
+        """
+        if len({append.session for append in appends}) != len(appends):
+            raise ValueError("a batch holds at most one append for each session")
+        batch = Batch(_APPEND_COLUMNS, [_row(append) for append in appends])
+        try:
+            saved = {session for (session,) in await self._database.write(_APPEND, batch=batch)}
+        except Unavailable as error:
+            structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
+            saved = await self._settle(appends, batch)
+        return Receipt(
+            [Committed(append) for append in appends if append.session in saved],
+            [append for append in appends if append.session not in saved],
+        )
+
+    async def _settle(self, appends: Sequence[Append], batch: Batch) -> set[str]:
+        """Repeats a write whose outcome is unknown, then looks at which appends took effect either time."""
+        by_session = {append.session: append for append in appends}
+        while True:
+            try:
+                await self._database.write(_APPEND, batch=batch)
+                sessions = await self._sessions.get_many(list(by_session))
+            except Unavailable:
+                await asyncio.sleep(_RETRY_S)
+                continue
+            return {
+                session.id
+                for session in sessions
+                if session.epoch == (append := by_session[session.id]).epoch
+                and session.count == append.start + len(append.tokens)
+                and append.finish_reason in (None, session.finish_reason)
+            }
+
+
+_APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
+                     finish_reason TEXT, failure TEXT, words TEXT"""
+_APPEND = """
+    UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {blob}),
+                    dropped = live.dropped + batch.dropped,
+                    finish_reason = batch.finish_reason, failure = batch.failure, words = batch.words
+    FROM {batch} WHERE live.id = batch.id AND live.epoch = batch.epoch AND live.count = batch.start
+    RETURNING live.id
+"""
+
+
+def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None, str]:
+    return (
+        append.session,
+        append.epoch,
+        append.start,
+        append.start + len(append.tokens),
+        segments.pack(append.tokens, append.servers),
+        float(append.dropped),
+        append.finish_reason,
+        append.failure,
+        searchable(append.text) if append.finish_reason else "",
+    )

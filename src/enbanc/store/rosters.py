@@ -1,0 +1,83 @@
+"""Rosters, and the tokenizers that they name."""
+
+import time
+
+import msgspec
+
+from enbanc.domain.roster import Roster
+from enbanc.store.database import Database
+from enbanc.store.errors import RosterRetired, StoreError
+
+
+class RosterRecord(msgspec.Struct, frozen=True):
+    id: str
+    roster: Roster
+    current: bool
+    """Whether new sessions get it."""
+    created_at: float
+    retired_at: float | None
+    open_sessions: int
+
+
+class Rosters:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def add(self, roster: Roster, *, current: bool = True) -> None:
+        await self._database.write(
+            "INSERT INTO rosters (id, content, created_at) VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+            *(roster.id, msgspec.json.encode(roster), time.time()),
+        )
+        if current:
+            await self.make_current(roster.id)
+
+    async def make_current(self, roster: str) -> None:
+        if not await self._database.write(
+            """UPDATE rosters SET adopted = (SELECT max(adopted) + 1 FROM rosters)
+               WHERE id = $1 AND retired_at IS NULL RETURNING 1""",
+            roster,
+        ):
+            raise RosterRetired(f"roster {roster} is retired or unknown")
+
+    async def retire(self, roster: str) -> None:
+        """Ends the roster's open sessions with `roster_retired`, and refuses new ones for good."""
+        if not await self._database.write(
+            f"""UPDATE rosters SET retired_at = coalesce(retired_at, $2)
+                WHERE id = $1 AND id NOT IN ({_CURRENT}) RETURNING 1""",
+            *(roster, time.time()),
+        ):
+            raise StoreError(f"roster {roster} is unknown, or is current and must be replaced first")
+
+    async def get(self, roster: str) -> Roster | None:
+        """Any roster ever added. Rosters never change, so the answer can be cached."""
+        rows = await self._database.read("SELECT content FROM rosters WHERE id = $1", roster)
+        return _decode(rows[0][0]) if rows else None
+
+    async def current(self) -> Roster | None:
+        rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({_CURRENT})")
+        return _decode(rows[0][0]) if rows else None
+
+    async def all(self) -> list[RosterRecord]:
+        rows = await self._database.read(
+            f"""SELECT id, content, id IN ({_CURRENT}), created_at, retired_at,
+                       (SELECT count(*) FROM live WHERE live.roster = rosters.id)
+                FROM rosters ORDER BY created_at, id"""
+        )
+        return [
+            RosterRecord(name, _decode(content), bool(current), *rest)
+            for name, content, current, *rest in rows
+        ]
+
+    async def add_tokenizer(self, fingerprint: str, content: bytes) -> None:
+        await self._database.write(
+            "INSERT INTO tokenizers (fingerprint, content) VALUES ($1, $2) ON CONFLICT DO NOTHING",
+            *(fingerprint, content),
+        )
+
+    async def tokenizer(self, fingerprint: str) -> bytes | None:
+        rows = await self._database.read("SELECT content FROM tokenizers WHERE fingerprint = $1", fingerprint)
+        return rows[0][0] if rows else None
+
+
+_CURRENT = "SELECT id FROM rosters WHERE adopted > 0 AND retired_at IS NULL ORDER BY adopted DESC, id LIMIT 1"
+_decode = msgspec.json.Decoder(Roster).decode

@@ -1,0 +1,188 @@
+"""Sessions as their users see them: create, read, search, cancel and delete."""
+
+import hashlib
+import re
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+
+import msgspec
+
+from enbanc.domain.session import NewSession, Session, Span, Transcript
+from enbanc.store import segments
+from enbanc.store.database import Batch, Database, Row, Value
+from enbanc.store.errors import RosterRetired
+
+_SELECT = """
+    SELECT s.request, s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
+           live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure
+    FROM sessions AS s LEFT JOIN live ON live.id = s.id
+"""
+_OUTPUT = """
+    SELECT s.id, pages.start, pages.data FROM {batch}
+    CROSS JOIN sessions AS s CROSS JOIN pages
+    WHERE s.id = batch.id AND pages.session = s.number AND pages.stop > $1
+    UNION ALL
+    SELECT live.id, live.sealed, live.tail FROM {batch} CROSS JOIN live WHERE live.id = batch.id
+    ORDER BY 2
+"""
+
+
+class Sessions:
+    """Nothing here checks who is asking: compare `Session.user` before showing a session."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def create(
+        self, new: NewSession, *, idempotency_key: str | None = None, owner: str | None = None
+    ) -> tuple[Session, bool]:
+        """The session, and whether this call made it rather than an earlier one with the same key.
+
+        A coordinator named as `owner` can append at epoch 0 without claiming the session first.
+        """
+        session_id, now = secrets.token_hex(12), time.time()
+        once = None if idempotency_key is None else _digest(new.user, idempotency_key)
+        if await self._database.write(
+            """INSERT INTO sessions (id, user_id, roster, once, request, matter, words, created_at, first_owner)
+               SELECT $1, $2, id, $4, $5, $6, $7, $8, $9 FROM rosters
+               WHERE id = $3 AND retired_at IS NULL {for_share}
+               ON CONFLICT DO NOTHING RETURNING 1""",
+            *(session_id, new.user, new.roster, once, msgspec.msgpack.encode(new), new.matter),
+            *(searchable(f"{new.matter}\n{new.prompt_text}"), now, owner),
+        ):
+            return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
+        for session in await self._find("s.id = $1 OR s.once = $2", session_id, once):
+            return session, session.id == session_id
+        raise RosterRetired(f"roster {new.roster} is retired or unknown")
+
+    async def get(self, session: str) -> Session | None:
+        return next(iter(await self._find("s.id = $1", session)), None)
+
+    async def by_idempotency_key(self, user: str, key: str) -> Session | None:
+        return next(iter(await self._find("s.once = $1", _digest(user, key))), None)
+
+    async def get_many(self, sessions: Sequence[str]) -> list[Session]:
+        return await self._find("s.id IN (SELECT id FROM {batch})", batch=_ids(sessions))
+
+    async def read(self, session: str, after: int = 0) -> Transcript | None:
+        """The session and its committed tokens from position `after` on."""
+        return next(iter(await self.read_many([session], after)), None)
+
+    async def read_many(self, sessions: Sequence[str], after: int = 0) -> list[Transcript]:
+        found = await self.get_many(sessions)
+        output = await self._output([session.id for session in found if session.count > after], after)
+        transcripts = []
+        for session in found:
+            start = min(after, session.count)
+            first, data = output.get(session.id, (start, b""))
+            tokens = segments.tokens(data)[start - first : session.count - first]
+            if start + len(tokens) == session.count:  # or else it was deleted between the two reads
+                transcripts.append(Transcript(session, start, tokens))
+        return transcripts
+
+    async def provenance(self, session: str) -> list[Span]:
+        """Which servers produced each committed token."""
+        _, data = (await self._output([session], 0)).get(session, (0, b""))
+        return segments.spans(data)
+
+    async def history(
+        self,
+        user: str,
+        *,
+        limit: int = 50,
+        before: str | None = None,
+        search: str = "",
+        matter: str | None = None,
+    ) -> list[Session]:
+        """A user's sessions, newest first. `before` is the id of the previous page's last one.
+
+        Each word of `search` must occur, in any case, in the matter, the prompt or the finished text.
+        """
+        conditions: list[tuple[str, Value]] = [("s.user_id = ?", user)]
+        if before is not None:
+            conditions.append((_BEFORE, before))
+        if matter is not None:
+            conditions.append(("s.matter = ?", matter))
+        for word in searchable(search).split()[:_MAX_SEARCH_WORDS]:
+            literal = re.sub(r"[%_!]", r"!\g<0>", word[:_MAX_WORD_LENGTH])
+            conditions.append(("s.words LIKE ? ESCAPE '!'", f"%{literal}%"))
+        where = " AND ".join(sql.replace("?", f"${n}") for n, (sql, _) in enumerate(conditions, 2))
+        return await self._find(
+            f"{where} ORDER BY s.number DESC LIMIT $1", limit, *(value for _, value in conditions)
+        )
+
+    async def matters(self, user: str) -> list[str]:
+        """The labels that a user has used, the latest first."""
+        rows = await self._database.read(
+            """SELECT matter FROM sessions WHERE user_id = $1 AND matter <> ''
+               GROUP BY matter ORDER BY max(number) DESC""",
+            user,
+        )
+        return [matter for (matter,) in rows]
+
+    async def cancel(self, session: str, *, text: str = "") -> Session | None:
+        """Ends the session if it is open, whoever owns it. `text` is its output, for searching."""
+        await self._database.write(
+            "UPDATE live SET finish_reason = 'cancelled', words = $2 WHERE id = $1", session, searchable(text)
+        )
+        return await self.get(session)
+
+    async def delete(self, session: str) -> bool:
+        """Erases the session and leaves a tombstone. False if there never was such a session."""
+        await self.cancel(session)
+        await self._database.write(f"{_BURY} WHERE id = $2 ON CONFLICT DO NOTHING", time.time(), session)
+        return await self.deleted_at(session) is not None
+
+    async def delete_older(self, created_before: float, *, limit: int = 200) -> int:
+        """Erases up to `limit` ended sessions, and says how many."""
+        rows = await self._database.write(
+            f"""{_BURY} WHERE created_at < $2 AND finish_reason IS NOT NULL ORDER BY created_at LIMIT $3
+                ON CONFLICT DO NOTHING RETURNING 1""",
+            *(time.time(), created_before, limit),
+        )
+        return len(rows)
+
+    async def deleted_at(self, session: str) -> float | None:
+        rows = await self._database.read("SELECT deleted_at FROM tombstones WHERE id = $1", session)
+        return rows[0][0] if rows else None
+
+    async def _find(self, where: str, *arguments: Value, batch: Batch | None = None) -> list[Session]:
+        rows = await self._database.read(f"{_SELECT} WHERE {where}", *arguments, batch=batch)
+        return [_session(row) for row in rows]
+
+    async def _output(self, sessions: Sequence[str], after: int) -> dict[str, tuple[int, bytes]]:
+        """For each session, its segments from at or before `after`, and the position they start at."""
+        if not sessions:
+            return {}
+        pages: defaultdict[str, list[Row]] = defaultdict(list)
+        for row in await self._database.read(_OUTPUT, after, batch=_ids(sessions)):
+            pages[row[0]].append(row)
+        return {name: (rows[0][1], b"".join(row[2] for row in rows)) for name, rows in pages.items()}
+
+
+def searchable(text: str) -> str:
+    return text.casefold().replace("\0", " ")
+
+
+_MAX_SEARCH_WORDS = 16
+_MAX_WORD_LENGTH = 200
+_BEFORE = """s.number < (SELECT number FROM sessions WHERE id = ?
+                         UNION ALL SELECT number FROM tombstones WHERE id = ? LIMIT 1)"""
+_BURY = "INSERT INTO tombstones (id, number, deleted_at) SELECT id, number, $1 FROM sessions"
+_PROGRESS = ("id", "created_at", "count", "dropped", "owner", "epoch", "finish_reason", "failure")
+_decode = msgspec.msgpack.Decoder(NewSession).decode
+
+
+def _session(row: Row) -> Session:
+    request, *progress = row
+    return Session(**msgspec.structs.asdict(_decode(request)), **dict(zip(_PROGRESS, progress, strict=True)))
+
+
+def _ids(sessions: Sequence[str]) -> Batch:
+    return Batch("id TEXT", [(session,) for session in dict.fromkeys(sessions)])
+
+
+def _digest(user: str, key: str) -> bytes:
+    return hashlib.sha256(f"{user}:{key}".encode(errors="surrogatepass")).digest()[:16]
