@@ -1,0 +1,115 @@
+"""One relayed TCP connection."""
+
+import asyncio
+import socket
+import time
+from functools import partial
+from typing import cast
+
+from enbanc.lab.links.shaping import Path, Timetable
+
+_RECEIVE_BUFFER = 1 << 18
+
+
+class End(asyncio.Protocol):
+    """One socket of a relayed connection. What it reads travels along `path` to its peer.
+
+    It stops reading while a window of bytes is in flight or the peer's socket is full,
+    so a sender feels the link as it would a real one.
+    """
+
+    peer: "End"
+
+    def __init__(self, path: Path, timetable: Timetable) -> None:
+        self._path = path
+        self._timetable = timetable
+        self._transport: asyncio.Transport | None = None
+        self._in_flight = 0
+        self._full = False
+        self._reading = True
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER)
+
+    def data_received(self, data: bytes) -> None:
+        now, view, size = time.monotonic(), memoryview(data), self._path.segment
+        for start in range(0, len(data), size):
+            self._send(view[start : start + size], now)
+        self._in_flight += len(data)
+        self._regulate()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self._send(memoryview(b""), time.monotonic())
+
+    def pause_writing(self) -> None:
+        self._full = True
+        self.peer._regulate()
+
+    def resume_writing(self) -> None:
+        self._full = False
+        self.peer._regulate()
+
+    def _send(self, segment: memoryview, now: float) -> None:
+        """An empty segment is the end of the connection."""
+        path = self._path
+        arrival = path.cap.send(len(segment), now) + path.delay
+        land = partial(path.arrive, partial(self._deliver, segment))
+        if (shared := path.shared) is None:
+            self._timetable.at(arrival, land)
+        else:
+            self._timetable.at(arrival, lambda: self._timetable.at(shared.send(len(segment), arrival), land))
+
+    def _deliver(self, segment: memoryview) -> None:
+        self._path.carried += len(segment)
+        self._in_flight -= len(segment)
+        self.peer._write(segment)
+        self._regulate()
+
+    def _write(self, segment: memoryview) -> None:
+        if self._transport is None or self._transport.is_closing():
+            return
+        if segment:
+            self._transport.write(segment)
+        else:
+            self._transport.close()
+
+    def _regulate(self) -> None:
+        wanted = self._in_flight < self._path.window and not self.peer._full
+        if wanted != self._reading and self._transport is not None and not self._transport.is_closing():
+            self._reading = wanted
+            (self._transport.resume_reading if wanted else self._transport.pause_reading)()
+
+
+class Caller(End):
+    """The firm's end, which dials the coordinator on the firm's behalf."""
+
+    def __init__(self, up: Path, down: Path, timetable: Timetable, target: tuple[str, int]) -> None:
+        super().__init__(up, timetable)
+        self.peer = End(down, timetable)
+        self.peer.peer = self
+        self._target = target
+        self._early: list[memoryview] | None = []
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._path.arrive(self._start_dialling)
+
+    def _start_dialling(self) -> None:
+        self._dialling = asyncio.ensure_future(self._dial())
+
+    async def _dial(self) -> None:
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: self.peer, *self._target)
+        except OSError as error:
+            self.peer.connection_lost(error)
+        early, self._early = self._early or [], None
+        for segment in early:
+            self._deliver(segment)
+
+    def _deliver(self, segment: memoryview) -> None:
+        if self._early is None:
+            super()._deliver(segment)
+        else:
+            self._early.append(segment)

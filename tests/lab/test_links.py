@@ -1,0 +1,188 @@
+"""The emulator, in its own process, between plain sockets."""
+
+import asyncio
+import contextlib
+import statistics
+import sys
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+
+import aiohttp
+import msgspec
+import pytest
+
+from enbanc.lab.conditions import Conditions, Firm, plain, reference
+from enbanc.lab.links.emulator import HOST, LinksConfig, Route
+from enbanc.lab.ports import Ports
+
+Serve = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
+BLOCK = bytes(1 << 18)
+
+
+class Rig:
+    def __init__(self, routes: list[Route], controls: aiohttp.ClientSession) -> None:
+        self.routes, self.controls = routes, controls
+        self.writers: list[asyncio.StreamWriter] = []
+
+    async def dial(self, firm: int) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        reader, writer = await asyncio.open_connection(HOST, self.routes[firm].port, limit=1 << 20)
+        self.writers.append(writer)
+        return reader, writer
+
+
+@contextlib.asynccontextmanager
+async def links(folder: Path, conditions: Conditions, serve: Serve) -> AsyncIterator[Rig]:
+    async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(ConnectionError, asyncio.CancelledError), contextlib.closing(writer):
+            await serve(reader, writer)
+
+    server = await asyncio.start_server(accept, HOST, 0, limit=1 << 20)
+    with contextlib.closing(Ports()) as ports, contextlib.closing(server):
+        target = server.sockets[0].getsockname()[1]
+        routes = [Route(firm, ports.reserve(), target) for firm in range(len(conditions.firms))]
+        config = LinksConfig(conditions, routes, ports.reserve(), "key")
+        (folder / "links.json").write_bytes(msgspec.json.encode(config))
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "enbanc.lab.links", folder / "links.json"
+        )
+        url = f"http://{HOST}:{config.control_port}"
+        async with aiohttp.ClientSession(url, headers={"Authorization": "Bearer key"}) as controls:
+            rig = Rig(routes, controls)
+            try:
+                while process.returncode is None:
+                    with contextlib.suppress(aiohttp.ClientConnectionError):
+                        await controls.get("/traffic")
+                        break
+                    await asyncio.sleep(0.05)
+                yield rig
+            finally:
+                for writer in rig.writers:
+                    writer.transport.abort()
+                process.kill()
+                await process.wait()
+
+
+async def echo(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    while data := await reader.read(1 << 16):
+        writer.write(data)
+        await writer.drain()
+
+
+async def pour(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    while True:
+        writer.write(BLOCK)
+        await writer.drain()
+
+
+class Meter:
+    received = 0
+
+    async def drain(self, reader: asyncio.StreamReader, _: asyncio.StreamWriter) -> None:
+        while data := await reader.read(1 << 20):
+            self.received += len(data)
+
+    async def mbit_s(self) -> float:
+        """The median of five readings, so that one hiccup of the machine does not decide."""
+        await asyncio.sleep(0.5)
+        readings = []
+        for _ in range(5):
+            before, start = self.received, time.monotonic()
+            await asyncio.sleep(0.5)
+            readings.append((self.received - before) * 8e-6 / (time.monotonic() - start))
+        return statistics.median(readings)
+
+
+async def bulk_rate(folder: Path, conditions: Conditions, firms: list[int], *, upward: bool) -> float:
+    meter = Meter()
+    near, far = (pour, meter.drain) if upward else (meter.drain, pour)
+    async with links(folder, conditions, far) as rig:
+        transfers = [asyncio.ensure_future(near(*await rig.dial(firm))) for firm in firms]
+        rate = await meter.mbit_s()
+        for transfer in transfers:
+            transfer.cancel()
+    print(f"{rate:.1f} Mbit/s")
+    return rate
+
+
+@pytest.mark.parametrize("upward", [True, False])
+async def test_a_firms_cap_is_shared_by_its_connections(tmp_path: Path, upward: bool) -> None:
+    conditions = Conditions((Firm(link_mbit_s=20, rtt_ms=40),))
+    assert await bulk_rate(tmp_path, conditions, [0, 0, 0], upward=upward) == pytest.approx(20, rel=0.05)
+
+
+async def test_the_ingress_cap_is_shared_by_all_firms(tmp_path: Path) -> None:
+    conditions = Conditions((Firm(link_mbit_s=20, rtt_ms=10),) * 6, ingress_mbit_s=50)
+    assert await bulk_rate(tmp_path, conditions, list(range(6)), upward=True) == pytest.approx(50, rel=0.05)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(("firms", "senders", "cap"), [(24, 1, 100), (24, 24, 1000), (96, 96, 1000)])
+async def test_the_reference_caps_hold(tmp_path: Path, firms: int, senders: int, cap: int) -> None:
+    farthest = list(range(firms - senders, firms))
+    assert await bulk_rate(tmp_path, reference(firms), farthest, upward=True) == pytest.approx(cap, rel=0.05)
+
+
+async def test_a_round_trip_takes_its_time(tmp_path: Path) -> None:
+    async with links(tmp_path, Conditions((Firm(rtt_ms=25),), ingress_mbit_s=1000), echo) as rig:
+        reader, writer = await rig.dial(0)
+        trips = []
+        for _ in range(40):
+            start = time.monotonic()
+            writer.write(b"x")
+            await reader.readexactly(1)
+            trips.append((time.monotonic() - start) * 1000)
+    print(f"round trips: least {min(trips):.2f}, median {statistics.median(trips):.2f} ms")
+    assert 24 <= min(trips) <= 27
+
+
+async def test_bytes_arrive_in_order_and_are_counted(tmp_path: Path) -> None:
+    payload = b"".join(number.to_bytes(4) for number in range(300_000))
+    async with links(tmp_path, Conditions((Firm(), Firm(rtt_ms=5)), ingress_mbit_s=200), echo) as rig:
+        reader, writer = await rig.dial(1)
+        writer.write(payload)
+        assert await reader.readexactly(len(payload)) == payload
+        counted = [0, len(payload)]
+        assert await (await rig.controls.get("/traffic")).json() == {"up": counted, "down": counted}
+
+
+@pytest.mark.parametrize("direction", ["up", "down", "both"])
+async def test_a_cut_link_is_silent_and_loses_nothing(tmp_path: Path, direction: str) -> None:
+    async with links(tmp_path, plain(2), echo) as rig:
+        assert (await rig.controls.post(f"/firms/0/cut?direction={direction}")).status == 204
+        (reader, writer), (other_reader, other_writer) = await rig.dial(0), await rig.dial(1)
+        writer.write(b"held")
+        other_writer.write(b"free")
+        assert await other_reader.readexactly(4) == b"free"
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(reader.read(1), 0.2)
+        await rig.controls.post("/firms/0/heal")
+        assert await reader.readexactly(4) == b"held"
+
+
+async def test_a_receiver_that_does_not_read_stops_the_sender(tmp_path: Path) -> None:
+    async def ignore(*_: object) -> None:
+        await asyncio.Event().wait()
+
+    async with links(tmp_path, plain(1), ignore) as rig:
+        _, writer = await rig.dial(0)
+        with pytest.raises(TimeoutError):
+            for _ in range(400):
+                writer.write(BLOCK)
+                await asyncio.wait_for(writer.drain(), 1)
+
+
+async def test_a_hang_up_follows_the_last_bytes(tmp_path: Path) -> None:
+    async def farewell(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.write(b"goodbye")
+
+    async with links(tmp_path, Conditions((Firm(rtt_ms=20),)), farewell) as rig:
+        reader, _ = await rig.dial(0)
+        assert await reader.read() == b"goodbye"
+
+
+async def test_the_controls_need_the_key(tmp_path: Path) -> None:
+    async with links(tmp_path, plain(1), echo) as rig:
+        refused = await rig.controls.post("/firms/0/cut", headers={"Authorization": "Bearer other"})
+        assert refused.status == 401
+        assert (await rig.controls.post("/firms/1/cut")).status == 404
