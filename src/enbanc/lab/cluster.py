@@ -1,13 +1,14 @@
 """A handle on `enbanc up`, for tests, benchmarks and fault runs."""
 
 import contextlib
+import http.client
 import os
 import signal
 import subprocess
 import sys
 import time
 import urllib.request
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, Self
 
@@ -21,6 +22,16 @@ Direction = Literal["up", "down", "both"]
 """`up` is from a firm to the coordinators."""
 
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def fetch(url: str, key: str | None = None, body: bytes | None = None) -> bytes:
+    """GET, or POST a body, with no proxy in between. Raises OSError on any failure."""
+    headers = {"Authorization": f"Bearer {key}"} if key else {}
+    try:
+        with _DIRECT.open(urllib.request.Request(url, body, headers), timeout=30) as response:
+            return bytes(response.read())
+    except http.client.HTTPException as error:
+        raise ConnectionError(f"{url}: {error!r}") from None
 
 
 class ClusterError(RuntimeError):
@@ -37,15 +48,21 @@ class Traffic(msgspec.Struct, frozen=True):
 class Cluster:
     """Runs `enbanc up` on `directory` for the length of a `with` block.
 
-    `options` are further flags of `up`. The cluster also stops if the calling process dies.
+    `options` are further flags of `up`, and `env` further variables for every node.
+    The cluster also stops if the calling process dies.
     """
 
     def __init__(
-        self, directory: Path, conditions: Conditions | None = None, options: Sequence[str] = ()
+        self,
+        directory: Path,
+        conditions: Conditions | None = None,
+        options: Sequence[str] = (),
+        env: Mapping[str, str] | None = None,
     ) -> None:
         self.directory = directory
         self.conditions = conditions or plain()
         self.options = list(options)
+        self.env = dict(env or {})
         self._up: subprocess.Popen[bytes] | None = None
 
     def __enter__(self) -> Self:
@@ -71,7 +88,12 @@ class Cluster:
         command += ["--conditions", str(conditions), "--parent", str(os.getpid()), *self.options]
         with (self.directory / "up.log").open("ab") as log:
             self._up = up = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                env=os.environ | self.env,
             )
         try:
             self._wait(lambda manifest: manifest.supervisor == up.pid, timeout)
@@ -111,20 +133,17 @@ class Cluster:
 
     def cut(self, firm: int, direction: Direction = "both") -> None:
         """Silence a firm's link. As in a real partition, connections stay open and nothing arrives."""
-        self._links("POST", f"/firms/{firm}/cut?direction={direction}")
+        self._links(f"/firms/{firm}/cut?direction={direction}", b"")
 
     def heal(self, firm: int) -> None:
-        self._links("POST", f"/firms/{firm}/heal")
+        self._links(f"/firms/{firm}/heal", b"")
 
     def traffic(self) -> Traffic:
-        return msgspec.json.decode(self._links("GET", "/traffic"), type=Traffic)
+        return msgspec.json.decode(self._links("/traffic"), type=Traffic)
 
-    def _links(self, method: str, path: str) -> bytes:
+    def _links(self, path: str, body: bytes | None = None) -> bytes:
         manifest = self.manifest
-        headers = {"Authorization": f"Bearer {manifest.admin_key}"}
-        request = urllib.request.Request(f"{manifest.links}{path}", headers=headers, method=method)
-        with _DIRECT.open(request, timeout=30) as response:
-            return bytes(response.read())
+        return fetch(f"{manifest.links}{path}", manifest.admin_key, body)
 
     def _wait(self, reached: Callable[[Manifest], bool], timeout: float) -> None:
         deadline = time.monotonic() + timeout
