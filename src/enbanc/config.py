@@ -61,7 +61,7 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     coordinators: Annotated[
         list[str], _help("A list with every coordinator's host:port.", min_length=1, extra=_ADDRESS)
     ]
-    max_entries: Annotated[int, _help("The most entries to disclose for one position.", ge=1)] = 1 << 24
+    max_entries: Annotated[int, _help("The most entries to disclose for one position.", ge=1, lt=2**31)] = 1 << 24
     audits: Annotated[bool, _help("Whether audits may ask for full lists: true or false.")] = True
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0

@@ -39,8 +39,8 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self.peer = ""
         self.bytes_in = 0
         self.quiet_s = 0.0
-        self.payload_at = 0.0
-        """When a byte of a payload last arrived, on the monotonic clock."""
+        self.heard_at = self.payload_at = 0.0
+        """When any byte, and a byte of a payload, last arrived. They use the monotonic clock."""
         self.ended: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._inbox = inbox
         self._timeout_s = timeout_s
@@ -103,19 +103,20 @@ class Channel(asyncio.Protocol, Generic[_Message]):
     def data_received(self, data: bytes) -> None:
         self.bytes_in += len(data)
         self.quiet_s = 0.0
+        self.heard_at = time.monotonic()
         try:
             for lane, body in self.frames.feed(data):
                 if self._transport is None:
                     return
                 if lane != CONTROL:
-                    self.payload_at = time.monotonic()
+                    self.payload_at = self.heard_at
                     self.on_payload(lane, body)
                 elif body:
                     self.on_message(self._decode(body))
         except ProtocolError as error:
             self.close(f"protocol error: {error}")
         if self.frames.arriving != CONTROL:
-            self.payload_at = time.monotonic()
+            self.payload_at = self.heard_at
 
     def _decode(self, body: bytes) -> _Message:
         try:

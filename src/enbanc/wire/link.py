@@ -1,0 +1,68 @@
+"""The messages on a firm's link. Requests and scores travel beside them, as payloads on lanes."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from enbanc.domain.roster import Vocabulary
+from enbanc.wire.frames import LANES
+
+MAX_MESSAGE = 1 << 16
+MAX_PAYLOAD = 1 << 30
+MAX_QUEUE = 1 << 30
+
+_Name = Annotated[str, Meta(min_length=1, max_length=256)]
+_Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+_Lane = Annotated[int, Meta(ge=LANES[0], le=LANES[-1])]
+
+
+class Offer(msgspec.Struct, frozen=True):
+    """A model that a server holds."""
+
+    model: _Name
+    vocabulary: Vocabulary
+    context: _Count
+    probe: _Name
+    """A digest of its scores for fixed prefixes."""
+
+
+class Hello(msgspec.Struct, tag=1):
+    """A server's first message."""
+
+    firm: _Name
+    server: Annotated[int, Meta(ge=0, le=255)]
+    offers: list[Offer]
+    max_entries: Annotated[int, Meta(ge=1, le=2**31 - 1)]
+    audits: bool
+
+
+class Report(msgspec.Struct, tag=2, array_like=True):
+    """A server's work since it started."""
+
+    passes: _Count = 0
+    scored: _Count = 0
+    read: _Count = 0
+
+
+class Serve(msgspec.Struct, tag=3):
+    """Answer the requests on this lane with this model. A connection never uses a lane twice."""
+
+    lane: _Lane
+    model: _Name
+
+
+class Release(msgspec.Struct, tag=4):
+    """Nothing more will come on this lane."""
+
+    lane: _Lane
+
+
+class Notice(msgspec.Struct, tag=5):
+    """Why a server is not being used, for the firm's own log."""
+
+    reason: str
+
+
+FromWorker = Hello | Report
+ToWorker = Serve | Release | Notice

@@ -1,0 +1,123 @@
+"""A firm's server: it dials every coordinator and merges their requests into passes."""
+
+import asyncio
+import gc
+import itertools
+import sys
+from collections.abc import Sequence
+from typing import NoReturn
+
+import msgspec
+import structlog
+
+from enbanc.config import WorkerConfig
+from enbanc.models.base import Model
+from enbanc.wire import link
+from enbanc.wire.channel import Channel, dial
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.frames import frame
+from enbanc.wire.link import Hello, Notice, Release, Report, Serve, ToWorker
+from enbanc.worker.pacer import Pacer
+from enbanc.worker.probe import offer
+from enbanc.worker.scorer import Scorer, warm
+
+_INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
+_REPORT_S = 0.5
+_log = structlog.get_logger()
+
+
+class Worker:
+    def __init__(self, config: WorkerConfig, models: Sequence[Model]) -> None:
+        warm()
+        self.config = config
+        self.models = {model.fingerprint: model for model in models}
+        offers = [offer(model) for model in models]
+        self.hello = Hello(config.firm, config.server, offers, config.max_entries, config.audits)
+        self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits)
+        self.feed_ids = itertools.count()
+        self.routes: dict[int, tuple[Uplink, int]] = {}
+        """Where each of the scorer's feeds leads: a connection and a lane."""
+        self.asked = asyncio.Event()
+        self._pacer = Pacer(config)
+        self._report = Report()
+
+    async def run(self, stop: asyncio.Event) -> None:
+        gc.freeze()
+        sys.setswitchinterval(0.0005)  # a pass must not wait long for the interpreter lock
+        _log.info("serving", models=",".join(self.models))
+        async with asyncio.TaskGroup() as group:
+            jobs = [self._passes(), self._reports(), self._pacer.stall_at_random()]
+            jobs += [dial(target, lambda: Uplink(self)) for target in set(self.config.coordinators)]
+            tasks = [group.create_task(job) for job in jobs]
+            await stop.wait()
+            for task in tasks:
+                task.cancel()
+
+    async def _passes(self) -> NoReturn:
+        while True:
+            started = self._pacer.now()
+            work = self.scorer.next_pass()
+            if work is None:
+                self.asked.clear()
+                await self.asked.wait()
+                continue
+            for answer in await self._pacer.run(work.run, work.tokens, started):
+                if route := self.routes.get(answer.feed):
+                    uplink, lane = route
+                    uplink.write(frame(lane, answer.payload))
+            self._report.passes += 1
+            self._report.scored += work.scored
+            self._report.read += work.read
+            # Two turns of the loop span one poll of the sockets, so what came during a stall joins in.
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)
+
+    async def _reports(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_REPORT_S)
+            for uplink in {uplink for uplink, _ in self.routes.values()}:
+                uplink.send(self._report)
+
+
+class Uplink(Channel[ToWorker]):
+    """The connection to one coordinator."""
+
+    def __init__(self, worker: Worker) -> None:
+        timeout_s = worker.config.link_timeout_s
+        super().__init__(_INBOX, timeout_s=timeout_s, max_message=link.MAX_MESSAGE, max_queue=link.MAX_QUEUE)
+        self._worker = worker
+        self._feeds: dict[int, int] = {}
+
+    def on_open(self) -> None:
+        self.send(self._worker.hello)
+
+    def on_message(self, message: ToWorker) -> None:
+        worker = self._worker
+        match message:
+            case Serve(lane, model) if lane not in self._feeds and model in worker.models:
+                self.frames.max_payload = link.MAX_PAYLOAD
+                feed = self._feeds[lane] = next(worker.feed_ids)
+                worker.routes[feed] = self, lane
+                worker.scorer.attach(feed, worker.models[model])
+                _log.info("attached", to=self.peer, model=model)
+            case Release(lane) if lane in self._feeds:
+                self._release(lane)
+            case Notice(reason):
+                _log.error("not in use", by=self.peer, reason=reason)
+            case _:
+                raise ProtocolError(f"unexpected {message}")
+
+    def on_payload(self, lane: int, payload: bytes) -> None:
+        if lane not in self._feeds:
+            raise ProtocolError(f"a request on lane {lane}, which is not open")
+        self._worker.scorer.receive(self._feeds[lane], payload)
+        self._worker.asked.set()
+
+    def on_close(self, reason: str) -> None:
+        for lane in list(self._feeds):
+            self._release(lane)
+
+    def _release(self, lane: int) -> None:
+        feed = self._feeds.pop(lane)
+        del self._worker.routes[feed]
+        self._worker.scorer.detach(feed)

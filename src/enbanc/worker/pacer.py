@@ -1,0 +1,64 @@
+"""Runs passes one at a time, and makes a tiny model as slow and as fitful as a real server."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from enbanc.config import WorkerConfig
+
+_Result = TypeVar("_Result")
+
+
+class Pacer:
+    """With nothing injected, a pass takes just its real compute time."""
+
+    def __init__(self, config: WorkerConfig) -> None:
+        self._config = config
+        self._random = random.Random(config.stall_seed)
+        self._thread = ThreadPoolExecutor(1, "pass")
+        self._frozen_s = 0.0
+
+    def now(self) -> float:
+        """Seconds on a clock that stands still during a stall."""
+        return time.monotonic() - self._frozen_s
+
+    async def run(self, work: Callable[[], _Result], tokens: int, started: float) -> _Result:
+        """The result of a pass whose `tokens` were fixed at `started`, once the pass has ended."""
+        config = self._config
+        end = started + config.pass_ms / 1e3 + tokens * config.position_us / 1e6
+
+        def paced() -> _Result:
+            result = work()
+            self._sleep_until(end)  # here, because the event loop's timers round to milliseconds
+            return result
+
+        loop = asyncio.get_running_loop()
+        result = await loop.run_in_executor(self._thread, paced)
+        while self.now() < end:  # a stall began just as the thread finished
+            await loop.run_in_executor(self._thread, self._sleep_until, end)
+        if self._random.random() < config.stall_rate:
+            self._freeze()
+        return result
+
+    async def stall_at_random(self) -> None:
+        """Freeze `stalls_per_s` times a second on average, busy or idle."""
+        due = time.monotonic()
+        while self._config.stalls_per_s:
+            due += self._random.expovariate(self._config.stalls_per_s)
+            while (wait := due - time.monotonic()) > 0:
+                await asyncio.sleep(wait)
+            self._freeze()
+            await asyncio.sleep(0)
+
+    def _sleep_until(self, end: float) -> None:
+        while (wait := end - self.now()) > 0:
+            time.sleep(wait)
+
+    def _freeze(self) -> None:
+        """Block the event loop, so that nothing is read, answered or even heartbeaten."""
+        seconds = self._random.uniform(*self._config.stall_ms) / 1e3
+        self._frozen_s += seconds
+        time.sleep(seconds)

@@ -1,0 +1,30 @@
+"""Fixed prefixes whose scores show whether two servers really compute the same model."""
+
+import hashlib
+
+import numpy as np
+
+from enbanc.decoding.arrays import ASK, Batch
+from enbanc.models.base import Model
+from enbanc.wire.link import Offer
+
+_LENGTHS = (1, 2, 3, 5, 13, 24)
+_ENTRIES = 1024
+_HANDLE = 0
+
+
+def offer(model: Model) -> Offer:
+    """Describe `model` to coordinators. Call it before the model serves any session."""
+    vocabulary = model.vocabulary
+    # Low ids are the common tokens, and the short period makes the prefix repeat itself.
+    tokens = (260 + 37 * (np.arange(max(_LENGTHS)) % 11) ** 2) % vocabulary.size
+    asks = np.zeros(len(_LENGTHS), ASK)
+    asks["handle"] = _HANDLE
+    asks["trunk_size"] = asks["branch"] = 1
+    asks["branch_size"] = np.minimum(_LENGTHS, model.context) - 1
+    asks["k"] = min(_ENTRIES, vocabulary.size)
+    asks["top_p"] = 1 << 16
+    lists = model.score(Batch(tokens.astype(np.int32), asks))
+    model.forget(_HANDLE)
+    digest = hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes())
+    return Offer(model.fingerprint, vocabulary, model.context, digest.hexdigest()[:32])
