@@ -1,5 +1,6 @@
 """The pruned search for a list agrees with sorting the whole row."""
 
+import numba
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -10,12 +11,11 @@ from enbanc.decoding.codes import UNIT, WHOLE, code_of, mass_of
 from enbanc.decoding.noise import boost, mix, unrounded_tables
 from enbanc.decoding.nucleus import checked
 from enbanc.decoding.select import select_rows
-from enbanc.jit import kernel
 
 BANNED = np.array([0, 1], np.int32)
 
 
-@kernel
+@numba.njit
 def every_score(row, key, heat):
     return np.array([mass_of(code_of(row[token])) * boost(key, token, heat) for token in range(len(row))])
 

@@ -5,8 +5,11 @@ tables whose entries all lie far from a rounding tie, so no maths library can ch
 """
 
 import hashlib
+from typing import Any
 
 import numpy as np
+from numba import int32, int64, uint32
+from numba.extending import intrinsic
 
 from enbanc.decoding.arrays import F64
 from enbanc.jit import kernel
@@ -16,8 +19,8 @@ STEPS = 4096
 
 
 def unrounded_tables() -> tuple[F64, F64]:
-    cell = np.arange(33 << 10)
-    uniform = np.ldexp(1024.5 + (cell & 1023), (cell >> 10) - 43)
+    cell = np.arange(32 << 10)
+    uniform = np.ldexp(1024.5 + (cell & 1023), (cell >> 10) - 42)
     return -STEPS * np.log2(-np.log1p(-uniform)), np.exp2(23 + np.arange(STEPS) / STEPS)
 
 
@@ -38,14 +41,24 @@ def mix(state: int, value: int) -> int:
     return int(np.int64(x ^ (x >> np.uint64(31))))
 
 
-@kernel
-def draw(position_key: int, token: int) -> np.uint32:
-    """32 uniform bits. Everything stays within 32 bits so that a row of draws vectorises."""
-    u32 = np.uint32
-    x = u32(u32(u32(token) ^ u32(position_key)) * u32(0x9E3779B1))
-    x = u32(u32(x ^ u32(x >> u32(16))) + u32(position_key >> 32))
-    x = u32(x * u32(0x21F0AAAD))
-    return u32(u32(x ^ u32(x >> u32(15))) * u32(0x735A2D97))
+def _draw(_context: Any, _position_key: Any, _token: Any) -> Any:
+    def emit(_context: Any, ir: Any, _signature: Any, arguments: Any) -> Any:
+        key, token = arguments
+        word = token.type
+        low, high = ir.trunc(key, word), ir.trunc(ir.lshr(key, key.type(32)), word)
+        x = ir.add(ir.mul(token, word(0x9E3779B1)), low)
+        x = ir.mul(ir.add(ir.xor(x, ir.lshr(x, word(16))), high), word(0x21F0AAAD))
+        x = ir.mul(ir.xor(x, ir.lshr(x, word(15))), word(0x735A2D97))
+        return ir.lshr(x, word(1))
+
+    return int32(int64, uint32), emit
+
+
+draw = intrinsic(_draw)
+"""31 uniform bits for (position key, token), inside a kernel.
+
+Spelled in LLVM's terms because Numba widens all arithmetic to 64 bits, which halves a sweep's speed.
+"""
 
 
 @kernel

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records
-from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
+from enbanc.decoding.codes import code_of, entry_mass, entry_token
 from enbanc.decoding.noise import boost, draw, mix
 from enbanc.decoding.nucleus import checked, restrict
 from enbanc.jit import kernel
@@ -71,12 +71,10 @@ def nth_largest(values: F64, count: int, n: int) -> float:
 def _sweep(row: F32, key: int, heat: int, bounds: I32, peaks: I32) -> None:
     """Bound log2 of each score, using E >= u, and keep the peak of each column of the bounds."""
     bits = row.view(np.int32)
-    slope = np.float32(heat / UNIT / 128)
-    shift = np.float32((40 - 127 + (127 + 31) * heat / UNIT) * _OCTAVE + _SLACK)
+    shift = np.int32((40 - 127) * _OCTAVE + (127 + 31) * heat + _SLACK)
     for token in range(len(row)):
-        uniform = np.float32(np.int32(draw(key, token) >> np.uint32(1)))
-        noise = slope * np.float32(np.float32(uniform).view(np.int32))
-        bounds[token] = np.int32(np.float32(bits[token] >> 7) - noise + shift)
+        log_uniform = np.float32(draw(key, token)).view(np.int32) >> 17
+        bounds[token] = (bits[token] >> 7) - (np.int32(log_uniform * np.int32(heat)) >> 6) + shift
     peaks[:] = _NOTHING
     for first in range(0, len(bounds), _COLUMNS):
         line = bounds[first : first + _COLUMNS]

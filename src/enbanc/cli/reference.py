@@ -1,0 +1,57 @@
+"""`enbanc reference`: the text that each request must give, computed on this machine alone."""
+
+import functools
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from enbanc import reference
+from enbanc.domain.request import parse_request, resolve
+from enbanc.domain.roster import Roster
+from enbanc.models.base import Model
+from enbanc.models.card import load_tokenizer
+from enbanc.models.firms import load_model
+
+app = typer.Typer()
+
+
+@app.command()
+def main(
+    folder: Annotated[Path, typer.Option("--dir", help="The folder of `enbanc up`.", exists=True)],
+    requests: Annotated[typer.FileBinaryRead, typer.Option(help="One request body a line; - is stdin.")],
+) -> None:
+    """Print the tokens and text of each request, with no drafter, network or store."""
+    load = functools.cache(load_model)
+
+    @functools.cache
+    def panel(name: str) -> tuple[Roster, list[Model], Path]:
+        paths = {path.stem: path for path in folder.glob("rosters/*.json")}
+        if name not in paths:
+            raise ValueError(f"{folder / 'rosters'} holds no roster named {name!r}")
+        roster = msgspec.json.decode(paths[name].read_bytes(), type=Roster)
+        homes = []
+        for member in roster.members:
+            held = sorted((folder / "firms" / member.firm).glob("model*/"))
+            home = next((path for path in held if load(path).fingerprint == member.model), None)
+            if home is None:
+                raise ValueError(f"{folder / 'firms' / member.firm} holds no model {member.model}")
+            homes.append(home)
+        return roster, [load(home) for home in homes], homes[0]
+
+    tokenizer_of = functools.cache(load_tokenizer)
+    for number, line in enumerate(requests.read().removeprefix(b"\xef\xbb\xbf").splitlines(), 1):
+        if not line.strip():
+            continue
+        try:
+            request = parse_request(line)
+            roster, models, home = panel(request.roster or "current")
+            prompt, settings = resolve(request, roster, tokenizer_of(home).encode)
+        except ValueError as error:
+            typer.echo(f"error: {requests.name}, line {number}: {error}", err=True)
+            raise typer.Exit(2) from None
+        result = reference.generate(models, roster, tokenizer_of(home), prompt, settings)
+        sys.stdout.buffer.write(msgspec.json.encode({"tokens": result.tokens, "text": result.text}) + b"\n")
+        sys.stdout.flush()

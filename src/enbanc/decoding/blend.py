@@ -1,0 +1,129 @@
+"""The weighted blend of the firms' lists at one position, and the token that it defines."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import ASK, F32, F64, I32, I64, Lists, Records
+from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
+from enbanc.decoding.noise import boost, mix
+from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
+from enbanc.domain.roster import Roster
+from enbanc.jit import kernel
+
+RENORMALIZE, UNIFORM = range(2)
+
+SPAN = [("start", np.int64), ("count", np.int32), ("cutoff", np.float32)]
+"""The fields that locate one firm's list among the entries. A count of -1 is a list yet to come."""
+
+
+class Blend(NamedTuple):
+    """A roster's constants, and the working memory to blend one position at a time."""
+
+    units: I64
+    banned: I32
+    seat: I32
+    """Each token's place among the candidates, or -1."""
+    tokens: I32
+    sums: I64
+    scores: F64
+
+
+class Sweep(NamedTuple):
+    """What `uniform` needs to search the tokens that no firm listed."""
+
+    row: F32
+    asks: Records
+    lists: Lists
+    scratch: Scratch
+
+
+def new_blend(roster: Roster) -> tuple[Blend, Sweep]:
+    size = roster.vocabulary.size
+    units, banned = np.array(roster.units(), np.int64), np.array(roster.vocabulary.banned, np.int32)
+    seat, tokens = np.full(size, -1, np.int32), np.empty(size, np.int32)
+    asks = np.zeros(1, ASK)
+    asks["k"], asks["top_p"] = 1, UNIT
+    sweep = Sweep(np.empty(size, np.float32), asks, new_lists(asks, size), new_scratch(size))
+    return Blend(units, banned, seat, tokens, np.empty(size, np.int64), np.empty(size)), sweep
+
+
+@kernel
+def tally(blend: Blend, entries: I64, spans: Records, mode: int, key: int, heat: int) -> tuple[int, int, float]:
+    """Rebuild and add up the lists that have come, and score every listed token.
+
+    Returns the number of candidates, the sum that each unlisted token has, and the weighted dropped mass.
+    """
+    units, banned, seat, tokens, sums, scores = blend
+    count, shared, dropped = 0, 0, 0
+    for firm in range(len(spans)):
+        span = spans[firm]
+        if span["count"] < 0:
+            continue
+        start, end = span["start"], span["start"] + span["count"]
+        scale, fill = 1.0, 0
+        if span["cutoff"] > 0:
+            kept = 0
+            for at in range(start, end):
+                kept += entry_mass(entries[at])
+            missing = max(WHOLE - kept, 0)
+            dropped += units[firm] * missing
+            if mode == RENORMALIZE:
+                scale = (kept + missing) / kept
+            else:
+                fill = missing // (len(seat) - len(banned) - span["count"])
+        shared += units[firm] * fill
+        for at in range(start, end):
+            token = entry_token(entries[at])
+            if seat[token] < 0:
+                seat[token], tokens[count], sums[count] = count, token, 0
+                count += 1
+            sums[seat[token]] += units[firm] * (int(entry_mass(entries[at]) * scale) - fill)
+    for at in range(count):
+        seat[tokens[at]] = -1
+        sums[at] += shared
+        scores[at] = sums[at] * boost(key, tokens[at], heat)
+    return count, shared, dropped / WHOLE / units.sum()
+
+
+@kernel
+def leader(tokens: I32, scores: F64, count: int) -> int:
+    """The place of the best candidate, with ties to the lowest token; -1 if there is none."""
+    best = -1
+    for at in range(count):
+        if best < 0 or (scores[at], -tokens[at]) > (scores[best], -tokens[best]):
+            best = at
+    return best
+
+
+@kernel
+def first_allowed(banned: I32) -> int:
+    """The token that a blend of nothing but zeros defines."""
+    token = 0
+    while (banned == token).any():
+        token += 1
+    return token
+
+
+@kernel
+def decide(
+    blend: Blend, sweep: Sweep, entries: I64, spans: Records, mode: int, key: int, position: int, heat: int
+) -> tuple[int, float]:
+    """The token that every firm's list defines at `position`, and the weighted dropped mass."""
+    position_key = mix(key, position)
+    count, shared, dropped = tally(blend, entries, spans, mode, position_key, heat)
+    if shared:
+        # Unlisted tokens all have the same sum, so only the luckiest of them can win.
+        sweep.row[:] = 1
+        for at in range(count):
+            sweep.row[blend.tokens[at]] = 0
+        ask = sweep.asks[0]
+        ask["key"], ask["heat"], ask["trunk_size"] = key, heat, position
+        select_row(sweep.row, ask, blend.banned, sweep.scratch, sweep.lists, 0)
+        if sweep.lists.ends[1]:
+            token = entry_token(sweep.lists.entries[0])
+            blend.tokens[count], blend.scores[count] = token, shared * boost(position_key, token, heat)
+            count += 1
+    if count == 0:
+        return first_allowed(blend.banned), dropped
+    return int(blend.tokens[leader(blend.tokens, blend.scores, count)]), dropped
