@@ -4,6 +4,7 @@ from enbanc.store.accounts import Key, User
 from enbanc.store.base import Store
 from enbanc.store.errors import RosterRetired, StoreError, Unavailable
 from enbanc.store.ledger import Append, Committed, Lease, Receipt
+from enbanc.store.opening import open_store
 from enbanc.store.registry import Coordinator
 from enbanc.store.rosters import RosterRecord
 
@@ -20,4 +21,5 @@ __all__ = [
     "StoreError",
     "Unavailable",
     "User",
+    "open_store",
 ]

@@ -19,11 +19,23 @@ class Batch(NamedTuple):
     rows: Sequence[Sequence[Value]]
 
 
+class Trigger(NamedTuple):
+    """Statements that run, as part of the same write, after each row that meets a condition."""
+
+    name: str
+    after: str
+    when: str
+    body: str
+
+
 class Database(Protocol):
     """Statements use `$1` for arguments and `{name}` for the few words that differ by dialect.
 
-    Both methods return only what is durable, and raise `Unavailable` when the outcome is unknown.
+    Every method returns only what is durable, and raises `Unavailable` when the outcome is unknown.
     """
+
+    async def define(self, statements: Sequence[str | Trigger]) -> None:
+        """Changes the schema, completely or not at all."""
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]: ...
 

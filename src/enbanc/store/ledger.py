@@ -2,12 +2,12 @@
 
 import asyncio
 from collections.abc import Sequence
-from typing import NewType
 
 import msgspec
 import structlog
+from msgspec.structs import astuple
 
-from enbanc.domain.session import FinishReason, Transcript
+from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database
 from enbanc.store.errors import Unavailable
@@ -22,6 +22,7 @@ class Lease(msgspec.Struct, frozen=True):
     session: str
     owner: str | None
     epoch: int
+    roster: str
 
 
 class Append(msgspec.Struct, frozen=True):
@@ -42,8 +43,8 @@ class Append(msgspec.Struct, frozen=True):
     """With `finish_reason`: the session's whole output, for searching."""
 
 
-Committed = NewType("Committed", Append)
-"""An append that is durable. Only `Ledger.append` makes one."""
+class Committed(Append, frozen=True):
+    """An append that is durable. Only `Ledger.append` makes one."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -59,7 +60,7 @@ class Ledger:
 
     async def leases(self) -> list[Lease]:
         """Every open session, oldest first."""
-        rows = await self._database.read("SELECT id, owner, epoch FROM live ORDER BY number")
+        rows = await self._database.read("SELECT id, owner, epoch, roster FROM live ORDER BY number")
         return [Lease(*row) for row in rows]
 
     async def claim(self, owner: str, leases: Sequence[Lease]) -> list[Transcript]:
@@ -95,7 +96,7 @@ class Ledger:
             structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
             saved = await self._settle(appends, batch)
         return Receipt(
-            [Committed(append) for append in appends if append.session in saved],
+            [Committed(*astuple(append)) for append in appends if append.session in saved],
             [append for append in appends if append.session not in saved],
         )
 
@@ -109,13 +110,7 @@ class Ledger:
             except Unavailable:
                 await asyncio.sleep(_RETRY_S)
                 continue
-            return {
-                session.id
-                for session in sessions
-                if session.epoch == (append := by_session[session.id]).epoch
-                and session.count == append.start + len(append.tokens)
-                and append.finish_reason in (None, session.finish_reason)
-            }
+            return {session.id for session in sessions if _reflects(session, by_session[session.id])}
 
 
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
@@ -127,6 +122,15 @@ _APPEND = """
     FROM {batch} WHERE live.id = batch.id AND live.epoch = batch.epoch AND live.count = batch.start
     RETURNING live.id
 """
+
+
+def _reflects(session: Session, append: Append) -> bool:
+    """An epoch has one writer, so nothing else can have brought the session to this point."""
+    return (
+        session.epoch == append.epoch
+        and session.count == append.start + len(append.tokens)
+        and append.finish_reason in (None, session.finish_reason)
+    )
 
 
 def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None, str]:

@@ -22,7 +22,8 @@ class Registry:
         """Registers the coordinator if it is not listed, and counts a beat."""
         await self._database.write(
             """INSERT INTO coordinators (name, address, draining, beats) VALUES ($1, $2, $3, 1)
-               ON CONFLICT (name) DO UPDATE SET address = $2, draining = $3, beats = coordinators.beats + 1""",
+               ON CONFLICT (name)
+               DO UPDATE SET address = $2, draining = $3, beats = coordinators.beats + 1""",
             *(name, address, draining),
         )
 
@@ -40,7 +41,8 @@ class Registry:
 
     async def put(self, name: str, content: bytes) -> None:
         await self._database.write(
-            "INSERT INTO documents (name, content) VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET content = $2",
+            """INSERT INTO documents (name, content) VALUES ($1, $2)
+               ON CONFLICT (name) DO UPDATE SET content = $2""",
             *(name, content),
         )
 

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from enbanc.domain.session import NewSession, Session, Span, Transcript
+from enbanc.domain.session import FinishReason, NewSession, Session, Span, Transcript
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database, Row, Value
 from enbanc.store.errors import RosterRetired
@@ -45,7 +45,7 @@ class Sessions:
         session_id, now = secrets.token_hex(12), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
         if await self._database.write(
-            """INSERT INTO sessions (id, user_id, roster, once, request, matter, words, created_at, first_owner)
+            """INSERT INTO sessions (id, user_id, roster, once, request, matter, words, created_at, owner)
                SELECT $1, $2, id, $4, $5, $6, $7, $8, $9 FROM rosters
                WHERE id = $3 AND retired_at IS NULL {for_share}
                ON CONFLICT DO NOTHING RETURNING 1""",
@@ -65,6 +65,15 @@ class Sessions:
 
     async def get_many(self, sessions: Sequence[str]) -> list[Session]:
         return await self._find("s.id IN (SELECT id FROM {batch})", batch=_ids(sessions))
+
+    async def progress(self, sessions: Sequence[str]) -> dict[str, tuple[int, FinishReason | None]]:
+        """Each session's count of tokens and finish reason: much lighter than `get_many`."""
+        rows = await self._database.read(
+            """SELECT s.id, coalesce(live.count, s.count), s.finish_reason
+               FROM sessions AS s LEFT JOIN live ON live.id = s.id WHERE s.id IN (SELECT id FROM {batch})""",
+            batch=_ids(sessions),
+        )
+        return {session: (count, finish_reason) for session, count, finish_reason in rows}
 
     async def read(self, session: str, after: int = 0) -> Transcript | None:
         """The session and its committed tokens from position `after` on."""

@@ -1,0 +1,151 @@
+"""SQLite as a `Database`: one file that any number of processes on one machine share."""
+
+import asyncio
+import functools
+import socket
+import sys
+import zlib
+from collections import deque
+from collections.abc import Sequence
+from pathlib import Path
+
+from enbanc.store.database import Batch, Row, Trigger, Value
+from enbanc.store.errors import StoreError, Unavailable
+from enbanc.store.sqlite import executor
+from enbanc.store.sqlite.executor import Reply, Statement
+
+_READERS = 2
+_TIMEOUT_S = 30
+_DIALECT = {
+    "blob": "BLOB",
+    "no_bytes": "x''",
+    "serial": "INTEGER PRIMARY KEY AUTOINCREMENT",
+    "for_share": "",
+    "rewritten_often": "WITHOUT ROWID",
+}
+
+
+class SqliteDatabase:
+    def __init__(self, path: Path) -> None:
+        path = path.absolute()
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise StoreError(f"cannot create the folder of {path}: {error.strerror}") from error
+        self._writer = _Child(path, "write")
+        self._readers = [_Child(path, "read") for _ in range(_READERS)]
+
+    async def define(self, statements: Sequence[str | Trigger]) -> None:
+        await self._writer.ask([(_translate(_definition(each)), (), False) for each in statements])
+
+    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        reader = min(self._readers, key=lambda child: len(child.waiting))
+        return await reader.ask(_statements(sql, arguments, batch))
+
+    async def write(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        return await self._writer.ask(_statements(sql, arguments, batch))
+
+    async def close(self) -> None:
+        for child in (*self._readers, self._writer):
+            await child.close()
+
+
+class _Child(asyncio.Protocol):
+    """An executor process, started when needed, which answers requests in order."""
+
+    def __init__(self, path: Path, role: str) -> None:
+        self.waiting: deque[asyncio.Future[Reply]] = deque()
+        self._path = path
+        self._role = role
+        self._received = bytearray()
+        self._starting = asyncio.Lock()
+        self._transport: asyncio.Transport | None = None
+        self._process: asyncio.subprocess.Process | None = None
+        self._closed = False
+
+    async def ask(self, request: Sequence[Statement]) -> Sequence[Row]:
+        transport = self._transport or await self._start()
+        if transport.is_closing():
+            raise Unavailable(f"{self._path}: the SQLite process has ended")
+        transport.write(executor.frame(request))
+        reply = asyncio.get_running_loop().create_future()
+        self.waiting.append(reply)
+        try:
+            async with asyncio.timeout(_TIMEOUT_S):
+                outcome, content = await reply
+        except TimeoutError:
+            raise Unavailable(f"{self._path}: no answer in {_TIMEOUT_S} s") from None
+        if outcome != "rows":
+            raise (Unavailable if outcome == "unavailable" else StoreError)(f"{self._path}: {content}")
+        rows: Sequence[Row] = content
+        return rows
+
+    async def close(self) -> None:
+        async with self._starting:
+            self._closed = True
+        if self._transport:
+            self._transport.close()
+        if self._process:
+            await self._process.wait()
+
+    def data_received(self, data: bytes) -> None:
+        self._received += data
+        for reply in executor.unframe(self._received):
+            self._answer(reply)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self._received.clear()
+        while self.waiting:
+            self._answer(("unavailable", "the SQLite process has ended"))
+
+    def _answer(self, reply: Reply) -> None:
+        if not (future := self.waiting.popleft()).done():
+            future.set_result(reply)
+
+    async def _start(self) -> asyncio.Transport:
+        async with self._starting:
+            if self._closed:
+                raise StoreError("the store is closed")
+            if self._transport is None:
+                self._transport = await self._spawn()
+            return self._transport
+
+    async def _spawn(self) -> asyncio.Transport:
+        ours, theirs = socket.socketpair()
+        command = sys.executable, "-IS", executor.__file__, self._path, self._role
+        try:
+            with theirs:
+                self._process = await asyncio.create_subprocess_exec(
+                    *command, stdin=theirs.fileno(), stdout=theirs.fileno(), start_new_session=True
+                )
+        except OSError as error:
+            ours.close()
+            raise Unavailable(f"cannot start a SQLite process: {error}") from error
+        transport, _ = await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=ours)
+        return transport
+
+
+def _statements(sql: str, arguments: Sequence[Value], batch: Batch | None) -> list[Statement]:
+    if batch is None:
+        return [(_translate(sql), arguments, False)]
+    table = f"batch_{zlib.crc32(batch.columns.encode())}"
+    places = ", ".join("?" for _ in batch.columns.split(","))
+    return [
+        (_translate(f"CREATE TEMP TABLE IF NOT EXISTS {table} ({batch.columns})"), (), False),
+        (f"DELETE FROM {table}", (), False),
+        (f"INSERT INTO {table} VALUES ({places})", batch.rows, True),
+        (_translate(sql, f"{table} AS batch"), arguments, False),
+    ]
+
+
+@functools.lru_cache(256)
+def _translate(sql: str, batch: str = "") -> str:
+    return sql.format(batch=batch, **_DIALECT).replace("$", "?")
+
+
+def _definition(statement: str | Trigger) -> str:
+    if isinstance(statement, str):
+        return statement
+    name, after, when, body = statement
+    return f"CREATE TRIGGER {name} AFTER {after} FOR EACH ROW WHEN {when} BEGIN {body} END"

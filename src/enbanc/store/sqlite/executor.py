@@ -1,0 +1,149 @@
+"""The child process that runs a node's SQLite statements. It needs only the standard library.
+
+Python's sqlite3 gives up the interpreter's lock at every row, so a thread beside a busy event loop
+would crawl while holding the database's write lock. And a node that froze in the middle of a commit
+would stop every other node. A process of its own has neither problem.
+"""
+
+import contextlib
+import fcntl
+import os
+import pickle
+import signal
+import sqlite3
+import struct
+import sys
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+LENGTH = struct.Struct("<I")
+OLDEST_SQLITE = (3, 35)
+
+Statement = tuple[str, Sequence[Any], bool]
+"""SQL, its arguments, and whether they are many rows of arguments."""
+Reply = tuple[str, Any]
+"""("rows", the last statement's rows), ("refused", why) or ("unavailable", why)."""
+
+_TRANSIENT = {"BUSY", "LOCKED", "FULL", "IOERR", "NOMEM", "PROTOCOL"}
+
+
+def frame(message: object) -> bytes:
+    payload = pickle.dumps(message, pickle.HIGHEST_PROTOCOL)
+    return LENGTH.pack(len(payload)) + payload
+
+
+def unframe(buffer: bytearray) -> list[Any]:
+    """Removes the complete messages from the front of the buffer."""
+    messages, at = [], 0
+    while at + LENGTH.size <= len(buffer):
+        end = at + LENGTH.size + LENGTH.unpack_from(buffer, at)[0]
+        if end > len(buffer):
+            break
+        messages.append(pickle.loads(buffer[at + LENGTH.size : end]))
+        at = end
+    del buffer[:at]
+    return messages
+
+
+class Executor:
+    def __init__(self, path: str, *, writes: bool) -> None:
+        if sqlite3.sqlite_version_info < OLDEST_SQLITE:
+            raise sqlite3.NotSupportedError(f"SQLite {sqlite3.sqlite_version} is too old; 3.35 is needed")
+        self._writes = writes
+        self._turns = os.open(f"{path}-lock", os.O_CREAT | os.O_RDWR, 0o600)
+        self._connection = sqlite3.connect(path, timeout=5, isolation_level=None)
+        self._connection.executescript("PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16000")
+        if writes:
+            self._prepare_to_write()
+
+    def _prepare_to_write(self) -> None:
+        with self._turn():
+            self._connection.executescript(
+                """PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+                   PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA wal_autocheckpoint = 4000;
+                   PRAGMA journal_size_limit = 67108864"""
+            )
+            # Recovery after a crash can reveal a commit that never reached the disk. A write flushes it.
+            self._connection.execute("PRAGMA application_id = 0x656E6263")
+
+    def run(self, requests: Sequence[Sequence[Statement]]) -> list[Reply]:
+        """Runs each request atomically. Writes share one transaction, and so one flush."""
+        if not self._writes:
+            return [self._attempt(request) for request in requests]
+        with self._turn():
+            try:
+                self._connection.execute("BEGIN IMMEDIATE")
+                replies = [self._attempt(request) for request in requests]
+                self._connection.execute("COMMIT")
+            finally:
+                self._connection.rollback()
+        return replies
+
+    def close(self) -> None:
+        self._connection.close()
+        os.close(self._turns)
+
+    def _attempt(self, request: Sequence[Statement]) -> Reply:
+        connection = self._connection
+        connection.execute("SAVEPOINT request")
+        try:
+            for sql, arguments, many in request:
+                rows = (connection.executemany if many else connection.execute)(sql, arguments).fetchall()
+            reply: Reply = "rows", rows
+        except (sqlite3.Error, OverflowError, UnicodeError) as error:
+            reply = _failure(error)
+            if reply[0] == "unavailable" or not connection.in_transaction:
+                raise
+            connection.execute("ROLLBACK TO request")
+        connection.execute("RELEASE request")
+        return reply
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[None]:
+        """Writers queue in the kernel. SQLite's own waiting would poll, with sleeps of up to 100 ms."""
+        fcntl.flock(self._turns, fcntl.LOCK_EX)
+        try:
+            yield
+        finally:
+            fcntl.flock(self._turns, fcntl.LOCK_UN)
+
+
+def _failure(error: Exception) -> Reply:
+    code = getattr(error, "sqlite_errorname", "_").split("_")[1]
+    transient = code in _TRANSIENT or isinstance(error, OSError)
+    return "unavailable" if transient else "refused", str(error)
+
+
+def _arrivals() -> Iterator[list[Sequence[Statement]]]:
+    """Yields all the requests that have piled up, until the parent hangs up."""
+    buffer = bytearray()
+    while received := os.read(0, 1 << 18):
+        buffer += received
+        if requests := unframe(buffer):
+            yield requests
+
+
+def serve(path: str, *, writes: bool) -> None:
+    executor = None
+    for requests in _arrivals():
+        try:
+            executor = executor or Executor(path, writes=writes)
+            replies = executor.run(requests)
+        except (sqlite3.Error, OSError) as error:
+            replies = [_failure(error)] * len(requests)
+            if executor:
+                executor.close()
+            executor = None
+        sys.stdout.buffer.write(b"".join(map(frame, replies)))
+        sys.stdout.buffer.flush()
+    if executor:
+        executor.close()
+
+
+if __name__ == "__main__":
+    # The parent may still need the store while it shuts down, so only its exit ends this process.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    os.umask(0o077)
+    serve(sys.argv[1], writes=sys.argv[2] == "write")

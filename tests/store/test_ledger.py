@@ -1,0 +1,144 @@
+"""The contract of appends and ownership, which every database must keep."""
+
+import asyncio
+import random
+
+import pytest
+
+from enbanc.domain.session import Span
+from enbanc.store import Lease, Store, Unavailable, open_store
+from tests.store.samples import FIRMS, ROSTER, accepts, append, create, expected, tokens
+
+
+async def test_tokens_and_provenance_read_back_from_any_position(store: Store) -> None:
+    rng, session = random.Random(1), await create(store)
+    written, rows = [], []
+    while len(written) < 600:
+        new = [rng.randrange(rng.choice([32000, 200000])) for _ in range(rng.randint(1, 30))]
+        top = rng.choice([1, 2, 7, 256])
+        new_rows = [bytes(rng.randrange(top) for _ in range(FIRMS)) for _ in new]
+        assert await accepts(store, append(session, len(written), new, servers=b"".join(new_rows)))
+        written += new
+        rows += new_rows
+    for _ in "open", "ended":
+        for after in [*range(0, len(written), 7), len(written), len(written) + 5]:
+            assert await tokens(store, session, after) == written[after:]
+        spans = await store.sessions.provenance(session.id)
+        assert [span.servers for span in spans for _ in range(span.count)] == rows
+        assert [span.start + span.count for span in spans[:-1]] == [span.start for span in spans[1:]]
+        await store.sessions.cancel(session.id)
+
+
+async def test_provenance_joins_equal_neighbours_across_appends(store: Store) -> None:
+    session = await create(store)
+    await store.ledger.append([append(session, 0, [7, 8])])
+    await store.ledger.append([append(session, 2, [9, 10], servers=bytes([0, 0, 0, 0, 1, 0]))])
+    assert await store.sessions.provenance(session.id) == [Span(0, 3, bytes(3)), Span(3, 1, b"\0\1\0")]
+
+
+async def test_tokens_without_full_provenance_are_not_saved(store: Store) -> None:
+    session = await create(store)
+    for servers in b"", bytes(5):
+        with pytest.raises(ValueError, match="provenance"):
+            await store.ledger.append([append(session, 0, [7, 8], servers=servers)])
+    assert await tokens(store, session) == []
+
+
+async def test_an_append_must_continue_at_the_next_position(store: Store) -> None:
+    session = await create(store)
+    assert await accepts(store, append(session, 0, [7, 8]))
+    for start in 0, 1, 3:
+        assert not await accepts(store, append(session, start, [9, 9]))
+    assert await tokens(store, session) == [7, 8]
+
+
+async def test_a_batch_refuses_only_its_stale_appends(store: Store) -> None:
+    sessions = await asyncio.gather(*(create(store) for _ in range(300)))
+    batch = [append(session, 0, [n], epoch=n % 2) for n, session in enumerate(sessions)]
+    receipt = await store.ledger.append(batch)
+    assert receipt == expected(batch[::2], batch[1::2])
+    progress = await store.sessions.progress([session.id for session in sessions])
+    assert [progress[session.id] for session in sessions] == [(1, None), (0, None)] * 150
+
+
+async def test_a_batch_cannot_name_a_session_twice(store: Store) -> None:
+    session = await create(store)
+    with pytest.raises(ValueError, match="at most one"):
+        await store.ledger.append([append(session, 0, [1]), append(session, 0, [2])])
+
+
+async def test_finishing_is_part_of_the_last_append_and_final(store: Store) -> None:
+    session = await create(store)
+    assert await accepts(store, append(session, 0, [7], dropped=0.25))
+    assert await accepts(store, append(session, 1, [8], dropped=0.5, finish_reason="length"))
+    assert not await accepts(store, append(session, 2, [9]))
+    ended = await store.sessions.cancel(session.id)
+    assert (ended.state, ended.finish_reason, ended.count, ended.dropped) == ("finished", "length", 2, 0.75)
+    assert await store.ledger.leases() == []
+
+
+async def test_a_session_can_fail_without_a_token(store: Store) -> None:
+    session = await create(store)
+    assert await accepts(store, append(session, 0, [], finish_reason="failed", failure="cap too low"))
+    failed = await store.sessions.get(session.id)
+    assert (failed.state, failed.failure, failed.count) == ("failed", "cap too low", 0)
+
+
+async def test_a_claim_fences_off_the_old_owner(store: Store) -> None:
+    session = await create(store)
+    await store.ledger.append([append(session, 0, [7, 8])])
+    leases = await store.ledger.leases()
+    assert leases == [Lease(session.id, "first", 0, ROSTER.id)]
+    [claimed] = await store.ledger.claim("second", leases)
+    assert (claimed.session.owner, claimed.session.epoch, claimed.tokens) == ("second", 1, [7, 8])
+    assert not await accepts(store, append(session, 2, [666]))
+    assert await accepts(store, append(session, 2, [9], epoch=1))
+    assert await store.ledger.claim("third", leases) == []
+
+
+async def test_racing_claims_give_each_session_one_owner(store: Store, address: str) -> None:
+    sessions = await asyncio.gather(*(create(store) for _ in range(50)))
+    leases = await store.ledger.leases()
+    async with await open_store(address) as other:
+        won = await asyncio.gather(store.ledger.claim("a", leases), other.ledger.claim("b", leases[::-1]))
+    assert sorted(each.session.id for each in won[0] + won[1]) == sorted(each.id for each in sessions)
+
+
+async def test_a_cancel_that_races_appends_keeps_exactly_what_was_acknowledged(
+    store: Store, address: str
+) -> None:
+    session, count = await create(store), 0
+    async with await open_store(address) as gateway:
+        cancelling = None
+        while await accepts(store, append(session, count, [count])):
+            count += 1
+            if count == 5:
+                cancelling = asyncio.create_task(gateway.sessions.cancel(session.id))
+        assert cancelling is not None
+        assert (await cancelling).count == count
+    assert await tokens(store, session) == list(range(count))
+
+
+@pytest.mark.parametrize("took_effect", [False, True])
+async def test_an_unknown_outcome_is_settled_and_never_doubled(
+    store: Store, monkeypatch: pytest.MonkeyPatch, took_effect: bool
+) -> None:
+    going, ending, stale = [await create(store) for _ in range(3)]
+    write, failures = store.database.write, iter([True, True])
+
+    async def flaky(sql, *arguments, batch=None):
+        if next(failures, False):
+            if took_effect:
+                await write(sql, *arguments, batch=batch)
+            raise Unavailable("connection lost")
+        return await write(sql, *arguments, batch=batch)
+
+    monkeypatch.setattr(store.database, "write", flaky)
+    batch = [
+        append(going, 0, [7]),
+        append(ending, 0, [8], finish_reason="stop"),
+        append(stale, 0, [9], epoch=4),
+    ]
+    receipt = await store.ledger.append(batch)
+    assert receipt == expected(batch[:2], batch[2:])
+    assert [await tokens(store, session) for session in (going, ending, stale)] == [[7], [8], []]
