@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from collections import Counter
 from collections.abc import Callable
 
 import msgspec
@@ -12,7 +13,7 @@ from enbanc.wire import link
 from enbanc.wire.channel import Channel
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.feed import SILENCE_S, ServerStatus
-from enbanc.wire.frames import LANES, frame
+from enbanc.wire.frames import LANES
 from enbanc.wire.link import FromWorker, Hello, Notice, Release, Report, Serve
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
@@ -31,6 +32,14 @@ class Links:
         self.servers: dict[tuple[str, int], Downlink] = {}
         self.ids = itertools.count()
         self._probes: dict[str, str] = {}
+        self._past: Counter[str] = Counter()
+
+    def counters(self) -> Counter[str]:
+        """The sum of all engines' counters, those of drained rosters included."""
+        total = self._past.copy()
+        for panel in self.panels.values():
+            total.update(panel.engine.counters)
+        return total
 
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
@@ -38,7 +47,7 @@ class Links:
             server.review()
 
     def remove(self, roster: str) -> None:
-        del self.panels[roster]
+        self._past.update(self.panels.pop(roster).engine.counters)
         for server in list(self.servers.values()):
             server.review()
 

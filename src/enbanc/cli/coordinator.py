@@ -1,0 +1,39 @@
+"""`enbanc coordinator`."""
+
+import asyncio
+from pathlib import Path
+
+import typer
+
+from enbanc import log
+from enbanc.cli.node import configured, serve
+from enbanc.config import ConfigError, CoordinatorConfig
+from enbanc.coordinator.engine import warm
+from enbanc.coordinator.node import Coordinator
+from enbanc.models.card import ModelError
+from enbanc.models.drafters import load_drafter
+from enbanc.store import StoreError, open_store
+
+app = typer.Typer()
+
+
+@app.command()
+@configured(CoordinatorConfig)
+def coordinator(config: CoordinatorConfig) -> None:
+    """Draft, collect the firms' scores, blend and commit."""
+    log.configure(config.name)
+    try:
+        drafter = load_drafter(Path(config.drafter)) if config.drafter else None
+    except ModelError as error:
+        raise ConfigError(f"drafter: {error}") from None
+    warm()
+
+    async def run(stop: asyncio.Event) -> None:
+        try:
+            store = await open_store(config.store)
+        except StoreError as error:
+            raise ConfigError(f"store: {error}") from None
+        async with store:
+            await Coordinator(config, store, drafter).run(stop)
+
+    serve(run)

@@ -1,0 +1,163 @@
+"""The sessions that a coordinator is writing. No clock, socket or await.
+
+    decided by the engine -> cut at the session's end -> unsaved -> in one append -> acknowledged
+
+Deciding never waits for the store. A session has at most one append out at a time, and whatever is
+decided meanwhile goes into its next one.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from enbanc.coordinator.engine import Decided, Halted
+from enbanc.coordinator.panel import Panel
+from enbanc.domain.session import FinishReason, Session, Transcript
+from enbanc.domain.settings import RULE
+from enbanc.domain.text import TextStream
+from enbanc.store import Append, Receipt
+from enbanc.wire.feed import Commit
+
+RETRY_S = 5.0
+"""How long a session rests after a firm contradicted itself."""
+
+_FAILURES = {
+    "disclosure_cap": "{firm} discloses too few scores for this session's settings",
+    "audit_refused": "{firm} does not answer audits",
+}
+
+
+@dataclass(slots=True, eq=False)
+class _Draft:
+    """One session's output, of which `tokens[:sent]` has been handed to the store."""
+
+    session: Session
+    panel: Panel
+    started: float
+    stream: TextStream
+    tokens: list[int]
+    text: list[str]
+    sent: int
+    servers: bytearray = field(default_factory=bytearray)
+    dropped: float = 0.0
+    finish_reason: FinishReason | None = None
+    failure: str | None = None
+
+
+class Sessions:
+    def __init__(self) -> None:
+        self.held: dict[str, _Draft] = {}
+        self.unsaved: dict[str, _Draft] = {}
+        self.counters = dict.fromkeys(("opened", "finished", "committed", "commits", "refused", "halted"), 0)
+        self._resting: dict[str, tuple[float, str]] = {}
+
+    @property
+    def paused(self) -> dict[str, list[str]]:
+        return {session: [firm] for session, (_, firm) in self._resting.items()}
+
+    def epochs(self) -> dict[str, int]:
+        return {name: draft.session.epoch for name, draft in self.held.items()}
+
+    def adopt(self, transcript: Transcript, panel: Panel, started: float) -> None:
+        """Carry on from the last committed token of a session that the store says is ours."""
+        session, tokens = transcript.session, list(transcript.tokens)
+        if (held := self.held.get(session.id)) and held.session.epoch >= session.epoch:
+            return
+        self.drop([session.id])
+        stream = TextStream(panel.tokenizer, session.prompt, session.settings)
+        draft = _Draft(session, panel, started, stream, tokens, [stream.feed(tokens).text], len(tokens))
+        self.held[session.id] = draft
+        self.counters["opened"] += 1
+        if session.settings.rule == RULE:
+            self._open(draft)
+        else:
+            self._end(draft, "failed", f"this version cannot follow decoding rule {session.settings.rule}")
+
+    def drop(self, sessions: Iterable[str]) -> None:
+        """Forget sessions and all their unsaved work."""
+        for session in sessions:
+            if draft := self.held.pop(session, None):
+                draft.panel.engine.close(session)
+                self.unsaved.pop(session, None)
+                self._resting.pop(session, None)
+
+    def decided(self, decided: Decided) -> None:
+        draft = self.held.get(decided.session)
+        if draft is None or draft.finish_reason:
+            return
+        tokens = decided.tokens
+        if decided.start != len(draft.tokens):
+            raise AssertionError(f"tokens decided at {decided.start}, after {len(draft.tokens)}")
+        taken, text = draft.stream.feed(tokens)
+        draft.tokens += tokens[:taken]
+        draft.text.append(text)
+        draft.servers += decided.servers[: taken * len(draft.panel.firms)]
+        draft.dropped += sum(decided.dropped[:taken])
+        self.unsaved[decided.session] = draft
+        if draft.stream.finish_reason:
+            self._end(draft, draft.stream.finish_reason)
+
+    def halted(self, halted: Halted, now: float) -> None:
+        draft = self.held.get(halted.session)
+        if draft is None or draft.finish_reason:
+            return
+        self.counters["halted"] += 1
+        firm = draft.panel.firms[halted.firm]
+        if halted.reason == "contradiction":
+            self._resting[halted.session] = now + RETRY_S, firm
+        else:
+            self._end(draft, "failed", _FAILURES[halted.reason].format(firm=firm))
+
+    def tick(self, now: float) -> None:
+        for session, (until, _) in list(self._resting.items()):
+            if now >= until:
+                del self._resting[session]
+                self._open(self.held[session])
+
+    def appends(self) -> list[Append]:
+        """Everything unsaved, as one batch. Pass its receipt to `saved` before asking again."""
+        appends = []
+        for name, draft in self.unsaved.items():
+            text = "".join(draft.text) + draft.stream.held if draft.finish_reason else ""
+            start, draft.sent = draft.sent, len(draft.tokens)
+            appends.append(
+                Append(
+                    session=name,
+                    epoch=draft.session.epoch,
+                    start=start,
+                    tokens=draft.tokens[start:],
+                    servers=bytes(draft.servers),
+                    dropped=draft.dropped,
+                    finish_reason=draft.finish_reason,
+                    failure=draft.failure,
+                    text=text,
+                )
+            )
+            draft.servers.clear()
+            draft.dropped = 0.0
+        self.unsaved.clear()
+        return appends
+
+    def saved(self, receipt: Receipt) -> list[Commit]:
+        """What clients may now be told. It comes from the store's receipt and from nowhere else."""
+        ended = [append for append in receipt.committed if append.finish_reason]
+        for append in (*ended, *receipt.refused):
+            if (draft := self.held.get(append.session)) and draft.session.epoch == append.epoch:
+                self.drop([append.session])
+        self.counters["commits"] += 1
+        self.counters["committed"] += sum(len(append.tokens) for append in receipt.committed)
+        self.counters["finished"] += len(ended)
+        self.counters["refused"] += len(receipt.refused)
+        return [
+            Commit(append.session, append.start, append.tokens, append.finish_reason is not None)
+            for append in receipt.committed
+        ]
+
+    def _open(self, draft: _Draft) -> None:
+        session, tokens = draft.session, draft.tokens
+        engine = draft.panel.engine
+        engine.open(session.id, session.prompt + tokens, len(tokens), session.settings, draft.started)
+
+    def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
+        draft.finish_reason, draft.failure = reason, failure
+        draft.panel.engine.close(draft.session.id)
+        self.unsaved[draft.session.id] = draft
