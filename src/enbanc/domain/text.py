@@ -72,7 +72,7 @@ class TextStream:
         return self._decoder.decode(data)
 
     def _until_stop(self, tokens: Sequence[int]) -> Fed:
-        released = []
+        released: list[str] = []
         for taken, token in enumerate(tokens, 1):
             text = self._doubtful + self._decode([token])
             if matches := [text.index(stop) for stop in self._stops if stop in text]:

@@ -21,6 +21,8 @@ class Card(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     backend: str
     vocabulary: Vocabulary
     context: int
+    checksum: str = ""
+    """Of the files, where the back end keeps one."""
 
 
 def read_card(folder: Path) -> Card:

@@ -1,0 +1,1 @@
+"""The n-gram back end, which the stand-ins and `enbanc train` use."""

@@ -1,0 +1,89 @@
+"""An n-gram model on disk: a card, a tokenizer and five little-endian arrays."""
+
+import hashlib
+import mmap
+import os
+import shutil
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from enbanc.decoding.arrays import F32, Records
+from enbanc.domain.roster import Vocabulary
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.models.card import TOKENIZER, Card, ModelError, write_card
+from enbanc.models.ngram.estimate import Base
+from enbanc.models.ngram.table import ENTRY, SLOT, Table
+
+BACKEND = "ngram"
+CONTEXT = 32768
+ARITHMETIC = 1
+"""Part of the fingerprint. It goes up whenever the same files would give other probabilities."""
+
+
+class Arrays(NamedTuple):
+    """Each is the file of that name. The first three are the public base."""
+
+    unigram: F32
+    public_slots: Records
+    public_entries: Records
+    own_slots: Records
+    own_entries: Records
+
+
+_DTYPES: tuple[np.dtype[Any], ...] = (np.dtype("<f4"), SLOT, ENTRY, SLOT, ENTRY)
+_BASE, _OWN = Arrays._fields[:3], Arrays._fields[3:]
+
+
+def write_model(folder: Path, tokenizer: Tokenizer, base: Base, own: Table) -> None:
+    folder.mkdir(parents=True)
+    (folder / TOKENIZER).write_bytes(tokenizer.to_bytes())
+    for name, array in zip(_BASE, (base.unigram, *base.table), strict=True):
+        (folder / name).write_bytes(array.tobytes())
+    _finish(folder, tokenizer.vocabulary, own)
+
+
+def write_adapted(folder: Path, source: Path, vocabulary: Vocabulary, own: Table) -> None:
+    """Write a model with the base of the one in `source`. On one disk the two share the base's pages."""
+    folder.mkdir(parents=True)
+    for name in (TOKENIZER, *_BASE):
+        try:
+            os.link(source / name, folder / name)
+        except OSError:
+            shutil.copyfile(source / name, folder / name)
+    _finish(folder, vocabulary, own)
+
+
+def read_arrays(folder: Path, card: Card) -> tuple[Arrays, str]:
+    """Map the model into memory, and return it with its fingerprint."""
+    files = _map_files(folder)
+    checksum = _checksum(files, card.vocabulary)
+    if checksum != card.checksum:
+        raise ModelError(f"the files in {folder} do not match its checksum: copy or build the model again")
+    arrays: list[Any] = [np.frombuffer(file, dtype) for file, dtype in zip(files, _DTYPES, strict=True)]
+    return Arrays(*arrays), hashlib.sha256(f"{BACKEND} {ARITHMETIC} {checksum}".encode()).hexdigest()[:16]
+
+
+def _finish(folder: Path, vocabulary: Vocabulary, own: Table) -> None:
+    for name, array in zip(_OWN, own, strict=True):
+        (folder / name).write_bytes(array.tobytes())
+    write_card(folder, Card(BACKEND, vocabulary, CONTEXT, _checksum(_map_files(folder), vocabulary)))
+
+
+def _map_files(folder: Path) -> list[mmap.mmap | bytes]:
+    files: list[mmap.mmap | bytes] = []
+    for path in (folder / name for name in Arrays._fields):
+        try:
+            with path.open("rb") as file:
+                empty = path.stat().st_size == 0
+                files.append(b"" if empty else mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        except OSError as error:
+            raise ModelError(f"cannot read {path} ({error.strerror}): copy the model again") from None
+    return files
+
+
+def _checksum(files: list[mmap.mmap | bytes], vocabulary: Vocabulary) -> str:
+    digests = [hashlib.sha256(file).digest() for file in files]
+    return hashlib.sha256(b"".join([*digests, msgspec.json.encode(vocabulary)])).hexdigest()

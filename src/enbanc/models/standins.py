@@ -1,0 +1,143 @@
+"""Builds the stand-in models on first use, and keeps them in the cache.
+
+The tokenizer is Mistral 7B's (Mistral AI, Apache-2.0), read from the package `mistral-common`.
+Only building needs that package and the corpus; a built folder stands alone.
+"""
+
+import fcntl
+import functools
+import importlib.metadata
+import os
+import shutil
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from enbanc.decoding.arrays import I32
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.jit import cache_home
+from enbanc.models import corpus
+from enbanc.models.card import TOKENIZER, ModelError
+from enbanc.models.ngram.estimate import kneser_ney, witten_bell
+from enbanc.models.ngram.folder import write_adapted, write_model
+from enbanc.models.ngram.table import ORDER, hashed
+
+RECIPE = 1
+"""Names the cache's folder. It goes up whenever a build would give other bytes."""
+
+Progress = Callable[[str, int, int], None]
+"""Called with a stage's label, the steps done and the steps in all."""
+
+_RELEASES = {"licensedcode-data": "33.0.0", "mistral-common": "1.13.1"}
+_HELD_OUT, _PRIVATE, _PUBLIC, _DRAFTER = "held-out.json", "private.msgpack", "public", "drafter"
+
+
+class Standins(NamedTuple):
+    firms: list[Path]
+    drafter: Path
+    tokenizer: Path
+
+
+def _quiet(label: str, done: int, total: int) -> None:
+    pass
+
+
+@functools.cache
+def standin_tokenizer() -> Tokenizer:
+    path = _packaged("mistral-common", "mistral_common/data/tokenizer.model.v1")
+    return Tokenizer.from_bytes(path.read_bytes())
+
+
+def held_out_documents(progress: Progress | None = None) -> list[str]:
+    """Texts that no stand-in was trained on, nor on any near-copy of them."""
+    return msgspec.json.decode((_common(progress or _quiet) / _HELD_OUT).read_bytes(), type=list[str])
+
+
+def public_model(progress: Progress | None = None) -> Path:
+    """The public 4-gram, which every firm's stand-in adapts."""
+    return _common(progress or _quiet) / _PUBLIC
+
+
+def build_standins(firms: int, progress: Progress | None = None) -> Standins:
+    """The folders of `firms` firms and of the drafter. Several processes may call this at once."""
+    report = progress or _quiet
+    common = _common(report)
+    names = [f"firm-{firm:02d}" for firm in range(firms)]
+    home = _once(f"{firms}-firms", lambda folder: _build_firms(folder, common, names, report))
+    return Standins([home / name for name in names], common / _DRAFTER, common / _DRAFTER / TOKENIZER)
+
+
+def _common(progress: Progress) -> Path:
+    return _once("common", lambda folder: _build_common(folder, progress))
+
+
+def _build_common(folder: Path, progress: Progress) -> None:
+    tokenizer = standin_tokenizer()
+    documents = corpus.read_licences(_packaged("licensedcode-data", "licensedcode/data/licenses"))
+    tokens: list[I32] = []
+    with ThreadPoolExecutor(8) as pool:
+        for encoded in pool.map(tokenizer.encode, [document.text for document in documents]):
+            tokens.append(np.array(encoded[1:], np.int32))
+            progress("Reading legal text", len(tokens), len(documents))
+
+    progress("Training on public text", 0, 3)
+    split = corpus.split(documents, tokens)
+    private = [(documents[index].owner, tokens[index].tobytes()) for index in split.private]
+    (folder / _PRIVATE).write_bytes(msgspec.msgpack.encode(private))
+    (folder / _HELD_OUT).write_bytes(msgspec.json.encode([documents[index].text for index in split.held_out]))
+    progress("Training on public text", 1, 3)
+    public = [tokens[index] for index in split.public]
+    for done, (name, order) in enumerate([(_PUBLIC, ORDER), (_DRAFTER, ORDER - 1)], 2):
+        write_model(folder / name, tokenizer, kneser_ney(public, order, tokenizer.vocabulary), hashed([]))
+        progress("Training on public text", done, 3)
+
+
+def _build_firms(folder: Path, common: Path, names: list[str], progress: Progress) -> None:
+    private = msgspec.msgpack.decode((common / _PRIVATE).read_bytes(), type=list[tuple[str, bytes]])
+    hands = corpus.deal([(owner, np.frombuffer(tokens, np.int32)) for owner, tokens in private], len(names))
+    vocabulary = standin_tokenizer().vocabulary
+    for done, (name, hand) in enumerate(zip(names, hands, strict=True), 1):
+        write_adapted(folder / name, common / _PUBLIC, vocabulary, witten_bell(hand, vocabulary))
+        progress("Training the firms", done, len(names))
+
+
+def _once(name: str, build: Callable[[Path], None]) -> Path:
+    """The cache's folder `name`. It appears whole or not at all, also after a power cut."""
+    home = cache_home() / f"standins-{RECIPE}"
+    folder, partial = home / name, home / f"{name}.partial"
+    if folder.is_dir():
+        return folder
+    home.mkdir(parents=True, exist_ok=True)
+    with (home / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not folder.is_dir():
+            shutil.rmtree(partial, ignore_errors=True)
+            partial.mkdir()
+            build(partial)
+            _sync(partial)
+            partial.rename(folder)
+    return folder
+
+
+def _sync(folder: Path) -> None:
+    for path in folder.rglob("*"):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def _packaged(package: str, path: str) -> Path:
+    fix = "install enbanc with its `standins` extra"
+    try:
+        installed = importlib.metadata.distribution(package)
+    except importlib.metadata.PackageNotFoundError:
+        raise ModelError(f"building the stand-ins needs the package {package}: {fix}") from None
+    if installed.version != _RELEASES[package]:
+        raise ModelError(f"the stand-ins need {package} {_RELEASES[package]}, not {installed.version}: {fix}")
+    return Path(str(installed.locate_file(path)))
