@@ -39,13 +39,12 @@ class RequestError(ValueError):
         self.code = code
 
 
-class Limits(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Limits(msgspec.Struct, frozen=True, kw_only=True):
     """The operator's caps on one session."""
 
-    prompt_tokens: Annotated[int, Meta(ge=1)] = 16_384
-    output_tokens: Annotated[int, Meta(ge=1)] = 8_192
-    k: Annotated[int, Meta(ge=1)] | None = None
-    """None allows the whole vocabulary."""
+    prompt_tokens: int
+    output_tokens: int
+    k: int
 
 
 class SessionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -75,14 +74,16 @@ def resolve(
 
     Without `limits`, only the roster's own context and vocabulary bound the request.
     """
-    limits = limits or Limits(prompt_tokens=roster.context, output_tokens=roster.context)
+    limits = limits or Limits(
+        prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
+    )
     prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
     longest = min(limits.prompt_tokens, roster.context - 1)
     if len(prompt) > longest:
         message = f"prompt has {len(prompt):,} tokens; the limit is {longest:,}"
         raise RequestError(message, "prompt", "context_length_exceeded")
     room = min(limits.output_tokens, roster.context - len(prompt))
-    widest = min(limits.k or roster.vocabulary.size, roster.vocabulary.size)
+    widest = min(limits.k, roster.vocabulary.size)
     return prompt, Settings(
         seed=secrets.randbelow(MAX_SEED + 1) if request.seed is None else request.seed,
         max_tokens=_capped("max_tokens", request.max_tokens, _DEFAULTS.max_tokens, room),

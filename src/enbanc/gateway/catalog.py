@@ -1,0 +1,55 @@
+"""Rosters and their tokenizers. Neither ever changes, so each is loaded once."""
+
+import asyncio
+
+import msgspec
+
+from enbanc.domain.roster import Roster
+from enbanc.domain.session import Session
+from enbanc.domain.text import TextStream
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.gateway.replies import ApiError
+from enbanc.store import Store, StoreError
+
+
+class Entry(msgspec.Struct, frozen=True):
+    id: str
+    roster: Roster
+    tokenizer: Tokenizer
+
+
+class Catalog:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._entries: dict[str, Entry] = {}
+        self._tokenizers: dict[str, Tokenizer] = {}
+        self._loading = asyncio.Lock()
+
+    async def current(self) -> Entry:
+        """The roster that a new session gets."""
+        roster = await self._store.rosters.current()
+        if roster is None:
+            raise ApiError(503, "no_roster", "the operator has not set up a roster yet", retry_after=30)
+        return await self.get(roster.id)
+
+    async def get(self, roster_id: str) -> Entry:
+        if roster_id not in self._entries:
+            async with self._loading:
+                if roster_id not in self._entries:
+                    self._entries[roster_id] = await self._load(roster_id)
+        return self._entries[roster_id]
+
+    async def text_stream(self, session: Session) -> TextStream:
+        return TextStream((await self.get(session.roster)).tokenizer, session.prompt, session.settings)
+
+    async def _load(self, roster_id: str) -> Entry:
+        roster = await self._store.rosters.get(roster_id)
+        if roster is None:
+            raise StoreError(f"roster {roster_id} is not in the store")
+        fingerprint = roster.vocabulary.tokenizer
+        if fingerprint not in self._tokenizers:
+            blob = await self._store.rosters.tokenizer(fingerprint)
+            if blob is None:
+                raise StoreError(f"tokenizer {fingerprint} is not in the store")
+            self._tokenizers[fingerprint] = await asyncio.to_thread(Tokenizer.from_bytes, blob)
+        return Entry(roster_id, roster, self._tokenizers[fingerprint])

@@ -1,0 +1,73 @@
+"""What a gateway knows of the coordinators: where they are, and which firms they lack."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import NoReturn
+
+from enbanc.domain.session import Session
+from enbanc.gateway.catalog import Catalog
+from enbanc.gateway.hub import Hub
+from enbanc.gateway.replies import ApiError
+from enbanc.store import Store, StoreError
+from enbanc.wire.feeds import Feeds
+
+_POLL_S = 0.25
+_RESTART_S = 10.0
+"""How long a new session waits for any coordinator at all. A restart takes less."""
+
+
+class Coordinators:
+    def __init__(self, store: Store, catalog: Catalog, hub: Hub) -> None:
+        self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all)
+        self._store = store
+        self._catalog = catalog
+        self._hub = hub
+        self._roster = ""
+        self._lacking: object = None
+        self._changed = asyncio.Event()
+
+    @property
+    def able(self) -> int:
+        """How many coordinators could start a session on the current roster now."""
+        return sum(status.absent.get(self._roster) == [] for status in self.feeds.statuses)
+
+    def waiting_for(self, session: Session) -> list[str]:
+        return self.feeds.waiting_for(session.id, session.roster) if session.open else []
+
+    async def choose(self, roster: str, patience_s: float) -> str:
+        """The owner for a new session, once every firm of its roster can answer."""
+        await self._until(lambda: self.feeds.absent(roster) is not None, _RESTART_S)
+        await self._until(lambda: self.feeds.absent(roster) == [], patience_s)
+        if firms := self.feeds.absent(roster):
+            message = f"every firm must answer, and there is no answer from {', '.join(firms)}"
+            raise ApiError(503, "firm_unavailable", message, retry_after=5)
+        owner = self.feeds.choose(roster)
+        if owner is None:
+            raise ApiError(503, "coordinator_unavailable", "no coordinator is running", retry_after=5)
+        return owner
+
+    async def discover(self) -> NoReturn:
+        """Follow whichever coordinators the store lists. While it is away, keep those already known."""
+        try:
+            while True:
+                with contextlib.suppress(StoreError, ApiError):
+                    self.feeds.follow(found.address for found in await self._store.registry.coordinators())
+                    self._roster = (await self._catalog.current()).id
+                await asyncio.sleep(_POLL_S)
+        finally:
+            await self.feeds.close()
+
+    async def _until(self, condition: Callable[[], bool], timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    self._changed.clear()
+                    await self._changed.wait()
+
+    def _on_status(self) -> None:
+        self._changed.set()
+        lacking = [(status.silent, status.paused) for status in self.feeds.statuses]
+        if lacking != self._lacking:
+            self._lacking = lacking
+            self._hub.wake_all()

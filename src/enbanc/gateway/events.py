@@ -1,0 +1,82 @@
+"""What one reader of a session is told, whichever protocol carries it."""
+
+import time
+from collections.abc import AsyncGenerator
+
+import msgspec
+
+from enbanc.domain.session import FinishReason, Session
+from enbanc.domain.text import TextStream
+from enbanc.gateway.hub import Tail
+from enbanc.wire.feeds import Feeds
+
+_MOST_TOKENS = 1024
+"""In one event, so that a backlog makes no line too long for a client's buffer."""
+
+
+class Commit(msgspec.Struct, gc=False):
+    """Durable tokens, from output position `start` on, and the text that they release."""
+
+    start: int
+    tokens: list[int]
+    text: str
+
+
+class Paused(msgspec.Struct):
+    waiting_for: list[str]
+
+
+class Resumed(msgspec.Struct):
+    pass
+
+
+class Done(msgspec.Struct, omit_defaults=True):
+    finish_reason: FinishReason
+    count: int
+    text: str
+    """The text that was still held back."""
+    error: str | None = None
+
+
+class Heartbeat:
+    """There has been nothing to say for a while."""
+
+
+Event = Commit | Paused | Resumed | Done | Heartbeat
+
+
+async def events(
+    session: Session, tail: Tail, text: TextStream, feeds: Feeds, after: int, heartbeat_s: float
+) -> AsyncGenerator[Event, None]:
+    """The session from output token `after` to its end.
+
+    Nothing is queued for the reader: whatever was committed while it was busy is one event.
+    """
+    said: list[str] = []
+    spoke_at = time.monotonic()
+    while True:
+        if text.count < after:
+            text.feed(tail.tokens[text.count : after])
+        start = text.count
+        fresh = [] if text.finish_reason else tail.tokens[start : start + _MOST_TOKENS]
+        finish_reason = text.finish_reason or tail.finish_reason
+        waiting = [] if finish_reason else feeds.waiting_for(session.id, session.roster)
+        # A coordinator that has just started names no firm yet, which is no reason to say resumed.
+        if said and not waiting and (fresh or feeds.absent(session.roster) == []):
+            said = []
+            yield Resumed()
+        elif fresh:
+            taken, released = text.feed(fresh)
+            yield Commit(start, fresh[:taken], released)
+        elif finish_reason:
+            yield Done(finish_reason, start, text.held, tail.failure)
+            return
+        elif waiting and waiting != said:
+            said = waiting
+            yield Paused(waiting)
+        elif time.monotonic() - spoke_at >= heartbeat_s:
+            yield Heartbeat()
+        else:
+            await tail.wait()
+            continue
+        spoke_at = time.monotonic()

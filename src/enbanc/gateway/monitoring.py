@@ -1,0 +1,23 @@
+"""The routes that monitors ask."""
+
+from aiohttp import web
+from prometheus_client import generate_latest
+
+from enbanc.gateway.context import GATEWAY, caller
+from enbanc.gateway.replies import reply
+
+routes = web.RouteTableDef()
+
+
+@routes.get("/health")
+async def health(request: web.Request) -> web.Response:
+    """Answers from memory, so that it tells of this process alone. `ready` tells of the rest."""
+    able = request.app[GATEWAY].coordinators.able
+    return reply({"status": "ok", "ready": able > 0, "coordinators": able})
+
+
+@routes.get("/metrics")
+async def metrics(request: web.Request) -> web.Response:
+    await caller(request)
+    text = generate_latest(request.app[GATEWAY].metrics.registry)
+    return web.Response(body=text, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})

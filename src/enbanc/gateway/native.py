@@ -1,0 +1,92 @@
+"""The routes under /v1/sessions."""
+
+import secrets
+
+import msgspec
+from aiohttp import web
+
+from enbanc.domain.request import RequestError, SessionRequest
+from enbanc.domain.session import Transcript
+from enbanc.gateway import sse, views
+from enbanc.gateway.context import GATEWAY, Gateway, body, caller, whole_number
+from enbanc.gateway.events import Commit, Event, Heartbeat
+from enbanc.gateway.replies import reply
+
+routes = web.RouteTableDef()
+
+_SESSION = "/v1/sessions/{id:[0-9A-Za-z_-]+}"
+_ONCE = web.RequestKey("once", str)
+_MAX_KEY_LENGTH = 255
+_encode = msgspec.json.Encoder().encode
+
+
+@routes.post("/v1/sessions")
+async def create(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    key = request.headers.get("Idempotency-Key")
+    if key is not None and not 1 <= len(key) <= _MAX_KEY_LENGTH:
+        raise RequestError(f"Idempotency-Key must have 1 to {_MAX_KEY_LENGTH} characters", "Idempotency-Key")
+    # The handler runs again if the store's answer is lost, so even a request with no key needs one.
+    once = request.setdefault(_ONCE, key or secrets.token_hex(16))
+    session, created = await gateway.sessions.start(user, await body(request, SessionRequest), once)
+    transcript = Transcript(session, 0, []) if created else await gateway.sessions.read(user, session.id)
+    response = reply(await _view(gateway, transcript), 201)
+    response.headers["Location"] = f"/v1/sessions/{session.id}"
+    if key and not created:
+        response.headers["Idempotent-Replayed"] = "true"
+    return response
+
+
+@routes.get("/v1/sessions")
+async def history(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    limit = whole_number("limit", request.query.get("limit", "50"), 1, 200)
+    found = await gateway.store.sessions.history(user.id, limit=limit + 1, before=request.query.get("before"))
+    page = [views.summary(session, gateway.coordinators.waiting_for(session)) for session in found[:limit]]
+    return reply(views.Page(page, page[-1].id if len(found) > limit else None))
+
+
+@routes.get(_SESSION)
+async def show(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    return reply(await _view(gateway, await gateway.sessions.read(user, request.match_info["id"])))
+
+
+@routes.get(f"{_SESSION}/stream", allow_head=False)
+async def stream(request: web.Request) -> web.StreamResponse:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    after = whole_number("after", request.query.get("after", "0"))
+    # A browser reconnects to its first URL, so the header is the later word.
+    if last_event := request.headers.get("Last-Event-ID"):
+        after = whole_number("Last-Event-ID", last_event)
+    async with gateway.sessions.follow(user, request.match_info["id"], after) as events:
+        return await sse.send(request, events, _frame, gateway.config.slow_reader_s)
+
+
+@routes.get(f"{_SESSION}/provenance")
+async def provenance(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    session = await gateway.sessions.get(user, request.match_info["id"])
+    roster = (await gateway.catalog.get(session.roster)).roster
+    return reply(views.provenance(roster, await gateway.store.sessions.provenance(session.id)))
+
+
+@routes.post(f"{_SESSION}/cancel")
+async def cancel(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    await gateway.sessions.cancel(user, request.match_info["id"])
+    return reply(await _view(gateway, await gateway.sessions.read(user, request.match_info["id"])))
+
+
+async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:
+    waiting_for = gateway.coordinators.waiting_for(transcript.session)
+    text = await gateway.sessions.text(transcript)
+    return views.session_view(transcript.session, waiting_for, transcript.tokens, text)
+
+
+def _frame(event: Event) -> bytes:
+    if isinstance(event, Commit):
+        return b"id: %d\nevent: commit\ndata: %b\n\n" % (event.start + len(event.tokens), _encode(event))
+    if isinstance(event, Heartbeat):
+        return sse.HEARTBEAT
+    return b"event: %b\ndata: %b\n\n" % (type(event).__name__.lower().encode(), _encode(event))

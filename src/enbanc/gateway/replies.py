@@ -1,0 +1,53 @@
+"""JSON replies, and the one shape that every refusal takes."""
+
+import msgspec
+from aiohttp import web
+
+_TYPES = {
+    401: "authentication_error",
+    403: "permission_error",
+    404: "not_found_error",
+    429: "rate_limit_error",
+    500: "server_error",
+    503: "service_unavailable_error",
+}
+
+
+class Problem(msgspec.Struct):
+    message: str
+    type: str
+    code: str
+    param: str | None
+
+
+class ErrorBody(msgspec.Struct):
+    error: Problem
+
+
+class ApiError(Exception):
+    """Raise it anywhere below a handler to refuse the request."""
+
+    def __init__(
+        self, status: int, code: str, message: str, param: str | None = None, *, retry_after: int = 0
+    ) -> None:
+        super().__init__(message)
+        self.status = status
+        self.body = ErrorBody(Problem(message, _TYPES.get(status, "invalid_request_error"), code, param))
+        self._retry_after = retry_after
+
+    def response(self) -> web.Response:
+        response = reply(self.body, self.status)
+        if self._retry_after:
+            response.headers["Retry-After"] = str(self._retry_after)
+        if self.status == 401:
+            response.headers["WWW-Authenticate"] = "Bearer"
+        return response
+
+
+def reply(body: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+def no_such_session() -> ApiError:
+    """The same answer whether the session is missing or is someone else's."""
+    return ApiError(404, "session_not_found", "you have no session with this id", "id")

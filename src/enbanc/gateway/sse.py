@@ -1,0 +1,42 @@
+"""Server-sent events on a socket."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+
+from aiohttp import web
+
+from enbanc.gateway.events import Event
+
+HEARTBEAT = b": waiting\n\n"
+_NEVER_BLOCKS = 8192
+_HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
+
+
+async def send(
+    request: web.Request, events: AsyncIterator[Event], render: Callable[[Event], bytes], patience_s: float
+) -> web.StreamResponse:
+    """Write the events as they come. A client that takes nothing for `patience_s` is cut off."""
+    response = web.StreamResponse(headers=_HEADERS)
+    transport = request.transport
+    if transport is None:
+        return response
+    with contextlib.suppress(ConnectionError):
+        await response.prepare(request)
+        try:
+            async for event in events:
+                frame = render(event)
+                # Timers are not free, so only a write that may fill the buffer gets one.
+                if transport.get_write_buffer_size() + len(frame) < _NEVER_BLOCKS:
+                    await response.write(frame)
+                else:
+                    async with asyncio.timeout(patience_s):
+                        await response.write(frame)
+            async with asyncio.timeout(patience_s):
+                await response.write_eof()
+        except TimeoutError:
+            transport.abort()
+        except Exception:
+            transport.abort()
+            raise
+    return response

@@ -1,0 +1,112 @@
+"""The JSON shapes of the native routes."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from enbanc.domain.roster import Roster
+from enbanc.domain.session import FinishReason, Session, Span, State
+from enbanc.domain.settings import Reconstruction
+
+_PREVIEW = 200
+
+
+class Overview(msgspec.Struct, kw_only=True):
+    id: str
+    state: State
+    waiting_for: list[str]
+    finish_reason: FinishReason | None
+    error: str | None
+    count: int
+    created_at: float
+    roster: str
+    prompt_tokens: int
+    seed: int
+    max_tokens: int
+    temperature: float
+    top_p: float
+    k: int
+    reconstruction: Reconstruction
+    stop: tuple[str, ...]
+    ignore_eos: bool
+    rule: int
+
+
+class SessionView(Overview, kw_only=True):
+    """A session with its committed output and every setting that it uses."""
+
+    prompt: str
+    tokens: list[int]
+    text: str
+
+
+class Summary(Overview, kw_only=True):
+    """A session in a list. `preview` is the end of its prompt, where the clause begins."""
+
+    preview: str
+
+
+class Page(msgspec.Struct):
+    """Pass `next` as `before` to get the following page. It is null on the last."""
+
+    data: list[Summary]
+    next: str | None
+
+
+class Scorer(msgspec.Struct):
+    firm: str
+    server: str
+    model: str
+    weight: float
+
+
+class SpanView(msgspec.Struct):
+    start: int
+    count: int
+    workers: list[Scorer]
+
+
+class Provenance(msgspec.Struct):
+    spans: list[SpanView]
+
+
+def session_view(session: Session, waiting_for: list[str], tokens: list[int], text: str) -> SessionView:
+    return SessionView(
+        **_overview(session, waiting_for), prompt=session.prompt_text, tokens=tokens, text=text
+    )
+
+
+def summary(session: Session, waiting_for: list[str]) -> Summary:
+    return Summary(**_overview(session, waiting_for), preview=session.prompt_text[-_PREVIEW:])
+
+
+def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
+    scorers: dict[tuple[int, int], Scorer] = {}
+
+    def scorer(seat: int, server: int) -> Scorer:
+        if (seat, server) not in scorers:
+            member = roster.members[seat]
+            scorers[seat, server] = Scorer(
+                member.firm, f"{member.firm}/{server}", member.model, member.weight
+            )
+        return scorers[seat, server]
+
+    return Provenance(
+        [SpanView(span.start, span.count, [scorer(*at) for at in enumerate(span.servers)]) for span in spans]
+    )
+
+
+def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
+    return {
+        "id": session.id,
+        "state": "paused" if waiting_for else session.state,
+        "waiting_for": waiting_for,
+        "finish_reason": session.finish_reason,
+        "error": session.failure,
+        "count": session.count,
+        "created_at": session.created_at,
+        "roster": session.roster,
+        "prompt_tokens": len(session.prompt),
+        **msgspec.structs.asdict(session.settings),
+    }
