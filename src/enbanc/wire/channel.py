@@ -70,8 +70,8 @@ class Channel(asyncio.Protocol, Generic[_Message]):
             return
         if transport.get_write_buffer_size() > self._max_queue:
             # Closing later keeps `on_close` out of the sender's loop. Nothing may follow the lost frame.
-            transport.abort()
             asyncio.get_running_loop().call_soon(self.close, "the peer does not read what it is sent")
+            transport.abort()
             return
         transport.write(frames)
         self._spoke = True

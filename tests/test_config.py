@@ -1,0 +1,36 @@
+from pathlib import Path
+
+import pytest
+
+from enbanc.config import ConfigError, WorkerConfig, load
+
+GOOD = 'firm = "Müller"\nmodels = ["model"]\ncoordinators = ["[::1]:8401"]\n'
+
+
+def test_a_file_as_windows_saves_it_reads_like_a_clean_one(tmp_path: Path) -> None:
+    file = tmp_path / "worker.toml"
+    file.write_bytes(GOOD.replace("\n", "\r\n").encode("utf-8-sig"))
+    config = load(WorkerConfig, file, {"server": 3, "firm": None})
+    assert (config.firm, config.server, config.models) == ("Müller", 3, [str(tmp_path / "model")])
+    file.write_text(config.toml(), encoding="utf-8")
+    assert load(WorkerConfig, file) == config
+
+
+@pytest.mark.parametrize(
+    ("content", "words"),
+    [
+        ((GOOD + "max_entrys = 4").encode(), ["max_entrys", "did you mean max_entries"]),
+        ((GOOD + "server = 256").encode(), ["server", "0 to 255"]),
+        (GOOD.replace("[::1]:8401", "https://x:1").encode(), ["coordinators", "host:port"]),
+        (GOOD.replace('["model"]', '"model"').encode(), ["models", "A list"]),
+        (GOOD.partition("\n")[2].encode(), ["firm is missing", "--firm"]),
+        (GOOD.replace('"Müller"', "Müller").encode(), ["line 1", "not TOML"]),
+        (GOOD.encode("utf-16"), ["not UTF-8"]),
+    ],
+)
+def test_errors_name_the_file_the_key_and_the_fix(tmp_path: Path, content: bytes, words: list[str]) -> None:
+    file = tmp_path / "worker.toml"
+    file.write_bytes(content)
+    with pytest.raises(ConfigError) as error:
+        load(WorkerConfig, file)
+    assert all(word in str(error.value) for word in [str(file), *words])
