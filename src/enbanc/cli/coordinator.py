@@ -12,6 +12,7 @@ from enbanc.coordinator.engine import warm
 from enbanc.coordinator.node import Coordinator
 from enbanc.models.card import ModelError
 from enbanc.models.drafters import load_drafter
+from enbanc.models.probe import probe
 from enbanc.store import StoreError, open_store
 
 app = typer.Typer()
@@ -27,6 +28,8 @@ def coordinator(config: CoordinatorConfig) -> None:
     except ModelError as error:
         raise ConfigError(f"drafter: {error}") from None
     warm()
+    if drafter:
+        probe(drafter)  # loads its kernels, which would otherwise hold up the first session
 
     async def run(stop: asyncio.Event) -> None:
         try:

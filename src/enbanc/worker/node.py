@@ -12,13 +12,13 @@ import structlog
 
 from enbanc.config import WorkerConfig
 from enbanc.models.base import Model
+from enbanc.models.probe import probe
 from enbanc.wire import link
 from enbanc.wire.channel import Channel, dial
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.frames import frame
-from enbanc.wire.link import Hello, Notice, Release, Report, Serve, ToWorker
+from enbanc.wire.link import Hello, Notice, Offer, Release, Report, Serve, ToWorker
 from enbanc.worker.pacer import Pacer
-from enbanc.worker.probe import offer
 from enbanc.worker.scorer import Scorer, warm
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
@@ -31,7 +31,7 @@ class Worker:
         warm()
         self.config = config
         self.models = {model.fingerprint: model for model in models}
-        offers = [offer(model) for model in models]
+        offers = [Offer(model.fingerprint, model.vocabulary, model.context, probe(model)) for model in models]
         self.hello = Hello(config.firm, config.server, offers, config.max_entries, config.audits)
         self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits)
         self.feed_ids = itertools.count()

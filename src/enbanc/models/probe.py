@@ -6,15 +6,14 @@ import numpy as np
 
 from enbanc.decoding.arrays import ASK, Batch
 from enbanc.models.base import Model
-from enbanc.wire.link import Offer
 
 _LENGTHS = (1, 2, 3, 5, 13, 24)
 _ENTRIES = 1024
 _HANDLE = 0
 
 
-def offer(model: Model) -> Offer:
-    """Describe `model` to coordinators. Call it before the model serves any session."""
+def probe(model: Model) -> str:
+    """A digest of the model's scores. Call it before the model serves any session; it also warms it."""
     vocabulary = model.vocabulary
     # Low ids are the common tokens, and the short period makes the prefix repeat itself.
     tokens = (260 + 37 * (np.arange(max(_LENGTHS)) % 11) ** 2) % vocabulary.size
@@ -27,4 +26,4 @@ def offer(model: Model) -> Offer:
     lists = model.score(Batch(tokens.astype(np.int32), asks))
     model.forget(_HANDLE)
     digest = hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes())
-    return Offer(model.fingerprint, vocabulary, model.context, digest.hexdigest()[:32])
+    return digest.hexdigest()[:32]
