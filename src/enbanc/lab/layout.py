@@ -21,6 +21,8 @@ class Options:
     """The choices of `enbanc up` that shape the cluster."""
 
     port: int = 8400
+    preferred_port: int = 0
+    """The first to try when `port` is 0."""
     draft_tokens: int | None = None
     drafter: str | None = None
     """A folder, or `none`. By default the stand-in drafter."""

@@ -22,7 +22,7 @@ class Ports:
         except OSError:
             holder.close()
             raise
-        port = holder.getsockname()[1]
+        port = int(holder.getsockname()[1])
         self._held.append(holder)
         if sys.platform != "linux":
             holder.close()

@@ -78,7 +78,7 @@ def running(
         manifest_path(home.root).unlink(missing_ok=True)
         conditions = _settle(home, conditions)
         ports = stack.enter_context(contextlib.closing(Ports()))
-        layout = Layout(home, conditions, options, ports, _front_port(home, ports, options.port))
+        layout = Layout(home, conditions, options, ports, _front_port(home, ports, options))
         with warming():
             home.install_standins(len(conditions.firms), progress)
             roster = home.roster([firm.weight for firm in conditions.firms])
@@ -105,11 +105,11 @@ def _settle(home: Home, conditions: Conditions | None) -> Conditions:
     return conditions
 
 
-def _front_port(home: Home, ports: Ports, asked: int) -> int:
+def _front_port(home: Home, ports: Ports, options: Options) -> int:
     """Port 0 means the last one if it is still free, so that clients find a restarted cluster."""
-    identity = home.identity()
+    identity, asked = home.identity(), options.port
     try:
-        port = ports.reserve(asked or identity.port)
+        port = ports.reserve(asked or options.preferred_port or identity.port)
     except OSError as error:
         if asked:
             raise ClusterError(f"port {asked}: {error.strerror}; --port 0 picks a free one") from None

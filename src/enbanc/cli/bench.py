@@ -1,0 +1,77 @@
+"""`enbanc bench`."""
+
+import math
+import secrets
+import shlex
+from pathlib import Path
+from typing import Annotated
+
+import aiohttp
+import msgspec
+import typer
+from typer import Argument, Option
+
+from enbanc.cli.console import messages, orderly
+from enbanc.domain.settings import Reconstruction
+from enbanc.lab.bench.load import Timing
+from enbanc.lab.bench.report import lines
+from enbanc.lab.bench.run import Plan, run
+from enbanc.lab.bench.workloads import SHAPES, WorkloadError
+from enbanc.lab.conditions import load_conditions
+
+app = typer.Typer()
+_TO_THE_END = Timing(0, math.inf, math.inf)
+
+
+@app.command()
+def bench(
+    workload: Annotated[str, Argument(help=f"{', '.join(SHAPES)}, or a JSON Lines file.")],
+    conditions: Annotated[
+        str | None, Option(help="A conditions file or a built-in name.", show_default="reference")
+    ] = None,
+    directory: Annotated[
+        Path | None, Option("--dir", help="Use the cluster that runs here, or else start one here.")
+    ] = None,
+    reconstruction: Annotated[Reconstruction | None, Option(help="For every request.")] = None,
+    k: Annotated[int | None, Option("--k", min=1, help="For every request.")] = None,
+    seed: Annotated[int | None, Option(min=0, help="Fixes the requests.", show_default="random")] = None,
+    json: Annotated[Path | None, Option(help="Write every figure and session to this file.")] = None,
+    warm_up: Annotated[float | None, Option(min=0, help="Seconds before the window.")] = None,
+    window: Annotated[float | None, Option(min=1, help="Seconds in which sessions count.")] = None,
+    limit: Annotated[
+        float | None, Option(min=0, help="After the window, wait for sessions up to this age in seconds.")
+    ] = None,
+    lanes: Annotated[int | None, Option(min=1, help="Change a built-in workload's lanes.")] = None,
+    compare: Annotated[int, Option(min=1, help="Sessions to compare with the reference.")] = 50,
+    compare_all: Annotated[bool, Option("--compare-all", help="Compare every session.")] = False,
+    up: Annotated[str, Option(help="Flags for `enbanc up`, such as '--draft-tokens 4'.")] = "",
+) -> None:
+    """Measure a workload, and check its tokens against the reference.
+
+    A built-in workload warms up for 20 s and has a 90 s window and a 40 s limit. A file plays to its end.
+    """
+    timing = {"warm_up_s": warm_up, "window_s": window, "limit_s": limit}
+    overrides = {"reconstruction": reconstruction, "k": k}
+    with orderly(WorkloadError, aiohttp.ClientError, interrupted=130):
+        if json is not None:
+            json.parent.mkdir(parents=True, exist_ok=True)
+        plan = Plan(
+            workload=workload,
+            seed=secrets.randbelow(1_000_000) if seed is None else seed,
+            timing=msgspec.structs.replace(
+                Timing() if workload in SHAPES else _TO_THE_END,
+                **{name: value for name, value in timing.items() if value is not None},
+            ),
+            lanes=lanes,
+            overrides={name: value for name, value in overrides.items() if value is not None},
+            sample=None if compare_all else compare,
+            directory=directory and directory.resolve(),
+            conditions=None if conditions is None else load_conditions(conditions),
+            options=shlex.split(up),
+        )
+        report = run(plan, messages.print)
+        print(*lines(report), sep="\n", flush=True)
+        if json is not None:
+            json.write_bytes(msgspec.json.encode(report) + b"\n")
+    if report.wrong:
+        raise typer.Exit(1)

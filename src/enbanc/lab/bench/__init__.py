@@ -1,0 +1,1 @@
+"""Benchmarks: a workload is played against a cluster, measured, and checked against the reference."""

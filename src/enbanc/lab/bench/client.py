@@ -1,0 +1,156 @@
+"""One lawyer's session over the native routes, with a record of what was seen and when."""
+
+import asyncio
+import time
+import uuid
+from collections.abc import AsyncIterator, Callable
+from typing import Any
+
+import aiohttp
+import msgspec
+
+MARK_EVERY = 100
+_RETRY_S = 0.25
+_USED = "seed", "k", "reconstruction", "roster", "max_tokens"
+
+
+class Record(msgspec.Struct, kw_only=True):
+    """Times are seconds since the load began."""
+
+    lane: int
+    user: str
+    body: dict[str, Any]
+    """The request, completed with the settings that the cluster chose."""
+    submitted: float
+    id: str | None = None
+    first: float | None = None
+    last: float | None = None
+    ended: float | None = None
+    outcome: str = "unfinished"
+    """`finished`, `unfinished` when the load stopped first, `refused`, `failed` or `wrong`."""
+    detail: str = ""
+    longest_pause: float = 0
+    reconnects: int = 0
+    tokens: list[int] = []
+    text: list[str] = []
+    in_window: int = 0
+    """How many of the tokens arrived inside the window."""
+    marks: list[float] = []
+    """When each hundredth token arrived."""
+
+
+class _Event(msgspec.Struct, gc=False):
+    start: int = 0
+    tokens: list[int] = []
+    text: str = ""
+    count: int = 0
+    finish_reason: str | None = None
+
+
+_decode_event = msgspec.json.Decoder(_Event).decode
+
+
+def connect(url: str) -> aiohttp.ClientSession:
+    timeout = aiohttp.ClientTimeout(total=None, sock_connect=30)
+    return aiohttp.ClientSession(url, connector=aiohttp.TCPConnector(limit=0), timeout=timeout)
+
+
+def bearer(key: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {key}"}
+
+
+async def events(response: aiohttp.ClientResponse) -> AsyncIterator[tuple[bytes, bytes]]:
+    """The name and data of each server-sent event. The gateway writes the data on one line."""
+    rest, name, data = b"", b"", b""
+    async for chunk in response.content.iter_any():
+        *lines, rest = (rest + chunk).split(b"\n")
+        for line in lines:
+            if line.startswith(b"event:"):
+                name = line[6:].strip()
+            elif line.startswith(b"data:"):
+                data = line[5:]
+            elif not line and data:
+                yield name, data
+                name, data = b"", b""
+
+
+class Client:
+    """Like a careful real client, it retries a lost submission and resumes a broken stream."""
+
+    def __init__(self, http: aiohttp.ClientSession, origin: float, window: tuple[float, float]) -> None:
+        self._http = http
+        self._origin = origin
+        self._window = window
+
+    def now(self) -> float:
+        return time.monotonic() - self._origin
+
+    async def run(self, record: Record, key: str, show: Callable[[str], None] | None = None) -> None:
+        headers = bearer(key) | {"Idempotency-Key": uuid.uuid4().hex}
+        while record.ended is None:
+            try:
+                if record.id is None:
+                    await self._submit(record, headers)
+                else:
+                    await self._follow(record, headers, show)
+            except aiohttp.ClientError:
+                record.reconnects += 1
+                await asyncio.sleep(_RETRY_S)
+
+    async def _submit(self, record: Record, headers: dict[str, str]) -> None:
+        async with self._http.post("/v1/sessions", json=record.body, headers=headers) as response:
+            if not response.ok:
+                self._end(record, "refused", f"{response.status} {await response.text()}")
+                await asyncio.sleep(float(response.headers.get("Retry-After", _RETRY_S)))
+                return
+            session = await response.json()
+        record.id = session["id"]
+        record.body = {name: session[name] for name in _USED} | record.body
+
+    async def _follow(
+        self, record: Record, headers: dict[str, str], show: Callable[[str], None] | None
+    ) -> None:
+        path = f"/v1/sessions/{record.id}/stream?after={len(record.tokens)}"
+        async with self._http.get(path, headers=headers) as response:
+            if 400 <= response.status < 500:
+                self._end(record, "failed", f"{response.status} {await response.text()}")
+                return
+            response.raise_for_status()
+            async for name, data in events(response):
+                if name not in (b"commit", b"done") or record.ended is not None:
+                    continue
+                event = _decode_event(data)
+                record.text.append(event.text)
+                if show:
+                    show(event.text)
+                (self._commit if name == b"commit" else self._done)(record, event)
+                if record.outcome == "wrong":
+                    return
+        if record.ended is None:
+            raise aiohttp.ServerDisconnectedError
+
+    def _commit(self, record: Record, event: _Event) -> None:
+        if event.start != len(record.tokens):
+            self._end(record, "wrong", f"a commit began at {event.start} after {len(record.tokens)} tokens")
+            return
+        now = self.now()
+        if record.last is None:
+            record.first = now
+        else:
+            record.longest_pause = max(record.longest_pause, now - record.last)
+        record.last = now
+        record.tokens += event.tokens
+        record.marks += [now] * (len(record.tokens) // MARK_EVERY - len(record.marks))
+        if self._window[0] <= now < self._window[1]:
+            record.in_window += len(event.tokens)
+
+    def _done(self, record: Record, event: _Event) -> None:
+        if event.count != len(record.tokens):
+            self._end(record, "wrong", f"done counts {event.count} tokens but {len(record.tokens)} came")
+        elif event.finish_reason in ("stop", "length"):
+            self._end(record, "finished", event.finish_reason)
+        else:
+            self._end(record, "failed", str(event.finish_reason))
+
+    def _end(self, record: Record, outcome: str, detail: str) -> None:
+        record.ended, record.outcome, record.detail = self.now(), outcome, detail

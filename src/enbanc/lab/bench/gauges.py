@@ -1,0 +1,87 @@
+"""What the cluster itself uses during the window: bytes on the links, counters, CPU and memory."""
+
+import contextlib
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import psutil
+from prometheus_client.parser import text_string_to_metric_families
+
+from enbanc.lab.bench.load import Timing
+from enbanc.lab.cluster import Cluster, fetch
+
+_EVERY_S = 5.0
+_POLL_S = 0.02
+_Series = tuple[str, object]
+
+
+@dataclass
+class Usage:
+    """Totals over the window, named such as `engine_drafted`, `link_up` or `cpu_worker`."""
+
+    seconds: float = 0
+    totals: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    memory: list[dict[str, float]] = field(default_factory=list)
+    """Every few seconds, the time and each role's resident megabytes."""
+
+
+def watch(cluster: Cluster, timing: Timing, over: Callable[[], bool]) -> Usage:
+    """Read the counters through the window, and not just at its ends, since a restart resets them."""
+    origin, usage = time.monotonic(), Usage()
+    opens, closes = timing.window
+
+    def read_at(when: float) -> tuple[float, dict[_Series, float]]:
+        while time.monotonic() - origin < when and not over():
+            time.sleep(_POLL_S)
+        now = time.monotonic() - origin
+        counters = _cluster_counters(cluster)
+        usage.memory.append({"at_s": round(now, 1), **_read_processes(cluster, counters)})
+        return now, counters
+
+    began, seen = read_at(opens)
+    now = began
+    while now < closes and not over():
+        now, counters = read_at(min(now + _EVERY_S, closes))
+        for series, value in counters.items():
+            before = seen.get(series, 0)
+            usage.totals[series[0]] += value - before if value >= before else value
+        seen |= counters
+    usage.seconds = now - began
+    return usage
+
+
+def _cluster_counters(cluster: Cluster) -> dict[_Series, float]:
+    manifest, counters = cluster.manifest, dict[_Series, float]()
+    if manifest.links:
+        with contextlib.suppress(OSError):
+            traffic = cluster.traffic()
+            counters |= {("link_up", None): sum(traffic.up), ("link_down", None): sum(traffic.down)}
+    with contextlib.suppress(OSError):
+        for family in text_string_to_metric_families(
+            fetch(f"{manifest.url}/metrics", manifest.admin_key).decode()
+        ):
+            if family.type == "counter" and family.name.startswith(("enbanc_engine_", "enbanc_server_")):
+                for sample in family.samples:
+                    if sample.name.endswith("_total"):
+                        labels = tuple(sorted(sample.labels.items()))
+                        counters[family.name.removeprefix("enbanc_"), labels] = sample.value
+    return counters
+
+
+def _read_processes(cluster: Cluster, counters: dict[_Series, float]) -> dict[str, int]:
+    """Add each node's CPU seconds to `counters`, and return the resident megabytes by role."""
+    nodes = cluster.manifest.processes
+    roles = {node.pid: node.role for node in nodes}
+    # The only children that nodes have are those that run the store's queries.
+    for process in psutil.process_iter(["ppid"]):
+        if process.info["ppid"] in roles:
+            roles.setdefault(process.pid, "store")
+    resident = Counter[str]()
+    for pid, role in roles.items():
+        with contextlib.suppress(psutil.Error):
+            process = psutil.Process(pid)
+            counters[f"cpu_{role}", pid] = sum(process.cpu_times()[:2])
+            resident[role] += process.memory_info().rss
+    return {role: size >> 20 for role, size in resident.items()}

@@ -1,0 +1,180 @@
+"""The figures of one run."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from enbanc.lab.bench.client import Record
+from enbanc.lab.bench.gauges import Usage
+from enbanc.lab.bench.load import Played
+
+_LENGTHS = {"under 200": 200, "200-499": 500, "500-999": 1000, "1000 or more": float("inf")}
+
+
+class Session(msgspec.Struct, frozen=True, kw_only=True):
+    """One counted session. Times are in seconds, and `submitted` is since the load began."""
+
+    id: str | None
+    lane: int
+    user: str
+    outcome: str
+    detail: str
+    submitted: float
+    prompt_length: int
+    """In characters, or in tokens if it was given as tokens."""
+    length: int
+    """The output tokens that it wrote or, if it did not finish, asked for."""
+    tokens: int
+    speed: float
+    first_token: float
+    longest_pause: float
+    reconnects: int
+    marks: list[float]
+    """The time from submitting to each hundredth token."""
+
+
+class Speeds(msgspec.Struct, frozen=True):
+    sessions: int
+    slowest_1pct: float
+    median: float
+
+
+class Spread(msgspec.Struct, frozen=True):
+    p50: float
+    p99: float
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    """A figure that could not be measured is None."""
+
+    setup: dict[str, Any]
+    outcomes: dict[str, int]
+    slowest_1pct: float
+    median: float
+    by_length: dict[str, Speeds]
+    total_tokens_s: float | None
+    first_token_s: Spread
+    longest_pause_s: Spread
+    bytes_per_token: float | None
+    scored_per_firm_per_token: float | None
+    acceptance: float | None
+    repeated_8grams: float | None
+    cpu_cores: dict[str, float]
+    load_generator_cores: float
+    compared: int
+    wrong: list[str]
+    counters: dict[str, float]
+    memory_mb: list[dict[str, float]]
+    sessions: list[Session]
+
+
+def summarize(record: Record) -> Session:
+    """A session that was refused or failed has speed 0. An unfinished one has its speed so far."""
+    assert record.ended is not None
+    finished = record.outcome == "finished"
+    last = record.ended if record.last is None else record.last
+    until = last if finished else record.ended
+    served = finished or record.outcome == "unfinished"
+    return Session(
+        id=record.id,
+        lane=record.lane,
+        user=record.user,
+        outcome=record.outcome,
+        detail=record.detail,
+        submitted=record.submitted,
+        prompt_length=len(record.body["prompt"]),
+        length=len(record.tokens) if finished else record.body.get("max_tokens", 0),
+        tokens=len(record.tokens),
+        speed=len(record.tokens) / (until - record.submitted) if served else 0,
+        first_token=(record.ended if record.first is None else record.first) - record.submitted,
+        longest_pause=max(record.longest_pause, until - last),
+        reconnects=record.reconnects,
+        marks=[round(mark - record.submitted, 3) for mark in record.marks],
+    )
+
+
+def assemble(
+    setup: dict[str, Any], firms: int, played: Played, usage: Usage, compared: int, wrong: list[str]
+) -> Report:
+    sessions = [summarize(record) for record in played.records]
+    bands: dict[str, list[Session]] = {band: [] for band in _LENGTHS}
+    for session in sessions:
+        bands[next(band for band, limit in _LENGTHS.items() if session.length < limit)].append(session)
+    tokens, totals = sum(record.in_window for record in played.records), dict(usage.totals)
+    overall = _speeds(sessions)
+    return Report(
+        setup=setup,
+        outcomes=dict(Counter(session.outcome for session in sessions)),
+        slowest_1pct=overall.slowest_1pct,
+        median=overall.median,
+        by_length={band: _speeds(members) for band, members in bands.items() if members},
+        total_tokens_s=_ratio(tokens, usage.seconds),
+        first_token_s=_spread([session.first_token for session in sessions]),
+        longest_pause_s=_spread([session.longest_pause for session in sessions]),
+        bytes_per_token=_ratio(totals.get("link_up", totals.get("server_bytes_in")), tokens),
+        scored_per_firm_per_token=_ratio(totals.get("server_scored"), tokens * firms),
+        acceptance=_ratio(totals.get("engine_accepted"), totals.get("engine_drafted")),
+        repeated_8grams=_repeated_8grams(played.records),
+        cpu_cores={
+            name.removeprefix("cpu_"): seconds / usage.seconds
+            for name, seconds in totals.items()
+            if name.startswith("cpu_")
+        },
+        load_generator_cores=played.busiest,
+        compared=compared,
+        wrong=[f"session {s.id}: {s.detail}" for s in sessions if s.outcome == "wrong"] + wrong,
+        counters=totals,
+        memory_mb=usage.memory,
+        sessions=sessions,
+    )
+
+
+def lines(report: Report) -> Iterator[str]:
+    def shown(value: float | None, form: str) -> str:
+        return "not measured" if value is None else format(value, form)
+
+    yield "sessions: " + ", ".join(f"{count:,} {outcome}" for outcome, count in report.outcomes.items())
+    for band, speeds in report.by_length.items():
+        yield (
+            f"  {band} tokens ({speeds.sessions:,}): "
+            f"median {speeds.median:.1f}, 1st percentile {speeds.slowest_1pct:.1f} tokens/s"
+        )
+    yield f"total: {shown(report.total_tokens_s, ',.0f')} tokens/s"
+    for name, spread in ("first token", report.first_token_s), ("longest pause", report.longest_pause_s):
+        yield f"{name}: p50 {spread.p50:.2f} s, p99 {spread.p99:.2f} s"
+    yield f"bytes into the coordinators per token: {shown(report.bytes_per_token, ',.0f')}"
+    yield f"tokens scored per firm per token: {shown(report.scored_per_firm_per_token, '.2f')}"
+    yield f"draft acceptance: {shown(report.acceptance, '.1%')}"
+    yield f"repeated 8-grams: {shown(report.repeated_8grams, '.1%')}"
+    cores = {**report.cpu_cores, "busiest load generator": report.load_generator_cores}
+    yield "CPU cores: " + ", ".join(f"{role} {used:.2f}" for role, used in cores.items())
+    yield from (f"WRONG: {line}" for line in report.wrong[:20])
+    yield f"compared with the reference: {report.compared} sessions, {len(report.wrong)} wrong"
+    yield f"median: {report.median:.2f} tokens/s"
+    yield f"slowest 1%: {report.slowest_1pct:.2f} tokens/s"
+
+
+def _speeds(sessions: Sequence[Session]) -> Speeds:
+    """The 1st percentile is a real session's speed, never interpolated upwards."""
+    speeds = [session.speed for session in sessions]
+    return Speeds(len(speeds), float(np.percentile(speeds, 1, method="lower")), float(np.median(speeds)))
+
+
+def _spread(seconds: Sequence[float]) -> Spread:
+    return Spread(float(np.median(seconds)), float(np.percentile(seconds, 99, method="higher")))
+
+
+def _ratio(part: float | None, whole: float | None) -> float | None:
+    return part / whole if part is not None and whole else None
+
+
+def _repeated_8grams(records: Sequence[Record]) -> float | None:
+    """The share of output 8-grams that came earlier in the same output. Looping text is easy to draft."""
+    total = distinct = 0
+    for record in records:
+        grams = list(zip(*(record.tokens[shift:] for shift in range(8)), strict=False))
+        total, distinct = total + len(grams), distinct + len(set(grams))
+    return _ratio(total - distinct, total)

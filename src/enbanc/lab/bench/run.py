@@ -1,0 +1,91 @@
+"""One benchmark, from finding a cluster to the report."""
+
+import asyncio
+import contextlib
+import os
+import platform
+import random
+import tempfile
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from enbanc.domain.roster import Roster
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.lab.bench import gauges, verify
+from enbanc.lab.bench.load import Load, Timing, enrol, play
+from enbanc.lab.bench.report import Report, assemble
+from enbanc.lab.bench.workloads import SHAPES, Generated, Precedents, Recorded, Workload, WorkloadError
+from enbanc.lab.cluster import Cluster, fetch
+from enbanc.lab.conditions import Conditions, reference
+from enbanc.lab.home import Home
+from enbanc.models.standins import held_out_documents
+
+
+@dataclass(frozen=True, kw_only=True)
+class Plan:
+    workload: str
+    seed: int
+    timing: Timing
+    lanes: int | None
+    overrides: Mapping[str, Any]
+    sample: int | None
+    """How many sessions to compare with the reference. None is all."""
+    directory: Path | None
+    conditions: Conditions | None
+    options: Sequence[str]
+    """Flags for `enbanc up`."""
+
+
+def run(plan: Plan, say: Callable[[str], None]) -> Report:
+    recorded = None if plan.workload in SHAPES else Recorded(Path(plan.workload))
+    with contextlib.ExitStack() as stack:
+        directory = plan.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="enbanc-")))
+        cluster = Cluster(directory, plan.conditions or reference(), plan.options)
+        if own := not _is_running(cluster):
+            say(f"Starting {len(cluster.conditions.firms)} firms")
+            stack.enter_context(cluster)
+        else:
+            say(f"Using the cluster that runs at {cluster.url}, with the conditions and options that it has")
+        home, manifest = Home(directory), cluster.manifest
+        workload = recorded or _generate(plan, home)
+        keys = asyncio.run(enrol(manifest.url, manifest.admin_key, workload.users))
+        say(f"Playing {plan.workload} in {workload.lanes:,} lanes with seed {plan.seed}")
+        load = Load(workload, plan.timing, manifest.urls or [manifest.url], keys, plan.overrides)
+        played, usage = play(load, partial(gauges.watch, cluster, plan.timing))
+        cluster.stop()
+        if not played.records:
+            raise WorkloadError("no session was alive in the window")
+        written = [record for record in played.records if record.tokens]
+        size = len(written) if plan.sample is None else min(plan.sample, len(written))
+        say(f"Comparing {size} sessions with the reference")
+        wrong = verify.compare(directory, random.Random(plan.seed).sample(written, size)) if size else []
+        roster = msgspec.json.decode((directory / "rosters" / "current.json").read_bytes(), type=Roster)
+    setup = {
+        "workload": plan.workload,
+        "lanes": workload.lanes,
+        "seed": plan.seed,
+        "timing": plan.timing,
+        "overrides": plan.overrides,
+        "options": plan.options if own else None,
+        "conditions": cluster.conditions if own else None,
+        "machine": f"{platform.platform()}, {os.cpu_count()} cores",
+    }
+    return assemble(setup, len(roster.members), played, usage, size, wrong)
+
+
+def _is_running(cluster: Cluster) -> bool:
+    try:
+        fetch(f"{cluster.url}/health")
+    except OSError:
+        return False
+    return True
+
+
+def _generate(plan: Plan, home: Home) -> Workload:
+    precedents = Precedents(held_out_documents(), Tokenizer.from_bytes(home.tokenizer.read_bytes()))
+    return Generated(SHAPES[plan.workload], plan.seed, precedents, plan.lanes)

@@ -1,0 +1,60 @@
+"""Compares what clients received with `enbanc reference`, in as many processes as there are cores."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from enbanc.lab.bench.client import Record
+from enbanc.lab.cluster import ClusterError
+
+_BYTES_A_PROCESS = 1 << 30
+
+
+def compare(directory: Path, records: Sequence[Record]) -> list[str]:
+    """One line for each session that differs. An unfinished one is compared as far as it got."""
+    cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    count = max(min(cores, len(records), psutil.virtual_memory().available // _BYTES_A_PROCESS), 1)
+    shares: list[list[Record]] = [[] for _ in range(count)]
+    loads = [0] * count
+    for record in sorted(records, key=lambda record: -len(record.tokens)):
+        lightest = loads.index(min(loads))
+        shares[lightest].append(record)
+        loads[lightest] += len(record.tokens)
+    with ThreadPoolExecutor(count) as pool:
+        return [line for lines in pool.map(partial(_compare, directory), shares) for line in lines]
+
+
+def _compare(directory: Path, records: list[Record]) -> list[str]:
+    with tempfile.NamedTemporaryFile("w", encoding="utf-8", suffix=".jsonl") as requests:
+        for record in records:
+            cut = {} if record.outcome == "finished" else {"max_tokens": len(record.tokens)}
+            print(json.dumps(record.body | cut), file=requests, flush=True)
+        command = ["reference", "--dir", str(directory), "--requests", requests.name]
+        done = subprocess.run([sys.executable, "-m", "enbanc", *command], capture_output=True)
+    if done.returncode:
+        raise ClusterError(f"the reference failed: {done.stderr.decode(errors='replace')[-2000:]}")
+    answers = map(json.loads, done.stdout.splitlines())
+    found = (
+        difference(record, answer["tokens"], answer["text"])
+        for record, answer in zip(records, answers, strict=True)
+    )
+    return [line for line in found if line]
+
+
+def difference(record: Record, tokens: list[int], text: str) -> str | None:
+    if record.tokens != tokens:
+        pairs = enumerate(zip(record.tokens, tokens, strict=False))
+        at = next((at for at, (got, due) in pairs if got != due), min(len(tokens), len(record.tokens)))
+        return f"session {record.id}: token {at} differs from the reference"
+    received = "".join(record.text)
+    if received != (text if record.outcome == "finished" else text[: len(received)]):
+        return f"session {record.id}: the text differs from the reference"
+    return None

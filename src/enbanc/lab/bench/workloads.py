@@ -1,0 +1,161 @@
+"""What simulated lawyers ask for. A seed fixes every request."""
+
+import bisect
+import itertools
+import math
+import random
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Annotated, Any, Protocol
+
+import msgspec
+import numpy as np
+
+from enbanc.domain.request import MAX_SEED, RequestError, SessionRequest, convert, parse_object
+from enbanc.domain.tokenizer import Tokenizer
+
+USERS = 3000
+TEMPLATES = 1000
+RAMP_S = 10.0
+"""The lanes of a built-in workload join evenly over this time."""
+
+
+class WorkloadError(ValueError):
+    """A workload that cannot be played."""
+
+
+class Request(msgspec.Struct, frozen=True):
+    at_s: float
+    user: str
+    body: dict[str, Any]
+
+
+class Workload(Protocol):
+    @property
+    def lanes(self) -> int: ...
+
+    @property
+    def users(self) -> Sequence[str]: ...
+
+    def requests(self, lane: int) -> Iterable[Request]:
+        """The requests of one lane, which run one after another."""
+
+
+@dataclass(frozen=True)
+class Length:
+    """A clipped log-normal number of tokens."""
+
+    median: float
+    sigma: float
+    least: int
+    most: int
+
+    def draw(self, rng: random.Random) -> int:
+        return min(max(round(rng.lognormvariate(math.log(self.median), self.sigma)), self.least), self.most)
+
+
+@dataclass(frozen=True)
+class Shape:
+    lanes: int = 400
+    prompt: Length = Length(300, 1.0, 1, 4000)
+    output: Length = Length(300, 0.8, 100, 2700)
+    temperature: float = 0.8
+
+
+SHAPES = {"peak": Shape(), "single": Shape(lanes=1), "all-hands": Shape(lanes=3000)}
+
+
+class Precedents:
+    """Held-out documents as one run of tokens. A template is a paragraph at which prompts begin."""
+
+    def __init__(self, documents: Iterable[str], tokenizer: Tokenizer) -> None:
+        pieces = [tokenizer.pieces[token] for token in tokenizer.encode("\n\n".join(documents))[1:]]
+        self._text = b"".join(pieces)
+        self._offsets = np.cumsum([0, *map(len, pieces)])
+        self._paragraphs = [
+            index + 1
+            for index, (piece, following) in enumerate(itertools.pairwise(pieces))
+            if piece == b"\n" and following[:1].isupper()
+        ]
+
+    def templates(self, rng: random.Random, longest: int) -> list[int]:
+        starts = [start for start in self._paragraphs if start + longest < len(self._offsets)]
+        return rng.choices(starts, k=TEMPLATES)
+
+    def prompt(self, template: int, tokens: int) -> str:
+        return self._text[self._offsets[template] : self._offsets[template + tokens]].decode(errors="ignore")
+
+
+class Zipf:
+    """Rank r, from 0, in proportion to 1 / (r + 1)."""
+
+    def __init__(self, ranks: int) -> None:
+        self._bounds = list(itertools.accumulate(1 / rank for rank in range(1, ranks + 1)))
+
+    def draw(self, rng: random.Random) -> int:
+        return bisect.bisect_left(self._bounds, rng.random() * self._bounds[-1])
+
+
+class Generated:
+    """An endless workload. The n-th request depends only on the seed, and lanes take them in turn."""
+
+    def __init__(self, shape: Shape, seed: int, precedents: Precedents, lanes: int | None = None) -> None:
+        self._shape = shape if lanes is None else replace(shape, lanes=lanes)
+        self._seed = seed
+        self._precedents = precedents
+        self._templates = precedents.templates(random.Random(f"templates {seed}"), shape.prompt.most)
+        self._user_ranks, self._template_ranks = Zipf(USERS), Zipf(TEMPLATES)
+        self.lanes = self._shape.lanes
+        self.users = [f"lawyer-{rank:04d}" for rank in range(USERS)]
+
+    def requests(self, lane: int) -> Iterator[Request]:
+        for number in itertools.count(lane, self.lanes):
+            rng = random.Random(f"request {self._seed} {number}")
+            template = self._templates[self._template_ranks.draw(rng)]
+            body = {
+                "prompt": self._precedents.prompt(template, self._shape.prompt.draw(rng)),
+                "max_tokens": self._shape.output.draw(rng),
+                "seed": rng.randrange(MAX_SEED + 1),
+                "temperature": self._shape.temperature,
+                "ignore_eos": True,
+            }
+            yield Request(RAMP_S * lane / self.lanes, self.users[self._user_ranks.draw(rng)], body)
+
+
+class _Placement(msgspec.Struct):
+    at_s: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0
+    lane: int | str | None = None
+    user: int | str = "lawyer"
+
+
+class Recorded:
+    """A JSON Lines file. A request with no lane is a lane of its own."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            lines = path.read_bytes().splitlines()
+        except OSError as error:
+            known = ", ".join(SHAPES)
+            raise WorkloadError(f"{path}: {error.strerror}. The built-in workloads are: {known}") from None
+        lanes: dict[object, list[Request]] = {}
+        for number, line in enumerate(lines, 1):
+            if not line.strip():
+                continue
+            try:
+                body = parse_object(line)
+                given = {key: body.pop(key) for key in _Placement.__struct_fields__ if key in body}
+                place = convert(given, _Placement)
+                convert(body, SessionRequest)
+            except RequestError as error:
+                raise WorkloadError(f"{path}, line {number}: {error}") from None
+            lane = object() if place.lane is None else place.lane
+            lanes.setdefault(lane, []).append(Request(place.at_s, str(place.user), body))
+        if not lanes:
+            raise WorkloadError(f"{path} holds no request")
+        self._lanes = list(lanes.values())
+        self.lanes = len(lanes)
+        self.users = sorted({request.user for lane in self._lanes for request in lane})
+
+    def requests(self, lane: int) -> list[Request]:
+        return self._lanes[lane]
