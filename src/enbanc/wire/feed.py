@@ -18,7 +18,7 @@ class Commit(msgspec.Struct, array_like=True, gc=False):
     """Whether the same write finished or failed the session. The store says why."""
 
 
-class Commits(msgspec.Struct, tag=1, array_like=True):
+class Commits(msgspec.Struct, tag=1):
     """One group commit. A gateway can miss some, so it must check each `start`."""
 
     commits: list[Commit]
@@ -56,13 +56,13 @@ class Status(msgspec.Struct, tag=2):
     """Monotonic since the coordinator started."""
 
 
-class Nudge(msgspec.Struct, tag=3, array_like=True):
+class Nudge(msgspec.Struct, tag=3):
     """Take this session, which is in the store, if no live coordinator has it."""
 
     session: str
 
 
-class Cancel(msgspec.Struct, tag=4, array_like=True):
+class Cancel(msgspec.Struct, tag=4):
     """This session was closed in the store, so stop working on it."""
 
     session: str

@@ -37,7 +37,7 @@ class Hello(msgspec.Struct, tag=1):
     audits: bool
 
 
-class Report(msgspec.Struct, tag=2, array_like=True):
+class Report(msgspec.Struct, tag=2):
     """A server's work since it started."""
 
     passes: _Count = 0
