@@ -4,7 +4,7 @@ from aiohttp import web
 from prometheus_client import generate_latest
 
 from enbanc.gateway.context import GATEWAY, caller
-from enbanc.gateway.replies import reply
+from enbanc.gateway.replies import ApiError, reply
 
 routes = web.RouteTableDef()
 
@@ -14,6 +14,13 @@ async def health(request: web.Request) -> web.Response:
     """Answers from memory, so that it tells of this process alone. `ready` tells of the rest."""
     able = request.app[GATEWAY].coordinators.able
     return reply({"status": "ok", "ready": able > 0, "coordinators": able})
+
+
+@routes.get("/ready")
+async def ready(request: web.Request) -> web.Response:
+    if not request.app[GATEWAY].coordinators.able:
+        raise ApiError(503, "not_ready", "no coordinator hears from every firm")
+    return reply({"status": "ok"})
 
 
 @routes.get("/metrics")
