@@ -79,8 +79,9 @@ def running(
         conditions = _settle(home, conditions)
         ports = stack.enter_context(contextlib.closing(Ports()))
         layout = Layout(home, conditions, options, ports, _front_port(home, ports, options))
-        with warming():
+        with warming() as warm_model:
             home.install_standins(len(conditions.firms), progress)
+            warm_model(home.model(0))
             roster = home.roster([firm.weight for firm in conditions.firms])
             asyncio.run(home.seed_store(layout.store, roster))
         cluster = Running(home, layout, stack.enter_context(Supervisor(lock)), parent)
@@ -120,7 +121,6 @@ def _front_port(home: Home, ports: Ports, options: Options) -> int:
 
 def _ready(url: str) -> bool:
     try:
-        fetch(f"{url}/ready")
+        return bool(msgspec.json.decode(fetch(f"{url}/health"))["ready"])
     except OSError:
         return False
-    return True

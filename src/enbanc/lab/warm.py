@@ -3,20 +3,35 @@
 import contextlib
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from enbanc.lab.cluster import ClusterError
 
-_MODULES = ["enbanc.coordinator.engine", "enbanc.worker.scorer"]
+_ROLES = ["enbanc.coordinator.engine", "enbanc.worker.scorer"]
+_PROBE = """
+import pathlib, sys
+from enbanc.models.firms import load_model
+from enbanc.models.probe import probe
+probe(load_model(pathlib.Path(sys.argv[1])))
+"""
 
 
 @contextlib.contextmanager
-def warming() -> Iterator[None]:
-    """Compile in other processes while the block runs, and wait for them at its end."""
-    commands = ([sys.executable, "-c", f"import {module}; {module}.warm()"] for module in _MODULES)
-    compilers = [subprocess.Popen(command, stdin=subprocess.DEVNULL) for command in commands]
+def warming() -> Iterator[Callable[[Path], None]]:
+    """Compile in other processes while the block runs, and wait for them at its end.
+
+    The block is given a function that adds the kernels of the model in a folder.
+    """
+    compilers: list[subprocess.Popen[bytes]] = []
+
+    def start(*arguments: str) -> None:
+        compilers.append(subprocess.Popen([sys.executable, "-c", *arguments], stdin=subprocess.DEVNULL))
+
     try:
-        yield
+        for role in _ROLES:
+            start(f"from {role} import warm; warm()")
+        yield lambda folder: start(_PROBE, str(folder))
         if any(compiler.wait() for compiler in compilers):
             raise ClusterError("the kernels did not compile")
     finally:

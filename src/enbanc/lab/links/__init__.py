@@ -1,1 +1,1 @@
-"""The link emulator: a TCP relay that delays, caps, counts and cuts the bytes between firms and coordinators."""
+"""The link emulator: a TCP relay that delays, caps, counts and cuts the traffic of each firm."""
