@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import AsyncIterator, Callable
 
 from aiohttp import web
@@ -10,6 +11,8 @@ from enbanc.gateway.events import Event
 
 HEARTBEAT = b": waiting\n\n"
 _NEVER_BLOCKS = 8192
+_SEND_BUFFER = 32768
+"""Left alone, the kernel grows it to megabytes for a client that does not read."""
 _HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
 
 
@@ -19,8 +22,9 @@ async def send(
     """Write the events as they come. A client that takes nothing for `patience_s` is cut off."""
     response = web.StreamResponse(headers=_HEADERS)
     transport = request.transport
-    if transport is None:
+    if transport is None or transport.is_closing():
         return response
+    transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER)
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
         try:

@@ -1,0 +1,35 @@
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from enbanc.domain.roster import Member, Roster
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.models.standins import standin_tokenizer
+from enbanc.store import open_store
+from tests.gateway.rig import Puppet, Rig
+
+
+@pytest.fixture(scope="session")
+def tokenizer() -> Tokenizer:
+    return standin_tokenizer()
+
+
+@pytest.fixture
+async def rig(tmp_path: Path, tokenizer: Tokenizer) -> AsyncIterator[Rig]:
+    members = tuple(Member(f"firm-0{seat}", seat + 1.0, f"model-{seat}") for seat in range(3))
+    roster = Roster(members, tokenizer.vocabulary, 32768)
+    async with AsyncExitStack() as stack:
+        store = await stack.enter_async_context(await open_store(tmp_path / "store.db"))
+        await store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
+        await store.rosters.add(roster)
+        puppet = Puppet(store, roster, tokenizer)
+        await puppet.start()
+        stack.callback(puppet.crash)
+        http = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
+        rig = Rig(store, puppet, stack, http)
+        rig.url = await rig.gateway(admission_wait_s=0.5, heartbeat_s=0.2)
+        rig.user, rig.admin = await rig.client("Ada"), await rig.client("operator", admin=True)
+        yield rig
