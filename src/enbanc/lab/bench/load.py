@@ -5,6 +5,7 @@ import contextlib
 import gc
 import math
 import multiprocessing
+import os
 import resource
 import signal
 import threading
@@ -12,6 +13,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from multiprocessing.managers import SyncManager
 from typing import Any, TypeVar
 
 import aiohttp
@@ -67,7 +69,9 @@ def play(load: Load, watch: Callable[[Callable[[], bool]], _Watched]) -> tuple[P
     count = min(math.ceil(load.workload.lanes / _LANES_A_PROCESS), _MOST_PROCESSES)
     count = min(math.ceil(count / len(load.urls)) * len(load.urls), load.workload.lanes)
     spawn = multiprocessing.get_context("spawn")
-    with spawn.Manager() as manager, ProcessPoolExecutor(count, spawn, _prepare) as pool:
+    manager = SyncManager(ctx=spawn)
+    manager.start(_prepare)
+    with manager, ProcessPoolExecutor(count, spawn, _prepare) as pool:
         start, stop = manager.Barrier(count + 1), manager.Barrier(count)
         shards = [pool.submit(_play_shard, load, index, count, start, stop) for index in range(count)]
         try:
@@ -84,6 +88,12 @@ def play(load: Load, watch: Callable[[Callable[[], bool]], _Watched]) -> tuple[P
 
 
 def _prepare() -> None:
+    def follow_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=follow_parent, daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError, OSError):
