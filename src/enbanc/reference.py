@@ -24,7 +24,9 @@ class Generated(NamedTuple):
     finish_reason: str
 
 
-def tokens(models: Sequence[Model], roster: Roster, prompt: Sequence[int], settings: Settings) -> Iterator[int]:
+def tokens(
+    models: Sequence[Model], roster: Roster, prompt: Sequence[int], settings: Settings
+) -> Iterator[int]:
     """The `max_tokens` tokens that the rule defines after `prompt`, whatever they spell."""
     if [model.fingerprint for model in models] != [member.model for member in roster.members]:
         raise ValueError(f"these are not the models of roster {roster.id}")

@@ -49,7 +49,9 @@ def new_blend(roster: Roster) -> tuple[Blend, Sweep]:
 
 
 @kernel
-def tally(blend: Blend, entries: I64, spans: Records, mode: int, key: int, heat: int) -> tuple[int, int, float]:
+def tally(
+    blend: Blend, entries: I64, spans: Records, mode: int, key: int, heat: int
+) -> tuple[int, int, float]:
     """Rebuild and add up the lists that have come, and score every listed token.
 
     Returns the number of candidates, the sum that each unlisted token has, and the weighted dropped mass.

@@ -35,9 +35,14 @@ class Scratch(NamedTuple):
 
 def new_scratch(size: int) -> Scratch:
     padded = -(-size // _COLUMNS) * _COLUMNS
-    columns = (np.empty(_COLUMNS, np.int32) for _ in range(2))
-    scores = (np.empty(padded) for _ in range(2))
-    return Scratch(np.full(padded, _NOTHING, np.int32), *columns, np.empty(padded, np.int64), *scores)
+    return Scratch(
+        bounds=np.full(padded, _NOTHING, np.int32),
+        peaks=np.empty(_COLUMNS, np.int32),
+        columns=np.empty(_COLUMNS, np.int32),
+        found=np.empty(padded + 1, np.int64),
+        scores=np.empty(padded),
+        spare=np.empty(padded),
+    )
 
 
 def new_lists(asks: Records, size: int) -> Lists:

@@ -1,0 +1,155 @@
+"""The table of answers: one list for each node and firm. Nothing enters it unchecked."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from enbanc.coordinator.engine.trees import Editor, Trees
+from enbanc.decoding.arrays import F64, I32, I64, Lists, Records
+from enbanc.decoding.codes import MAX_CODE, WHOLE, entry_mass, entry_token
+from enbanc.domain.roster import Roster
+from enbanc.jit import kernel
+from enbanc.wire.arena import Arena
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.scores import DIGEST_MASK, Columns, decode, model_tag
+
+_STALE, _FRESH, _REPEAT, _CONTRADICTS, _WITHHELD = range(5)
+
+
+@dataclass(slots=True)
+class Source:
+    """One server's mirror."""
+
+    firm: int
+    server: int
+    caps: I64
+    """The most entries that it discloses at one position: to a session, and to an audit."""
+    mirror: int
+    answers: int = 0
+    heard_at: float | None = None
+    """None until its snapshot has been sent."""
+
+
+@kernel
+def _well_formed(lists: Lists, size: int, banned: I32) -> bool:
+    """Whether each list names allowed tokens once, in order, with no more than all the probability."""
+    for index in range(len(lists.cutoffs)):
+        previous, total = -1, 0
+        for at in range(lists.ends[index], lists.ends[index + 1]):
+            token, code = entry_token(lists.entries[at]), lists.entries[at] & 0xFFFF
+            if not (previous < token < size and 0 < code <= MAX_CODE):
+                return False
+            for control in banned:
+                if token == control:
+                    return False
+            previous, total = token, total + entry_mass(lists.entries[at])
+        if total > WHOLE + WHOLE // 64 or not 0 <= lists.cutoffs[index] < np.inf:
+            return False
+        if lists.cutoffs[index] and lists.ends[index + 1] - lists.ends[index] >= size - len(banned):
+            return False
+    return True
+
+
+@kernel
+def _classify(
+    trees: Trees, entries: I64, scores: Columns, serial: int, firm: int, caps: I64, kinds: I64
+) -> bool:
+    """Say what each list is to the table. False if any does not answer what its node asked."""
+    ends, listed, cutoffs = scores.lists
+    for index in range(len(kinds)):
+        number, count = scores.nodes[index], ends[index + 1] - ends[index]
+        if number >= len(trees.nodes):
+            return False
+        node, cell = trees.nodes[number], trees.cells[number, firm]
+        if node["size"] == 0 or trees.marks[number]["born"] > serial:
+            kinds[index] = _STALE
+            continue
+        allowed = min(node["k"], caps[trees.slots[node["slot"]]["audit"]])
+        if node["digest"] & DIGEST_MASK != scores.digests[index] or scores.ks[index] != node["k"]:
+            return False
+        if count > allowed or (count < allowed and cutoffs[index]):
+            return False
+        if allowed < node["k"] and cutoffs[index]:
+            kinds[index] = _WITHHELD
+        elif cell["count"] < 0:
+            kinds[index] = _FRESH
+        else:
+            old = entries[cell["start"] : cell["start"] + cell["count"]]
+            same = len(old) == count and (old == listed[ends[index] : ends[index + 1]]).all()
+            kinds[index] = _REPEAT if same and cell["cutoff"] == cutoffs[index] else _CONTRADICTS
+    return True
+
+
+@kernel
+def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, server: int) -> None:
+    ends = scores.lists.ends
+    for index in range(len(kinds)):
+        cell = trees.cells[scores.nodes[index], firm]
+        if kinds[index] == _FRESH and cell["k"] != scores.ks[index]:
+            cell["start"], cell["count"] = start + ends[index], ends[index + 1] - ends[index]
+            cell["cutoff"], cell["k"], cell["server"] = scores.lists.cutoffs[index], scores.ks[index], server
+            trees.marks[scores.nodes[index]]["heard"] += 1
+
+
+@kernel
+def _oldest_debts(nodes: Records, marks: Records, cells: Records) -> F64:
+    oldest = np.full(cells.shape[1], np.inf)
+    for node in range(len(nodes)):
+        if nodes[node]["size"] and marks[node]["heard"] < len(oldest):
+            for firm in range(len(oldest)):
+                if cells[node, firm]["k"] != nodes[node]["k"]:
+                    oldest[firm] = min(oldest[firm], marks[node]["asked_at"])
+    return oldest
+
+
+class Answers:
+    def __init__(self, roster: Roster, editor: Editor, counters: dict[str, int]) -> None:
+        self._editor = editor
+        self._counters = counters
+        self._size = roster.vocabulary.size
+        self._banned = np.array(roster.vocabulary.banned, np.int32)
+        self._models = [model_tag(member.model) for member in roster.members]
+        self._arena = Arena(np.int64)
+
+    @property
+    def entries(self) -> I64:
+        return self._arena.data
+
+    def take(self, source: Source, payload: bytes) -> tuple[I64, I64]:
+        """File a server's answer, or none of it if any part is wrong.
+
+        Returns the slots for which it contradicts the firm's earlier answer, and those for which the
+        firm withheld what the rule needs.
+        """
+        head, scores = decode(payload)
+        editor = self._editor
+        kinds = np.full(len(scores.nodes), _STALE)
+        if head.mirror == source.mirror:
+            if head.model != self._models[source.firm]:
+                raise ProtocolError("the answer is from another model")
+            if head.number != source.answers + 1 or head.serial >= editor.serial:
+                raise ProtocolError(f"answer {head.number} is out of order")
+            if not _well_formed(scores.lists, self._size, self._banned):
+                raise ProtocolError("a list is not part of a distribution")
+            if not _classify(
+                editor.trees(), self.entries, scores, head.serial, source.firm, source.caps, kinds
+            ):
+                raise ProtocolError("a list does not answer what was asked")
+            source.answers += 1
+            listed = scores.lists.entries
+            start = self._arena.take(len(listed), self._runs)
+            self.entries[start : start + len(listed)] = listed
+            _file(editor.trees(), scores, kinds, start, source.firm, source.server)
+        self._counters["lists"] += len(kinds)
+        self._counters["entries"] += len(scores.lists.entries)
+        self._counters["stale"] += int(np.count_nonzero(kinds == _STALE))
+        slots = editor.forest.nodes["slot"]
+        return slots[scores.nodes[kinds == _CONTRADICTS]], slots[scores.nodes[kinds == _WITHHELD]]
+
+    def oldest_debts(self) -> F64:
+        """For each firm, when it was asked the oldest question that it has not answered; or infinity."""
+        return _oldest_debts(self._editor.forest.nodes, self._editor.marks, self._editor.cells)
+
+    def _runs(self) -> tuple[I64, I64]:
+        cells, live = self._editor.cells, self._editor.forest.nodes["size"] > 0
+        return cells.reshape(-1)["start"], (cells["count"] * live[:, None]).ravel()

@@ -1,0 +1,35 @@
+"""Grows a chain of the drafter's guesses from each root."""
+
+import numpy as np
+
+from enbanc.coordinator.engine.trees import Editor, Trees, sprout
+from enbanc.decoding.arrays import I64, Lists
+from enbanc.decoding.codes import entry_token
+from enbanc.jit import kernel
+from enbanc.models.base import Model
+
+
+@kernel
+def _extend(trees: Trees, tips: I64, guesses: Lists) -> None:
+    for index in range(len(tips)):
+        listed = guesses.ends[index + 1] > guesses.ends[index]
+        token = entry_token(guesses.entries[guesses.ends[index]]) if listed else 0
+        trees.marks[tips[index]]["guess"] = token
+        tips[index] = sprout(trees, tips[index], token)
+
+
+def draft(editor: Editor, drafter: Model, depth: int, window: int) -> None:
+    """Draft up to `depth` tokens for each session, within its even share of `window` entries."""
+    slots = np.flatnonzero(editor.forest.slots["size"])
+    rows, plans = editor.forest.slots[slots], editor.plans[slots]
+    room = np.minimum(rows["room"], drafter.context) - rows["size"] - 1
+    depths = np.minimum(room, window // (len(slots) * rows["k"]) - 1) * (1 - rows["audit"])
+    tips = rows["root"].copy()
+    for level in range(depth):
+        going = depths > level
+        tips, depths, plans = tips[going], depths[going], plans[going]
+        if not len(tips):
+            break
+        batch = editor.forest.batch(tips)
+        batch.asks["k"], batch.asks["key"], batch.asks["heat"] = 1, plans["key"], plans["heat"]
+        _extend(editor.trees(len(tips)), tips, drafter.score(batch))

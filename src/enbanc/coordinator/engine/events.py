@@ -1,0 +1,33 @@
+"""What comes out of the engine."""
+
+from typing import Literal, NamedTuple
+
+Reason = Literal["contradiction", "disclosure_cap", "audit_refused"]
+
+
+class Decided(NamedTuple):
+    """The next tokens of a session. Each was decided from an answer of every firm."""
+
+    session: str
+    start: int
+    """Counted in output tokens."""
+    tokens: list[int]
+    servers: bytes
+    """For each token and then each firm, the number of the server whose answer was blended."""
+    dropped: list[float]
+    """Each token's weighted dropped mass."""
+
+
+class Halted(NamedTuple):
+    """The engine has closed a session, because going on would mean guessing."""
+
+    session: str
+    firm: int
+    reason: Reason
+
+
+class Step(NamedTuple):
+    sends: list[tuple[int, bytes]]
+    decided: list[Decided]
+    halted: list[Halted]
+    wake_at: float | None

@@ -1,0 +1,154 @@
+"""The coordinator's side of the forest: it edits the trees, and journals each edit for the mirrors."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.decoding.blend import SPAN
+from enbanc.decoding.rule import Rule
+from enbanc.jit import kernel
+from enbanc.wire import varint
+from enbanc.wire.arena import grown
+from enbanc.wire.forest import NONE, Forest, apply
+from enbanc.wire.work import ADD, CLOSE, Open, Terms, Work
+
+MARK = np.dtype(
+    [
+        ("born", np.int64),  # the serial of the work that first named the node
+        ("asked_at", np.float64),
+        ("heard", np.int32),  # how many firms have answered what the node now asks
+        ("guess", np.int32),  # the drafter's choice here
+    ]
+)
+"""What the coordinator knows of a node."""
+
+CELL = np.dtype([*SPAN, ("k", np.int32), ("server", np.int32)])
+"""One firm's list for one node, the `k` that it answers, and the server that sent it."""
+
+PLAN = np.dtype([("mode", np.int64), ("key", np.int64), ("heat", np.int64), ("prompt", np.int64)])
+"""What the coordinator knows of a slot."""
+
+CURSOR = np.dtype([("serial", np.int64), ("now", np.float64), ("edits", np.int64), ("taken", np.int64)])
+
+
+class Trees(NamedTuple):
+    """Every column, as kernels take them. A view is good until the editor next makes room."""
+
+    nodes: Records
+    slots: Records
+    tokens: I32
+    marks: Records
+    cells: Records
+    plans: Records
+    free: I64
+    journal: I64
+    cursor: Records
+
+
+@kernel
+def edit(trees: Trees, kind: int, node: int, first: int, second: int) -> None:
+    row = trees.journal[trees.cursor[0]["edits"]]
+    row[0], row[1], row[2], row[3] = kind, node, first, second
+    if not apply(trees.nodes, trees.slots, trees.tokens, row):
+        raise AssertionError("an edit does not fit the trees")
+    trees.cursor[0]["edits"] += 1
+
+
+@kernel
+def _new_node(trees: Trees) -> int:
+    cursor = trees.cursor[0]
+    if cursor["taken"] == len(trees.free):
+        raise AssertionError("no room was made for this node")
+    node = trees.free[cursor["taken"]]
+    cursor["taken"] += 1
+    mark = trees.marks[node]
+    mark["born"], mark["asked_at"], mark["heard"], mark["guess"] = cursor["serial"], cursor["now"], 0, NONE
+    for cell in trees.cells[node]:
+        cell["count"], cell["k"] = -1, 0
+    return int(node)
+
+
+@kernel
+def sprout(trees: Trees, parent: int, token: int) -> int:
+    node = _new_node(trees)
+    edit(trees, ADD, parent, node, token)
+    return node
+
+
+class Editor:
+    """A node or slot is reused only after the work that freed it has gone out."""
+
+    def __init__(self, firms: int) -> None:
+        self.forest = Forest()
+        self.marks: Records = np.zeros(0, MARK)
+        self.cells: Records = np.zeros((0, firms), CELL)
+        self.plans: Records = np.zeros(0, PLAN)
+        self._free: I64 = np.zeros(0, np.int64)
+        self._free_slots: list[int] = []
+        self._journal: I64 = np.zeros((0, 4), np.int64)
+        self._cursor: Records = np.zeros(1, CURSOR)
+        self._cursor["serial"] = 1
+        self._opens: list[Open] = []
+
+    @property
+    def serial(self) -> int:
+        """Of the work that is being put together."""
+        return int(self._cursor[0]["serial"])
+
+    def set_time(self, now: float) -> None:
+        self._cursor["now"] = now
+
+    def trees(self, room: int = 0) -> Trees:
+        """The columns, with room for that many new nodes."""
+        forest = self.forest
+        if len(self._free) - self._cursor[0]["taken"] < room:
+            self._widen(len(forest.nodes) + max(room, len(forest.nodes) // 4), len(forest.slots))
+        own = self.marks, self.cells, self.plans, self._free, self._journal, self._cursor
+        return Trees(forest.nodes, forest.slots, forest.tokens, *own)
+
+    def open(self, terms: Terms, rule: Rule, prefix: I64, done: int) -> int:
+        if not self._free_slots:
+            self._widen(len(self.forest.nodes), len(self.forest.slots) * 3 // 2 + 4)
+        slot, root = self._free_slots.pop(), _new_node(self.trees(1))
+        self.forest.open(slot, root, terms, prefix)
+        self.plans[slot] = rule.mode, rule.key, rule.heat, len(prefix) - done
+        self._opens.append(Open.of(slot, root, terms, prefix))
+        return slot
+
+    def close(self, slot: int) -> None:
+        edit(self.trees(), CLOSE, self.forest.slots[slot]["root"], 0, 0)
+
+    def flush(self) -> bytes | None:
+        """The changes since the last flush, if there are any."""
+        edits = self._journal[: self._cursor[0]["edits"]]
+        if not (len(edits) or self._opens):
+            return None
+        payload = self._work(self.serial, None, self._opens, edits)
+        self._opens = []
+        self._cursor["serial"] += 1
+        self._cursor["edits"] = self._cursor["taken"] = 0
+        self._free = np.flatnonzero(self.forest.nodes["size"] == 0)
+        self._free_slots = np.flatnonzero(self.forest.slots["size"] == 0)[::-1].tolist()
+        return payload
+
+    def snapshot(self, mirror: int) -> bytes:
+        """The whole forest, just after a flush, for a new mirror."""
+        nodes = self.forest.nodes
+        opens = [self.forest.opening(int(slot)) for slot in np.flatnonzero(self.forest.slots["size"])]
+        drafts = np.flatnonzero((nodes["size"] > 0) & (nodes["parent"] != NONE))
+        drafts = drafts[np.argsort(nodes["size"][drafts], kind="stable")]
+        adds = np.full(len(drafts), ADD), nodes["parent"][drafts], drafts, nodes["token"][drafts]
+        return self._work(self.serial - 1, mirror, opens, np.column_stack(adds))
+
+    def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64) -> bytes:
+        sizes = len(self.forest.nodes), len(self.forest.slots)
+        return Work(serial, mirror, *sizes, opens, varint.pack(edits)).encode()
+
+    def _widen(self, nodes: int, slots: int) -> None:
+        self._free = np.concatenate((self._free, np.arange(len(self.marks), nodes)))
+        self._free_slots[:0] = reversed(range(len(self.plans), slots))
+        self.forest.widen(nodes, slots)
+        self.marks, self.cells = grown(self.marks, nodes), grown(self.cells, nodes)
+        self.plans = grown(self.plans, slots)
+        self._journal = grown(self._journal, 3 * nodes + 2 * slots)

@@ -1,0 +1,95 @@
+"""Decides tokens. A root's token is decided only when every firm has answered for it."""
+
+import numpy as np
+
+from enbanc.coordinator.engine.answers import Answers
+from enbanc.coordinator.engine.events import Decided
+from enbanc.coordinator.engine.trees import Editor, Trees, edit, sprout
+from enbanc.decoding.arrays import I64, U8, Records
+from enbanc.decoding.blend import Blend, Sweep, decide, new_blend
+from enbanc.domain.roster import Roster
+from enbanc.jit import kernel
+from enbanc.wire.forest import NONE, child_of
+from enbanc.wire.work import ADVANCE, CLOSE
+
+_VERDICT = np.dtype(
+    [
+        ("slot", np.int64),
+        ("index", np.int64),
+        ("token", np.int64),
+        ("dropped", np.float64),
+        ("guess", np.int64),
+        ("ends_round", np.int64),
+    ]
+)
+
+
+@kernel
+def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: Records, servers: U8) -> int:
+    count, firms = 0, len(blend.units)
+    for number in range(len(trees.slots)):
+        slot, plan = trees.slots[number], trees.plans[number]
+        while slot["size"] and trees.marks[slot["root"]]["heard"] == firms:
+            root, size, verdict = slot["root"], slot["size"], verdicts[count]
+            cells = trees.cells[root]
+            token, dropped = decide(
+                blend, sweep, entries, cells, plan["mode"], plan["key"], size, plan["heat"]
+            )
+            verdict["slot"], verdict["index"], verdict["token"] = number, size - plan["prompt"], token
+            verdict["dropped"], verdict["guess"], verdict["ends_round"] = (
+                dropped,
+                trees.marks[root]["guess"],
+                1,
+            )
+            for firm in range(firms):
+                servers[count, firm] = cells[firm]["server"]
+            count += 1
+            if size + 1 == slot["room"]:
+                edit(trees, CLOSE, root, 0, 0)
+                break
+            child = child_of(trees.nodes, root, token)
+            if child == NONE:
+                child = sprout(trees, root, token)
+            verdict["ends_round"] = trees.marks[child]["born"] != trees.marks[root]["born"]
+            edit(trees, ADVANCE, child, 0, 0)
+    return count
+
+
+class Verdicts:
+    def __init__(self, roster: Roster, editor: Editor, answers: Answers, counters: dict[str, int]) -> None:
+        self._editor, self._answers, self._counters = editor, answers, counters
+        self._blend, self._sweep = new_blend(roster)
+
+    def advance(self, names: dict[int, str]) -> list[Decided]:
+        """Move each trunk as far as it is decided, and close the slots that are full."""
+        trees = self._editor.trees(len(names))
+        verdicts = np.empty(len(trees.nodes), _VERDICT)
+        servers = np.empty(trees.cells.shape, np.uint8)
+        count = _advance(trees, self._blend, self._sweep, self._answers.entries, verdicts, servers)
+        if count == 0:
+            return []
+        verdicts = verdicts[:count]
+        self._count(verdicts)
+        starts = np.flatnonzero(np.diff(verdicts["slot"], prepend=-1))
+        tokens, dropped, firms = verdicts["token"].tolist(), verdicts["dropped"].tolist(), len(self._blend.units)
+        panel, ends = servers[:count].tobytes(), [*starts[1:].tolist(), count]
+        runs = zip(
+            verdicts["slot"][starts].tolist(),
+            verdicts["index"][starts].tolist(),
+            starts.tolist(),
+            ends,
+            strict=True,
+        )
+        return [
+            Decided(
+                names[slot], index, tokens[start:end], panel[start * firms : end * firms], dropped[start:end]
+            )
+            for slot, index, start, end in runs
+        ]
+
+    def _count(self, verdicts: Records) -> None:
+        counters = self._counters
+        counters["tokens"] += len(verdicts)
+        counters["drafted"] += int(np.count_nonzero(verdicts["guess"] != NONE))
+        counters["accepted"] += int(np.count_nonzero(verdicts["guess"] == verdicts["token"]))
+        counters["rounds"] += int(verdicts["ends_round"].sum())

@@ -1,0 +1,196 @@
+"""The trees of candidate text that a coordinator edits and every worker mirrors.
+
+A session holds a slot. Its trunk is the prompt and every decided token. Each node is a prefix whose
+next token must be scored: the root is the trunk itself, and a child adds one token to its parent.
+Both sides run the same edits through `apply`, so a node's number means the same on both, and each
+side works out the node's digest for itself.
+"""
+
+import numpy as np
+
+from enbanc.decoding.arrays import ASK, I32, I64, Batch, Records
+from enbanc.decoding.noise import mix
+from enbanc.jit import kernel
+from enbanc.wire.arena import Arena, grown
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.work import ADD, ADVANCE, CLOSE, DROP, Open, Terms
+
+NONE = -1
+
+NODE = np.dtype(
+    [
+        ("digest", np.int64),  # of the terms and the whole prefix
+        ("size", np.int32),  # of the prefix; 0 in a node that is not in use
+        ("slot", np.int32),
+        ("token", np.int32),
+        ("parent", np.int32),
+        ("child", np.int32),
+        ("sibling", np.int32),
+        ("k", np.int32),  # how many entries are asked for
+        ("scored", np.int32),  # the last `k` that this side scored it for
+    ]
+)
+SLOT = np.dtype(
+    [
+        *((term, np.int64) for term in Terms.__struct_fields__),
+        ("size", np.int64),  # of the trunk; 0 in a slot that is not in use
+        ("start", np.int64),
+        ("root", np.int64),
+        ("read", np.int64),  # how much of the trunk this side's model has read
+    ]
+)
+
+
+@kernel
+def following(nodes: Records, top: int, node: int) -> int:
+    """The node after `node` in a walk of the subtree of `top` that visits parents first."""
+    if nodes[node]["child"] != NONE:
+        return int(nodes[node]["child"])
+    while node != top and nodes[node]["sibling"] == NONE:
+        node = nodes[node]["parent"]
+    return NONE if node == top else int(nodes[node]["sibling"])
+
+
+@kernel
+def child_of(nodes: Records, parent: int, token: int) -> int:
+    node = nodes[parent]["child"]
+    while node != NONE and nodes[node]["token"] != token:
+        node = nodes[node]["sibling"]
+    return int(node)
+
+
+@kernel
+def _plant(nodes: Records, node: int, slot: int, size: int, digest: int, k: int) -> None:
+    new = nodes[node]
+    new["slot"], new["size"], new["digest"], new["k"], new["scored"] = slot, size, digest, k, 0
+    new["parent"] = new["child"] = new["sibling"] = NONE
+
+
+@kernel
+def _unlink(nodes: Records, node: int) -> None:
+    parent = nodes[nodes[node]["parent"]]
+    if parent["child"] == node:
+        parent["child"] = nodes[node]["sibling"]
+    else:
+        elder = parent["child"]
+        while nodes[elder]["sibling"] != node:
+            elder = nodes[elder]["sibling"]
+        nodes[elder]["sibling"] = nodes[node]["sibling"]
+    nodes[node]["parent"] = nodes[node]["sibling"] = NONE
+
+
+@kernel
+def _fell(nodes: Records, top: int) -> None:
+    node = top
+    while node != NONE:
+        nodes[node]["size"] = 0
+        node = following(nodes, top, node)
+
+
+@kernel
+def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
+    """Make one edit, or return False and change nothing if it does not fit the forest."""
+    kind, node, first, second = edit[0], edit[1], edit[2], edit[3]
+    if node >= len(nodes) or nodes[node]["size"] == 0:
+        return False
+    target = nodes[node]
+    slot = slots[target["slot"]]
+    if kind == ADD and first < len(nodes) and nodes[first]["size"] == 0 and target["size"] + 1 < slot["room"]:
+        _plant(nodes, first, target["slot"], target["size"] + 1, mix(target["digest"], second), slot["k"])
+        new = nodes[first]
+        new["token"], new["parent"], new["sibling"] = second, node, target["child"]
+        target["child"] = first
+    elif kind == DROP and target["parent"] != NONE:
+        _unlink(nodes, node)
+        _fell(nodes, node)
+    elif kind == ADVANCE and target["parent"] == slot["root"]:
+        _unlink(nodes, node)
+        _fell(nodes, slot["root"])
+        tokens[slot["start"] + slot["size"]] = target["token"]
+        slot["read"] += target["scored"] > 0
+        slot["root"], slot["size"] = node, target["size"]
+    elif kind == CLOSE and target["parent"] == NONE:
+        _fell(nodes, node)
+        slot["size"] = 0
+    else:
+        return False
+    return True
+
+
+@kernel
+def _apply_all(nodes: Records, slots: Records, tokens: I32, edits: I64) -> bool:
+    done = 0
+    while done < len(edits) and apply(nodes, slots, tokens, edits[done]):
+        done += 1
+    return done == len(edits)
+
+
+@kernel
+def _plant_root(nodes: Records, slots: Records, slot: int, named: I64) -> None:
+    digest = 0
+    for value in named:
+        digest = mix(digest, value)
+    _plant(nodes, slots[slot]["root"], slot, slots[slot]["size"], digest, slots[slot]["k"])
+
+
+@kernel
+def _spell(nodes: Records, slots: Records, tokens: I32, chosen: I64, branch: int, asks: Records) -> None:
+    for index in range(len(chosen)):
+        node, ask = nodes[chosen[index]], asks[index]
+        slot = slots[node["slot"]]
+        depth = node["size"] - slot["size"]
+        ask["handle"], ask["trunk"], ask["trunk_size"] = slot["handle"], slot["start"], slot["size"]
+        ask["branch"], ask["branch_size"], ask["k"] = branch, depth, node["k"]
+        ask["top_p"], ask["key"], ask["heat"], ask["reach"] = slot["top_p"], slot["key"], slot["heat"], 0
+        for at in range(depth - 1, -1, -1):
+            tokens[branch + at] = node["token"]
+            node = nodes[node["parent"]]
+        branch += depth
+
+
+class Forest:
+    def __init__(self) -> None:
+        self.nodes: Records = np.zeros(0, NODE)
+        self.slots: Records = np.zeros(0, SLOT)
+        self._trunks = Arena(np.int32)
+
+    @property
+    def tokens(self) -> I32:
+        return self._trunks.data
+
+    def widen(self, nodes: int, slots: int) -> None:
+        self.nodes, self.slots = grown(self.nodes, nodes), grown(self.slots, slots)
+
+    def open(self, slot: int, root: int, terms: Terms, prefix: I64) -> None:
+        if slot >= len(self.slots) or self.slots[slot]["size"] or root >= len(self.nodes):
+            raise ProtocolError(f"slot {slot} cannot be opened")
+        if self.nodes[root]["size"] or not 0 < len(prefix) < terms.room:
+            raise ProtocolError(f"slot {slot} cannot start at node {root} with {len(prefix)} tokens")
+        start = self._take(terms.room)
+        self.tokens[start : start + len(prefix)] = prefix
+        self.slots[slot] = (*terms.values(), len(prefix), start, root, 0)
+        _plant_root(self.nodes, self.slots, slot, np.concatenate((terms.values(), prefix)))
+
+    def edit(self, edits: I64) -> None:
+        if not _apply_all(self.nodes, self.slots, self.tokens, edits):
+            raise ProtocolError("an edit does not fit the trees")
+
+    def trunk(self, slot: int) -> I32:
+        return self.tokens[self.slots[slot]["start"] :][: self.slots[slot]["size"]]
+
+    def opening(self, slot: int) -> Open:
+        """The message that opens `slot` as it stands now."""
+        row = self.slots[slot].item()
+        terms = Terms(*row[: len(Terms.__struct_fields__)])
+        return Open.of(slot, int(self.slots[slot]["root"]), terms, self.trunk(slot).astype(np.int64))
+
+    def batch(self, chosen: I64) -> Batch:
+        """The prefixes of some nodes. Later edits do not disturb them."""
+        depths = self.nodes["size"][chosen] - self.slots["size"][self.nodes["slot"][chosen]]
+        branch, asks = self._take(int(depths.sum())), np.empty(len(chosen), ASK)
+        _spell(self.nodes, self.slots, self.tokens, chosen, branch, asks)
+        return Batch(self.tokens, asks)
+
+    def _take(self, size: int) -> int:
+        slots = self.slots
+        return self._trunks.take(size, lambda: (slots["start"], slots["room"] * (slots["size"] > 0)))

@@ -1,0 +1,48 @@
+"""Unsigned LEB128 for whole columns: seven bits a byte, low bits first."""
+
+import numpy as np
+
+from enbanc.decoding.arrays import I64, U8
+from enbanc.jit import kernel
+from enbanc.wire.errors import ProtocolError
+
+_LONGEST = 5
+
+
+@kernel
+def _pack(values: I64) -> U8:
+    data, end = np.empty(len(values) * _LONGEST, np.uint8), 0
+    for value in values:
+        while value >= 128:
+            data[end] = value & 127 | 128
+            end += 1
+            value >>= 7
+        data[end] = value
+        end += 1
+    return data[:end]
+
+
+@kernel
+def _unpack(data: U8) -> tuple[I64, bool]:
+    values, count, value, shift = np.empty(len(data), np.int64), 0, 0, 0
+    for byte in data:
+        value |= int(np.int64(byte & 127)) << shift
+        shift += 7
+        if byte < 128 and value < 1 << 31:
+            values[count] = value
+            count, value, shift = count + 1, 0, 0
+        elif shift == 7 * _LONGEST:
+            break
+    return values[:count], shift == 0
+
+
+def pack(values: I64) -> bytes:
+    """Encode values from 0 to 2 ** 31 - 1."""
+    return _pack(np.ascontiguousarray(values, np.int64).ravel()).tobytes()
+
+
+def unpack(data: bytes) -> I64:
+    values, whole = _unpack(np.frombuffer(data, np.uint8))
+    if not whole:
+        raise ProtocolError("a number is cut short or too large")
+    return values

@@ -1,0 +1,77 @@
+"""What a coordinator sends its workers: edits to the trees that they mirror."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from enbanc.decoding.arrays import I64
+from enbanc.decoding.codes import UNIT
+from enbanc.wire import varint
+from enbanc.wire.errors import ProtocolError
+
+ADD, DROP, ADVANCE, CLOSE = range(4)
+"""An edit is four numbers: its kind, the node that it acts on, and two more.
+
+ADD      parent, child, token    a new draft
+DROP     node                    it and its descendants are no longer wanted
+ADVANCE  child of the root       its token is decided: it joins the trunk, and its rivals go
+CLOSE    root                    the session is over
+"""
+
+MAX_NODES = 1 << 21
+MAX_SLOTS = 1 << 17
+
+Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
+Int64 = Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
+
+
+class Terms(msgspec.Struct, frozen=True, array_like=True):
+    """All that a firm learns of a session besides its text."""
+
+    handle: Int64
+    room: Count
+    """The prompt's length plus `max_tokens`."""
+    k: Annotated[int, Meta(ge=1, lt=1 << 31)]
+    top_p: Annotated[int, Meta(ge=0, le=UNIT)]
+    key: Int64
+    heat: Annotated[int, Meta(ge=0, le=2 * UNIT)]
+    audit: Annotated[int, Meta(ge=0, le=1)]
+
+    def values(self) -> tuple[int, ...]:
+        return msgspec.structs.astuple(self)
+
+
+class Open(msgspec.Struct, frozen=True, array_like=True):
+    slot: Count
+    root: Count
+    terms: Terms
+    prefix: bytes
+
+    @classmethod
+    def of(cls, slot: int, root: int, terms: Terms, prefix: I64) -> "Open":
+        return cls(slot, root, terms, varint.pack(prefix))
+
+
+class Work(msgspec.Struct, frozen=True, array_like=True):
+    """One step's changes, or with `mirror` a snapshot that starts a mirror afresh. Opens come first."""
+
+    serial: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+    mirror: Int64 | None
+    nodes: Annotated[int, Meta(ge=0, le=MAX_NODES)]
+    slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
+    opens: list[Open]
+    edits: bytes
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @staticmethod
+    def decode(payload: bytes) -> "Work":
+        try:
+            return _DECODER.decode(payload)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise ProtocolError(f"malformed work: {error}") from None
+
+
+_DECODER = msgspec.msgpack.Decoder(Work)

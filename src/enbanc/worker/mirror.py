@@ -1,0 +1,83 @@
+"""A worker's copy of one coordinator's trees, and what it has yet to score in them."""
+
+import numpy as np
+
+from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.jit import kernel
+from enbanc.models.base import Model
+from enbanc.wire import varint
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.forest import NONE, Forest, following
+from enbanc.wire.scores import Head, model_tag
+from enbanc.wire.work import ADD, Open, Work
+
+
+@kernel
+def _unscored(nodes: Records, slots: Records) -> I64:
+    wanted, count = np.empty(len(nodes), np.int64), 0
+    for slot in slots:
+        node = slot["root"] if slot["size"] and slot["read"] + 1 >= slot["size"] else NONE
+        while node != NONE:
+            if nodes[node]["scored"] != nodes[node]["k"]:
+                nodes[node]["scored"], slot["read"] = nodes[node]["k"], slot["size"]
+                wanted[count] = node
+                count += 1
+            node = following(nodes, slot["root"], node)
+    return wanted[:count]
+
+
+class Mirror:
+    def __init__(self, model: Model, name: int, serial: int) -> None:
+        self.model = model
+        self.forest = Forest()
+        self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
+
+    def follow(self, work: Work) -> None:
+        """Make the coordinator's changes, which must be the next in order."""
+        if work.serial != self._head.serial + 1:
+            raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
+        self.forest.widen(work.nodes, work.slots)
+        for opening in work.opens:
+            self._open(opening)
+        numbers = varint.unpack(work.edits)
+        if len(numbers) % 4:
+            raise ProtocolError("an edit is cut short")
+        edits = numbers.reshape(-1, 4)
+        self._check(edits[edits[:, 0] == ADD, 3])
+        self.forest.edit(edits)
+        self._head = self._head._replace(serial=work.serial)
+
+    def handles(self) -> I64:
+        slots = self.forest.slots
+        return np.asarray(slots["handle"][slots["size"] > 0])
+
+    def cached(self, handle: int) -> I32:
+        """What the model has read of a session here, which may be nothing."""
+        slots = self.forest.slots
+        for slot in np.flatnonzero((slots["handle"] == handle) & (slots["size"] > 0)).tolist():
+            return self.forest.trunk(slot)[: slots[slot]["read"]]
+        return self.forest.tokens[:0]
+
+    def unread(self) -> I64:
+        """For each slot, the tokens to read before its root can be scored."""
+        slots = self.forest.slots
+        return np.asarray(np.maximum(slots["size"] - 1 - slots["read"], 0))
+
+    def claim(self) -> I64:
+        """Every node that can be scored now and has not been, parents first. They count as scored."""
+        return _unscored(self.forest.nodes, self.forest.slots)
+
+    def next_head(self) -> Head:
+        self._head = self._head._replace(number=self._head.number + 1)
+        return self._head
+
+    def _open(self, opening: Open) -> None:
+        prefix = varint.unpack(opening.prefix)
+        self._check(prefix)
+        if opening.terms.room > self.model.context:
+            raise ProtocolError(f"{opening.terms.room} tokens do not fit the model's context")
+        self.forest.open(opening.slot, opening.root, opening.terms, prefix)
+
+    def _check(self, tokens: I64) -> None:
+        if tokens.max(initial=0) >= self.model.vocabulary.size:
+            raise ProtocolError("a token is not in the vocabulary")

@@ -1,0 +1,55 @@
+"""One pass of the model: its tokens are fixed, and it shares nothing that later edits change."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from enbanc.decoding.arrays import I32, I64, Batch
+from enbanc.models.base import Model
+from enbanc.wire.scores import Columns, Head, encode
+
+
+class Answer(NamedTuple):
+    feed: int
+    payload: bytes
+    lists: int
+    entries: int
+
+
+class Share(NamedTuple):
+    """One coordinator's part of a pass."""
+
+    feed: int
+    model: Model
+    head: Head
+    nodes: I64
+    digests: I64
+    ks: I64
+    batch: Batch
+
+
+@dataclass(slots=True)
+class Pass:
+    forgets: list[tuple[Model, int]] = field(default_factory=list)
+    reads: list[tuple[Model, int, I32]] = field(default_factory=list)
+    shares: list[Share] = field(default_factory=list)
+    read: int = 0
+
+    @property
+    def scored(self) -> int:
+        return sum(len(share.nodes) for share in self.shares)
+
+    @property
+    def tokens(self) -> int:
+        return self.read + self.scored
+
+    def run(self) -> list[Answer]:
+        for model, handle in self.forgets:
+            model.forget(handle)
+        for model, handle, prefix in self.reads:
+            model.read(handle, prefix)
+        answers = []
+        for feed, model, head, nodes, digests, ks, batch in self.shares:
+            lists = model.score(batch)
+            payload = encode(head, Columns(nodes, digests, ks, lists))
+            answers.append(Answer(feed, payload, len(nodes), int(lists.ends[-1])))
+        return answers

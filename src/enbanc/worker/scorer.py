@@ -1,0 +1,136 @@
+"""Merges what every coordinator wants into passes. It has no clock and no socket."""
+
+import numpy as np
+
+from enbanc.decoding.arrays import I32, I64
+from enbanc.models.base import Model
+from enbanc.models.flat import FlatModel
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.forest import Forest
+from enbanc.wire.work import Open, Terms, Work
+from enbanc.worker.mirror import Mirror
+from enbanc.worker.passes import Pass, Share
+
+READ_TOKENS = 8192
+"""The most prompt that one pass reads, so that a long one delays nobody for long."""
+ORPHAN_PASSES = 2000
+"""How long the cache of a session outlives its coordinator's connection."""
+
+
+class Scorer:
+    def __init__(self, *, max_entries: int, audits: bool) -> None:
+        self._caps = np.array([max_entries, max_entries if audits else 0])
+        self._models: dict[int, Model] = {}
+        self._mirrors: dict[int, Mirror] = {}
+        self._orphans: dict[tuple[Model, int], tuple[int, I32]] = {}
+        self._over: list[tuple[Model, int]] = []
+        self._passes = 0
+
+    def attach(self, feed: int, model: Model) -> None:
+        self._models[feed] = model
+
+    def detach(self, feed: int) -> None:
+        self._orphan(feed)
+        self._models.pop(feed, None)
+
+    def receive(self, feed: int, payload: bytes) -> None:
+        work = Work.decode(payload)
+        if work.mirror is not None:
+            self._orphan(feed)
+            self._mirrors[feed] = Mirror(self._models[feed], work.mirror, work.serial)
+        if (mirror := self._mirrors.get(feed)) is None:
+            raise ProtocolError("edits came before a snapshot")
+        before = mirror.forest.slots["size"] > 0
+        try:
+            mirror.follow(work)
+        except ProtocolError:
+            self._orphan(feed)
+            raise
+        slots = mirror.forest.slots[: len(before)]
+        self._over += [
+            (mirror.model, int(handle)) for handle in slots["handle"][before & (slots["size"] == 0)]
+        ]
+        for opening in work.opens:
+            self._inherit(mirror, opening)
+
+    def next_pass(self) -> Pass | None:
+        """Fix the tokens of the next pass, if there is anything to do."""
+        work = Pass()
+        reading = self._read_prompts(work)
+        for feed, mirror in self._mirrors.items():
+            chosen = mirror.claim()
+            if len(chosen) or feed in reading:
+                work.shares.append(self._share(feed, mirror, chosen))
+        if not work.shares:
+            return None
+        self._passes += 1
+        work.forgets = self._expired()
+        return work
+
+    def _read_prompts(self, work: Pass) -> set[int]:
+        """Spend the reading budget, on the shortest prompts first. Returns the feeds that wait for it."""
+        waiting = []
+        for feed, mirror in self._mirrors.items():
+            unread = mirror.unread()
+            waiting += [(int(unread[slot]), feed, int(slot)) for slot in np.flatnonzero(unread)]
+        for unread_size, feed, slot in sorted(waiting):
+            size = min(unread_size, READ_TOKENS - work.read)
+            if size == 0:
+                break
+            mirror = self._mirrors[feed]
+            row = mirror.forest.slots[slot]
+            row["read"] += size
+            work.read += size
+            if size < unread_size:
+                work.reads.append(
+                    (mirror.model, int(row["handle"]), mirror.forest.trunk(slot)[: row["read"]])
+                )
+        return {feed for _, feed, _ in waiting}
+
+    def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
+        forest = mirror.forest
+        batch = forest.batch(chosen)
+        ks = batch.asks["k"].copy()
+        batch.asks["k"] = np.minimum(ks, self._caps[forest.slots["audit"][forest.nodes["slot"][chosen]]])
+        return Share(
+            feed, mirror.model, mirror.next_head(), chosen, forest.nodes["digest"][chosen], ks, batch
+        )
+
+    def _orphan(self, feed: int) -> None:
+        if mirror := self._mirrors.pop(feed, None):
+            slots = mirror.forest.slots
+            for slot in np.flatnonzero(slots["size"]).tolist():
+                read = mirror.forest.trunk(slot)[: slots[slot]["read"]].copy()
+                self._orphans[mirror.model, int(slots[slot]["handle"])] = self._passes + ORPHAN_PASSES, read
+
+    def _inherit(self, mirror: Mirror, opening: Open) -> None:
+        """Keep what the model has already read of a session that has moved or reconnected."""
+        handle, row = opening.terms.handle, mirror.forest.slots[opening.slot]
+        known = [other.cached(handle) for other in self._mirrors.values() if other.model is mirror.model]
+        if orphan := self._orphans.pop((mirror.model, handle), None):
+            known.append(orphan[1])
+        trunk, cached = mirror.forest.trunk(opening.slot)[:-1], max(known, key=len)
+        size = min(len(trunk), len(cached))
+        row["read"] = np.argmin(np.append(trunk[:size] == cached[:size], False))
+
+    def _expired(self) -> list[tuple[Model, int]]:
+        """The caches that no session needs any more."""
+        old = [key for key, (until, _) in self._orphans.items() if until < self._passes]
+        for key in old:
+            del self._orphans[key]
+        over, self._over = self._over + old, []
+        return [
+            key for key in over if not any(key[1] in mirror.handles() for mirror in self._mirrors.values())
+        ]
+
+
+def warm() -> None:
+    """Compile or load the kernels that do not depend on the model."""
+    forest = Forest()
+    forest.widen(1, 1)
+    forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 0), np.zeros(1, np.int64))
+    scorer = Scorer(max_entries=1, audits=False)
+    scorer.attach(0, FlatModel())
+    scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())
+    if work := scorer.next_pass():
+        work.run()
