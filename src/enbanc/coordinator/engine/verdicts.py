@@ -71,7 +71,11 @@ class Verdicts:
         verdicts = verdicts[:count]
         self._count(verdicts)
         starts = np.flatnonzero(np.diff(verdicts["slot"], prepend=-1))
-        tokens, dropped, firms = verdicts["token"].tolist(), verdicts["dropped"].tolist(), len(self._blend.units)
+        tokens, dropped, firms = (
+            verdicts["token"].tolist(),
+            verdicts["dropped"].tolist(),
+            len(self._blend.units),
+        )
         panel, ends = servers[:count].tobytes(), [*starts[1:].tolist(), count]
         runs = zip(
             verdicts["slot"][starts].tolist(),
