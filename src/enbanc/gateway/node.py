@@ -18,6 +18,8 @@ from enbanc.wire import address
 
 _BACKLOG = 4096
 _MOST_FILES = 65536
+_ALLOCATIONS_PER_COLLECTION = 50_000
+"""At the default of 700, one burst of commits has the collector walk every stream many times."""
 
 
 async def run(config: GatewayConfig, stop: asyncio.Event) -> None:
@@ -25,6 +27,7 @@ async def run(config: GatewayConfig, stop: asyncio.Event) -> None:
     async with await open_store(config.store) as store, serving(config, store) as url:
         structlog.get_logger().info("serving", url=url)
         gc.freeze()
+        gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
         await stop.wait()
 
 
