@@ -103,6 +103,16 @@ class Sent:
     id: str | None = None
 
 
+def joined(events: list[Sent]) -> tuple[list[int], str]:
+    """The tokens and text of a whole stream, which must have no gap and no repeat."""
+    *commits, done = (event for event in events if event.name in ("commit", "done"))
+    for commit, following in zip(commits, [*commits[1:], done], strict=False):
+        stop = commit.data["start"] + len(commit.data["tokens"])
+        assert int(commit.id) == stop == following.data.get("start", done.data["count"])
+    tokens = [token for commit in commits for token in commit.data["tokens"]]
+    return tokens, "".join(event.data["text"] for event in [*commits, done])
+
+
 class Stream:
     def __init__(self, response: aiohttp.ClientResponse) -> None:
         self.response = response

@@ -8,19 +8,9 @@ from yarl import URL
 from enbanc.gateway.hub import Tail
 from enbanc.store import Append
 from enbanc.wire.feed import Commit, Commits
-from tests.gateway.rig import Rig, Sent, until
+from tests.gateway.rig import Rig, Sent, joined, until
 
 AWKWARD = "§ 4.2 “Énergie” 株式会社 🙂 \U0001f9ec ends"
-
-
-def joined(events: list[Sent]) -> tuple[list[int], str]:
-    """The tokens and text of a whole stream, which must have no gap and no repeat."""
-    *commits, done = (event for event in events if event.name in ("commit", "done"))
-    for commit, following in zip(commits, [*commits[1:], done], strict=False):
-        stop = commit.data["start"] + len(commit.data["tokens"])
-        assert int(commit.id) == stop == following.data.get("start", done.data["count"])
-    tokens = [token for commit in commits for token in commit.data["tokens"]]
-    return tokens, "".join(event.data["text"] for event in [*commits, done])
 
 
 async def test_a_stream_resumes_at_every_token_without_breaking_a_character(rig: Rig) -> None:
