@@ -108,6 +108,14 @@ async def test_a_pause_names_the_firm_and_keeps_the_connection_alive(rig: Rig) -
         await until(lambda: rig.puppet.channels)
         assert await stream.next(comments=True) == Sent(":")
         rig.puppet.report([])
+        assert await stream.next() == Sent("resumed", {})
+
+
+async def test_resumed_comes_before_the_tokens_that_end_a_pause(rig: Rig) -> None:
+    session = await rig.user.create(max_tokens=1)
+    rig.puppet.report(["firm-01"])
+    async with rig.user.stream(session) as stream:
+        assert (await stream.next()).name == "paused"
         await rig.puppet.commit(session, [500])
         assert [event.name for event in await stream.rest()] == ["resumed", "commit", "done"]
 

@@ -1,5 +1,6 @@
 """What one reader of a session is told, whichever protocol carries it."""
 
+import math
 import time
 from collections.abc import AsyncGenerator
 
@@ -12,6 +13,8 @@ from enbanc.wire.feeds import Feeds
 
 _MOST_TOKENS = 1024
 """In one event, so that a backlog makes no line too long for a client's buffer."""
+_STATUS_LAG_S = 0.5
+"""Tokens can show that a firm is back before its coordinator's status does."""
 
 
 class Commit(msgspec.Struct, gc=False):
@@ -53,7 +56,7 @@ async def events(
     Nothing is queued for the reader: whatever was committed while it was busy is one event.
     """
     said: list[str] = []
-    spoke_at = time.monotonic()
+    spoke_at, resumed_at = time.monotonic(), -math.inf
     while True:
         if text.count < after:
             text.feed(tail.tokens[text.count : after])
@@ -62,8 +65,8 @@ async def events(
         finish_reason = text.finish_reason or tail.finish_reason
         waiting = [] if finish_reason else feeds.waiting_for(session.id, session.roster)
         # A coordinator that has just started names no firm yet, which is no reason to say resumed.
-        if said and not waiting and (fresh or feeds.absent(session.roster) == []):
-            said = []
+        if said and (fresh or (not waiting and feeds.absent(session.roster) == [])):
+            said, resumed_at = [], time.monotonic()
             yield Resumed()
         elif fresh:
             taken, released = text.feed(fresh)
@@ -71,7 +74,7 @@ async def events(
         elif finish_reason:
             yield Done(finish_reason, start, text.held, tail.failure)
             return
-        elif waiting and waiting != said:
+        elif waiting and waiting != said and time.monotonic() - resumed_at > _STATUS_LAG_S:
             said = waiting
             yield Paused(waiting)
         elif time.monotonic() - spoke_at >= heartbeat_s:
