@@ -7,10 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I64, Lists
+from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 
-_HEAD = struct.Struct("<qq8sII")
-_LIST = np.dtype([("node", "<u4"), ("digest", "<u4"), ("k", "<u4"), ("count", "<u4"), ("cutoff", "<f4")])
+_HEAD = struct.Struct("<qq8sIII")
+_LIST = np.dtype([("digest", "<u4"), ("cutoff", "<f4")])
 _ENTRY = np.dtype([("code", "<u2"), ("token", "<u4")])
 
 DIGEST_MASK = 0xFFFFFFFF
@@ -39,23 +40,24 @@ class Columns(NamedTuple):
 
 def encode(head: Head, columns: Columns) -> bytes:
     ends, entries, cutoffs = columns.lists
-    rows = np.empty(len(columns.nodes), _LIST)
-    rows["node"], rows["digest"], rows["k"] = columns.nodes, columns.digests & DIGEST_MASK, columns.ks
-    rows["count"], rows["cutoff"] = np.diff(ends), cutoffs
+    numbers = varint.pack(np.concatenate((columns.nodes, columns.ks, np.diff(ends))))
+    rows = np.empty(len(cutoffs), _LIST)
+    rows["digest"], rows["cutoff"] = columns.digests & DIGEST_MASK, cutoffs
     packed = np.ndarray(int(ends[-1]), "V6", entries, strides=8)
-    return b"".join((_HEAD.pack(*head, len(rows)), rows.tobytes(), packed.tobytes()))
+    return b"".join((_HEAD.pack(*head, len(rows), len(numbers)), numbers, rows.tobytes(), packed.tobytes()))
 
 
 def decode(payload: bytes) -> tuple[Head, Columns]:
     try:
-        *head, count = _HEAD.unpack_from(payload)
-        rows = np.frombuffer(payload, _LIST, count, _HEAD.size)
-        packed = np.frombuffer(payload, _ENTRY, offset=_HEAD.size + rows.nbytes)
+        *head, count, size = _HEAD.unpack_from(payload)
+        nodes, ks, counts = varint.unpack(payload[_HEAD.size : _HEAD.size + size]).reshape(3, count)
+        rows = np.frombuffer(payload, _LIST, count, _HEAD.size + size)
+        packed = np.frombuffer(payload, _ENTRY, offset=_HEAD.size + size + rows.nbytes)
     except (struct.error, ValueError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
-    ends = np.concatenate(([0], np.cumsum(rows["count"], dtype=np.int64)))
+    ends = np.concatenate(([0], np.cumsum(counts)))
     if ends[-1] != len(packed):
         raise ProtocolError("the lists' lengths do not add up")
     entries = packed["token"].astype(np.int64) << 16 | packed["code"]
-    nodes, digests, ks = (rows[name].astype(np.int64) for name in ("node", "digest", "k"))
-    return Head(*head), Columns(nodes, digests, ks, Lists(ends, entries, rows["cutoff"].astype(np.float64)))
+    lists = Lists(ends, entries, rows["cutoff"].astype(np.float64))
+    return Head(*head), Columns(nodes, rows["digest"].astype(np.int64), ks, lists)

@@ -3,6 +3,7 @@
 import numpy as np
 
 from enbanc.decoding.arrays import I32, I64
+from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
 from enbanc.wire.errors import ProtocolError
@@ -126,6 +127,7 @@ class Scorer:
 
 def warm() -> None:
     """Compile or load the kernels that do not depend on the model."""
+    keep_freed_memory()
     forest = Forest()
     forest.widen(1, 1)
     forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 0), np.zeros(1, np.int64))

@@ -6,12 +6,14 @@ from enbanc.coordinator.engine.core import Engine
 from enbanc.decoding.arrays import Lists
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
+from enbanc.memory import keep_freed_memory
 from enbanc.models.flat import FlatModel
 from enbanc.wire import scores
 from enbanc.wire.work import Work
 
 
 def warm() -> None:
+    keep_freed_memory()
     model = FlatModel()
     engine = Engine(Roster((Member("firm", 1, model.fingerprint),), model.vocabulary, model.context), model)
     engine.attach(0, 0, 0, max_entries=1, audits=False)
