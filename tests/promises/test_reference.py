@@ -1,0 +1,66 @@
+"""The cluster writes what the reference writes, whatever the settings, the load and the drafts."""
+
+import itertools
+from collections.abc import Callable
+
+import pytest
+
+from enbanc.domain.settings import Reconstruction
+from enbanc.lab.cluster import Cluster
+from enbanc.lab.conditions import Conditions, Firm, plain
+from tests.promises.witness import Witness, request
+
+UNEVEN = Conditions((Firm(weight=0.001), Firm(weight=1), Firm(weight=1), Firm(weight=7.3)))
+GRID = [
+    {"reconstruction": reconstruction, "k": k, "temperature": temperature, "top_p": top_p}
+    for reconstruction, k, (temperature, top_p) in itertools.product(
+        Reconstruction, (1, 8, 64, 32000), ((0, 1), (0.3, 1), (0.8, 0.9), (1, 1), (1.5, 0.5), (2, 1))
+    )
+]
+
+
+async def test_output_matches_the_reference_for_a_seed_k_and_worker_set(shared_cluster: Cluster) -> None:
+    async with Witness(shared_cluster) as user:
+        bodies = [request(number, max_tokens=24, **settings) for number, settings in enumerate(GRID)]
+        transcripts = await user.write(bodies)
+        await user.assert_right(transcripts)
+    assert len({transcript.text for transcript in transcripts}) > len(GRID) // 2
+
+
+@pytest.mark.heavy
+async def test_two_thousand_words_are_the_same_alone_and_among_400(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    long = [
+        request(number, max_tokens=3200, temperature=0.8, reconstruction=reconstruction)
+        for number, reconstruction in enumerate(Reconstruction)
+    ]
+    light = [settings for settings in GRID if settings["k"] < 32000]
+    crowd = [request(100 + number, **light[number % len(light)]) for number in range(400)]
+    async with Witness(start_cluster(UNEVEN)) as user:
+        alone = [(await user.write([body]))[0] for body in long]
+        among = await user.write(long + crowd)
+        await user.assert_right(among)
+    assert [one.output for one in alone] == [one.output for one in among[: len(long)]]
+    assert {len(transcript.tokens) for transcript in alone} == {3200}
+
+
+@pytest.mark.heavy
+async def test_drafts_change_the_speed_and_never_the_text(start_cluster: Callable[..., Cluster]) -> None:
+    bodies = [request(number, max_tokens=30, **settings) for number, settings in enumerate(GRID[::5])]
+    cluster = start_cluster(UNEVEN)
+    async with Witness(cluster) as user:
+        usual = await user.write(bodies)
+        await user.assert_right(usual)
+    for options in (["--draft-tokens", "1"], ["--draft-tokens", "21"], ["--drafter", "none"]):
+        cluster.stop()
+        cluster.options = options
+        async with Witness(cluster.start()) as user:
+            assert [one.output for one in await user.write(bodies)] == [one.output for one in usual], options
+
+
+@pytest.mark.heavy
+async def test_all_24_firms_write_what_the_reference_writes(start_cluster: Callable[..., Cluster]) -> None:
+    async with Witness(start_cluster(plain(24))) as user:
+        bodies = [request(number, max_tokens=20, **settings) for number, settings in enumerate(GRID[::5])]
+        await user.assert_right(await user.write(bodies))

@@ -1,0 +1,96 @@
+"""Each function here breaks one thing, in nodes of the role that its name begins with."""
+
+import asyncio
+import os
+import random
+import signal
+import sys
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+_ENDLESS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n"
+
+
+def _take(trigger: str) -> bool:
+    """Whether a test has asked for this fault. Only one caller ever hears so."""
+    try:
+        (Path(os.environ["SABOTAGE_FOLDER"]) / trigger).unlink()
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def _die(*, with_children: bool = False) -> None:
+    for child in psutil.Process().children() if with_children else ():
+        child.kill()
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def coordinator_dies_around_a_commit() -> None:
+    from enbanc.store.ledger import Ledger
+    from enbanc.store.sqlite import database
+
+    append, statements = Ledger.append, database._statements
+
+    def never_committing(*arguments: Any) -> list[Any]:
+        database._statements = statements
+        return [*statements(*arguments), (_ENDLESS, (), False)]
+
+    async def dying(self: Ledger, appends: Sequence[Any]) -> Any:
+        loop = asyncio.get_running_loop()
+        if _take("before"):
+            _die()
+        if _take("in_flight"):
+            loop.call_soon(_die)
+        if _take("in_transaction"):
+            database._statements = never_committing
+            loop.call_later(0.3, lambda: _die(with_children=True))
+        receipt = await append(self, appends)
+        if _take("after"):
+            _die()
+        return receipt
+
+    Ledger.append = dying
+
+
+def _rewrite_answers(rewrite: Callable[[bytes, list[bytes]], list[bytes]]) -> None:
+    """Send `rewrite(answer, earlier answers)` in place of each answer of firm-01."""
+    from enbanc.wire.frames import CONTROL, PREAMBLE, frame
+    from enbanc.worker.node import Uplink
+
+    if "firm-01" not in " ".join(sys.orig_argv):
+        return
+    write, header, earlier = Uplink.write, len(frame(CONTROL, b"")), []
+
+    def rewriting(self: Uplink, frames: bytes) -> None:
+        if frames == PREAMBLE or frames[0] == CONTROL:
+            write(self, frames)
+            return
+        for payload in rewrite(frames[header:], earlier):
+            write(self, frame(frames[0], payload))
+        earlier.append(frames[header:])
+
+    Uplink.write = rewriting
+
+
+BAD_ANSWERS: dict[str, Callable[[bytes, list[bytes]], list[bytes]]] = {
+    "truncated": lambda answer, _: [answer[:-1]],
+    "halved": lambda answer, _: [answer[: len(answer) // 2]],
+    "padded": lambda answer, _: [answer + b"\x01"],
+    "noise": lambda answer, _: [random.Random(0).randbytes(len(answer))],
+    "empty": lambda *_: [b""],
+    "twice": lambda answer, _: [answer, answer],
+    "previous": lambda _, earlier: [earlier[-1]],
+    "first_ever": lambda _, earlier: [earlier[0]],
+}
+
+
+def worker_answers_badly() -> None:
+    def rewrite(answer: bytes, earlier: list[bytes]) -> list[bytes]:
+        fault = next(filter(_take, BAD_ANSWERS), None)
+        return BAD_ANSWERS[fault](answer, earlier) if fault else [answer]
+
+    _rewrite_answers(rewrite)
