@@ -1,6 +1,7 @@
 """Tokenizers: text to tokens, and the bytes that each token stands for."""
 
 import codecs
+import functools
 import hashlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
@@ -35,6 +36,7 @@ class Tokenizer(ABC):
         self.fingerprint = hashlib.sha256(blob).hexdigest()[:16]
 
     @staticmethod
+    @functools.lru_cache(maxsize=4)
     def from_bytes(blob: bytes) -> "Tokenizer":
         """The inverse of `to_bytes`. Raises ValueError if `blob` is no tokenizer."""
         return SentencePiece(blob)
