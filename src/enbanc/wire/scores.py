@@ -6,13 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import I64, Lists
+from enbanc.decoding.arrays import I64, U16, Lists
+from enbanc.decoding.codes import entry_token
+from enbanc.jit import kernel
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 
 _HEAD = struct.Struct("<qq8sIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<f4")])
-_ENTRY = np.dtype([("code", "<u2"), ("token", "<u4")])
 
 DIGEST_MASK = 0xFFFFFFFF
 
@@ -38,26 +39,50 @@ class Columns(NamedTuple):
     lists: Lists
 
 
+@kernel
+def _split(ends: I64, entries: I64) -> tuple[I64, U16]:
+    """Each entry's code, and the gap from the token before it, which mostly fits one or two bytes."""
+    gaps, codes = np.empty(ends[-1], np.int64), np.empty(ends[-1], np.uint16)
+    for index in range(len(ends) - 1):
+        previous = -1
+        for at in range(ends[index], ends[index + 1]):
+            token = entry_token(entries[at])
+            gaps[at], codes[at], previous = token - previous - 1, entries[at] & 0xFFFF, token
+    return gaps, codes
+
+
+@kernel
+def _join(ends: I64, gaps: I64, codes: U16) -> I64:
+    """The entries, written over `gaps`."""
+    for index in range(len(ends) - 1):
+        token = -1
+        for at in range(ends[index], ends[index + 1]):
+            token = min(token + gaps[at] + 1, 1 << 31)
+            gaps[at] = token << 16 | codes[at]
+    return gaps
+
+
 def encode(head: Head, columns: Columns) -> bytes:
     ends, entries, cutoffs = columns.lists
-    numbers = varint.pack(np.concatenate((columns.nodes, columns.ks, np.diff(ends))))
+    gaps, codes = _split(ends, entries)
     rows = np.empty(len(cutoffs), _LIST)
     rows["digest"], rows["cutoff"] = columns.digests & DIGEST_MASK, cutoffs
-    packed = np.ndarray(int(ends[-1]), "V6", entries, strides=8)
-    return b"".join((_HEAD.pack(*head, len(rows), len(numbers)), numbers, rows.tobytes(), packed.tobytes()))
+    numbers = varint.pack(np.concatenate((columns.nodes, columns.ks, np.diff(ends))))
+    parts = rows.tobytes(), codes.tobytes(), numbers, varint.pack(gaps)
+    return b"".join((_HEAD.pack(*head, len(rows), len(codes)), *parts))
 
 
 def decode(payload: bytes) -> tuple[Head, Columns]:
     try:
-        *head, count, size = _HEAD.unpack_from(payload)
-        nodes, ks, counts = varint.unpack(payload[_HEAD.size : _HEAD.size + size]).reshape(3, count)
-        rows = np.frombuffer(payload, _LIST, count, _HEAD.size + size)
-        packed = np.frombuffer(payload, _ENTRY, offset=_HEAD.size + size + rows.nbytes)
+        *head, count, total = _HEAD.unpack_from(payload)
+        rows = np.frombuffer(payload, _LIST, count, _HEAD.size)
+        codes = np.frombuffer(payload, "<u2", total, _HEAD.size + rows.nbytes)
     except (struct.error, ValueError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
-    ends = np.concatenate(([0], np.cumsum(counts)))
-    if ends[-1] != len(packed):
+    numbers = varint.unpack(memoryview(payload)[_HEAD.size + rows.nbytes + codes.nbytes :])
+    if len(numbers) != 3 * count + total or numbers[2 * count : 3 * count].sum() != total:
         raise ProtocolError("the lists' lengths do not add up")
-    entries = packed["token"].astype(np.int64) << 16 | packed["code"]
-    lists = Lists(ends, entries, rows["cutoff"].astype(np.float64))
+    nodes, ks, counts = numbers[: 3 * count].reshape(3, count)
+    ends = np.concatenate(([0], np.cumsum(counts)))
+    lists = Lists(ends, _join(ends, numbers[3 * count :], codes), rows["cutoff"].astype(np.float64))
     return Head(*head), Columns(nodes, rows["digest"].astype(np.int64), ks, lists)

@@ -41,7 +41,7 @@ def pack(values: I64) -> bytes:
     return _pack(np.ascontiguousarray(values, np.int64).ravel()).tobytes()
 
 
-def unpack(data: bytes) -> I64:
+def unpack(data: bytes | memoryview) -> I64:
     values, whole = _unpack(np.frombuffer(data, np.uint8))
     if not whole:
         raise ProtocolError("a number is cut short or too large")

@@ -32,17 +32,17 @@ class Source:
 
 @kernel
 def _well_formed(lists: Lists, size: int, banned: I32) -> bool:
-    """Whether each list names allowed tokens once, in order, with no more than all the probability."""
+    """Whether each list names only allowed tokens, with no more than all the probability."""
     for index in range(len(lists.cutoffs)):
-        previous, total = -1, 0
+        total = 0
         for at in range(lists.ends[index], lists.ends[index + 1]):
             token, code = entry_token(lists.entries[at]), lists.entries[at] & 0xFFFF
-            if not (previous < token < size and 0 < code <= MAX_CODE):
+            if not (token < size and 0 < code <= MAX_CODE):
                 return False
             for control in banned:
                 if token == control:
                     return False
-            previous, total = token, total + entry_mass(lists.entries[at])
+            total += entry_mass(lists.entries[at])
         if total > WHOLE + WHOLE // 64 or not 0 <= lists.cutoffs[index] < np.inf:
             return False
         if lists.cutoffs[index] and lists.ends[index + 1] - lists.ends[index] >= size - len(banned):
@@ -122,24 +122,20 @@ class Answers:
         firm withheld what the rule needs.
         """
         head, scores = decode(payload)
-        editor = self._editor
-        kinds = np.full(len(scores.nodes), _STALE)
-        if head.mirror == source.mirror:
-            if head.model != self._models[source.firm]:
-                raise ProtocolError("the answer is from another model")
-            if head.number != source.answers + 1 or head.serial >= editor.serial:
-                raise ProtocolError(f"answer {head.number} is out of order")
-            if not _well_formed(scores.lists, self._size, self._banned):
-                raise ProtocolError("a list is not part of a distribution")
-            if not _classify(
-                editor.trees(), self.entries, scores, head.serial, source.firm, source.caps, kinds
-            ):
-                raise ProtocolError("a list does not answer what was asked")
-            source.answers += 1
-            listed = scores.lists.entries
-            start = self._arena.take(len(listed), self._runs)
-            self.entries[start : start + len(listed)] = listed
-            _file(editor.trees(), scores, kinds, start, source.firm, source.server)
+        editor, kinds = self._editor, np.empty(len(scores.nodes), np.int64)
+        if head.model != self._models[source.firm]:
+            raise ProtocolError("the answer is from another model")
+        if (head.mirror, head.number) != (source.mirror, source.answers + 1) or head.serial >= editor.serial:
+            raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
+        if not _well_formed(scores.lists, self._size, self._banned):
+            raise ProtocolError("a list is not part of a distribution")
+        if not _classify(editor.trees(), self.entries, scores, head.serial, source.firm, source.caps, kinds):
+            raise ProtocolError("a list does not answer what was asked")
+        source.answers += 1
+        listed = scores.lists.entries
+        start = self._arena.take(len(listed), self._runs)
+        self.entries[start : start + len(listed)] = listed
+        _file(editor.trees(), scores, kinds, start, source.firm, source.server)
         self._counters["lists"] += len(kinds)
         self._counters["entries"] += len(scores.lists.entries)
         self._counters["stale"] += int(np.count_nonzero(kinds == _STALE))
