@@ -1,8 +1,9 @@
 """Without every firm's answer, nothing is written."""
 
-import asyncio
+import contextlib
 import signal
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import pytest
 
@@ -78,9 +79,11 @@ async def test_a_worker_with_the_wrong_model_or_tokenizer_is_never_blended(
         transcripts = await user.begin([request(number, max_tokens=400) for number in range(4)])
         await until(lambda: all(transcript.tokens for transcript in transcripts))
         cluster.signal("firm-01/0", signal.SIGKILL)
-        await until(lambda: all(transcript.waiting_for for transcript in transcripts))
+        log = Path(cluster.manifest.process("firm-01/0").log)
+        await until(lambda: ("does not hold" if wrong == "model" else "tokenizer") in log.read_text())
         await assert_waiting(user, transcripts, "firm-01")
         folder.rename(folder.with_name("wrong"))
         kept.rename(folder)
-        await asyncio.to_thread(cluster.kill, "firm-01/0")
+        with contextlib.suppress(ProcessLookupError):  # one that refuses to start is between restarts
+            cluster.signal("firm-01/0", signal.SIGKILL)
         await assert_carries_on(user, transcripts)
