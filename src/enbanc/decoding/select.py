@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records
-from enbanc.decoding.codes import code_of, entry_mass, entry_token
+from enbanc.decoding.codes import code_of, mass_of
 from enbanc.decoding.noise import boost, draw, mix
 from enbanc.decoding.nucleus import checked, restrict
 from enbanc.jit import kernel
@@ -77,9 +77,13 @@ def _sweep(row: F32, key: int, heat: int, bounds: I32, peaks: I32) -> None:
     """Bound log2 of each score, using E >= u, and keep the peak of each column of the bounds."""
     bits = row.view(np.int32)
     shift = np.int32((40 - 127) * _OCTAVE + (127 + 31) * heat + _SLACK)
-    for token in range(len(row)):
-        log_uniform = np.float32(draw(key, token)).view(np.int32) >> 17
-        bounds[token] = (bits[token] >> 7) - (np.int32(log_uniform * np.int32(heat)) >> 6) + shift
+    if heat:
+        for token in range(len(row)):
+            log_uniform = np.float32(draw(key, token)).view(np.int32) >> 17
+            bounds[token] = (bits[token] >> 7) - (np.int32(log_uniform * np.int32(heat)) >> 6) + shift
+    else:
+        for token in range(len(row)):
+            bounds[token] = (bits[token] >> 7) + shift
     peaks[:] = _NOTHING
     for first in range(0, len(bounds), _COLUMNS):
         line = bounds[first : first + _COLUMNS]
@@ -124,7 +128,7 @@ def _gather(row: F32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
         code = code_of(row[token])
         if code:
             found[kept] = token << 16 | code
-            scores[kept] = entry_mass(found[kept]) * boost(key, entry_token(found[kept]), heat)
+            scores[kept] = mass_of(code) * (boost(key, token, heat) if heat else 1.0)
             kept += 1
     return kept
 

@@ -20,6 +20,8 @@ class Model(ABC):
     fingerprint: str
     vocabulary: Vocabulary
     context: int
+    thread_safe = False
+    """Whether several threads may call `score` at once."""
 
     @abstractmethod
     def probabilities(self, handle: int, prefix: I32) -> F32:

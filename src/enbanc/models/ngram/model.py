@@ -115,6 +115,8 @@ class _Workspace(threading.local):
 class NgramModel(Model):
     """It keeps nothing between calls, so there is no cache to go stale."""
 
+    thread_safe = True
+
     def __init__(self, folder: Path, card: Card) -> None:
         self._arrays, self.fingerprint = read_arrays(folder, card)
         self.vocabulary, self.context = card.vocabulary, card.context
