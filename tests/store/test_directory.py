@@ -90,10 +90,17 @@ async def test_tokenizers_and_documents_keep_every_byte(store: Store) -> None:
     assert await store.registry.get("other") is None
 
 
+async def test_the_first_writer_of_a_document_wins_until_it_is_deleted(store: Store) -> None:
+    stored = await asyncio.gather(*(store.registry.put_once("kit", bytes([n])) for n in range(8)))
+    assert set(stored) == {await store.registry.get("kit")}
+    await store.registry.delete("kit")
+    assert await store.registry.put_once("kit", b"again") == b"again"
+
+
 async def test_a_coordinator_that_beat_again_is_not_struck_off(store: Store) -> None:
     await store.registry.heartbeat("one", "host:1")
-    await store.registry.heartbeat("one", "host:2", draining=True)
+    await store.registry.heartbeat("one", "host:2", draining=True, note=b"\0")
     await store.registry.remove("one", beats=1)
-    assert await store.registry.coordinators() == [Coordinator("one", "host:2", True, 2)]
+    assert await store.registry.coordinators() == [Coordinator("one", "host:2", True, 2, b"\0")]
     await store.registry.remove("one")
     assert await store.registry.coordinators() == []

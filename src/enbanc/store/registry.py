@@ -12,26 +12,28 @@ class Coordinator(msgspec.Struct, frozen=True):
     draining: bool
     beats: int
     """Grows with each heartbeat. Watchers time its silence on their own clocks."""
+    note: bytes = b""
+    """Whatever it wants the other coordinators to know."""
 
 
 class Registry:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def heartbeat(self, name: str, address: str, *, draining: bool = False) -> None:
+    async def heartbeat(self, name: str, address: str, *, draining: bool = False, note: bytes = b"") -> None:
         """Registers the coordinator if it is not listed, and counts a beat."""
         await self._database.write(
-            """INSERT INTO coordinators (name, address, draining, beats) VALUES ($1, $2, $3, 1)
+            """INSERT INTO coordinators (name, address, draining, beats, note) VALUES ($1, $2, $3, 1, $4)
                ON CONFLICT (name)
-               DO UPDATE SET address = $2, draining = $3, beats = coordinators.beats + 1""",
-            *(name, address, draining),
+               DO UPDATE SET address = $2, draining = $3, beats = coordinators.beats + 1, note = $4""",
+            *(name, address, draining, note),
         )
 
     async def coordinators(self) -> list[Coordinator]:
         rows = await self._database.read(
-            "SELECT name, address, draining, beats FROM coordinators ORDER BY name"
+            "SELECT name, address, draining, beats, note FROM coordinators ORDER BY name"
         )
-        return [Coordinator(name, address, bool(draining), beats) for name, address, draining, beats in rows]
+        return [Coordinator(name, address, bool(draining), *rest) for name, address, draining, *rest in rows]
 
     async def remove(self, name: str, *, beats: int | None = None) -> None:
         """Strikes a coordinator off; with `beats`, only if it has been silent since that beat."""
@@ -49,3 +51,15 @@ class Registry:
     async def get(self, name: str) -> bytes | None:
         rows = await self._database.read("SELECT content FROM documents WHERE name = $1", name)
         return rows[0][0] if rows else None
+
+    async def put_once(self, name: str, content: bytes) -> bytes:
+        """The first writer wins. Returns what is stored."""
+        [(stored,)] = await self._database.write(
+            """INSERT INTO documents (name, content) VALUES ($1, $2)
+               ON CONFLICT (name) DO UPDATE SET content = documents.content RETURNING content""",
+            *(name, content),
+        )
+        return bytes(stored)
+
+    async def delete(self, name: str) -> None:
+        await self._database.write("DELETE FROM documents WHERE name = $1", name)

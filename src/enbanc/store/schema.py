@@ -87,7 +87,9 @@ _INITIAL: Migration = (
     ),
 )
 
-MIGRATIONS: Sequence[Migration] = (_INITIAL,)
+_COORDINATOR_NOTES: Migration = ("ALTER TABLE coordinators ADD note {blob} NOT NULL DEFAULT {no_bytes}",)
+
+MIGRATIONS: Sequence[Migration] = (_INITIAL, _COORDINATOR_NOTES)
 
 
 async def migrate(database: Database, migrations: Sequence[Migration] = MIGRATIONS) -> None:
