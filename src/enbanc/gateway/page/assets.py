@@ -1,0 +1,60 @@
+"""The pages' own files. They hold no secret, so they need no key."""
+
+import functools
+import hashlib
+from importlib import resources
+from pathlib import PurePath
+
+from aiohttp import web
+
+routes = web.RouteTableDef()
+
+_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
+_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'; trusted-types 'none'"
+)
+"""With no trusted type allowed, the browser itself refuses to parse any string as markup."""
+
+
+@routes.get("/")
+async def drafting(request: web.Request) -> web.Response:
+    return _serve(request, "drafting.html")
+
+
+@routes.get("/status")
+async def status(request: web.Request) -> web.Response:
+    return _serve(request, "status.html")
+
+
+@routes.get("/assets/{name}")
+async def asset(request: web.Request) -> web.Response:
+    return _serve(request, request.match_info["name"])
+
+
+@functools.cache
+def _files() -> dict[str, tuple[bytes, str]]:
+    """Each file's content and entity tag, by name. A request never names a path on the disk."""
+    folder = resources.files(__package__) / "static"
+    contents = {file.name: file.read_bytes() for file in folder.iterdir() if _suffix(file.name) in _TYPES}
+    return {name: (content, hashlib.sha256(content).hexdigest()[:16]) for name, content in contents.items()}
+
+
+def _serve(request: web.Request, name: str) -> web.Response:
+    if name not in _files():
+        raise web.HTTPNotFound
+    content, tag = _files()[name]
+    if any(known.value == tag for known in request.if_none_match or ()):
+        response = web.Response(status=304)
+    else:
+        response = web.Response(body=content, content_type=_TYPES[_suffix(name)], charset="utf-8")
+    response.etag = tag
+    response.headers["Cache-Control"] = "no-cache"
+    response.headers["Content-Security-Policy"] = _POLICY
+    response.headers["Referrer-Policy"] = "no-referrer"
+    return response
+
+
+def _suffix(name: str) -> str:
+    return PurePath(name).suffix
