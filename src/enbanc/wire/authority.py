@@ -1,0 +1,96 @@
+"""The consortium's certificate authority: a folder that the operator keeps.
+
+It has two roots. One signs coordinators and gateways, and its key never leaves the folder. The other signs
+only firms, and coordinators hold it, so that firms can join and renew with nobody's help.
+"""
+
+import time
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+
+from enbanc.config import ConfigError
+from enbanc.files import write_private
+from enbanc.wire.certificates import Identity, Root, key_pem, new_key, revoked_grants
+from enbanc.wire.credentials import CERTIFICATE, FIRM_DAYS, FIRMS_ROOT, KEY, REVOCATIONS, TRUST, Role
+from enbanc.wire.kit import Kit
+
+NODE_DAYS = 365
+KIT_DAYS = 14
+_ROOT = "root.pem"
+
+
+class Authority:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        try:
+            self._root = Root.load((folder / _ROOT).read_bytes())
+            self._firms = Root.load((folder / FIRMS_ROOT).read_bytes())
+        except (OSError, ValueError) as error:
+            raise ConfigError(f"{folder} is not an authority ({error}); `enbanc ca init` makes one") from None
+
+    @classmethod
+    def create(cls, folder: Path) -> Self:
+        """The authority in `folder`, made first if there is none."""
+        for file, name in ((FIRMS_ROOT, "enbanc firms"), (_ROOT, "enbanc consortium")):
+            if not (folder / file).exists():
+                write_private(folder / file, Root.create(name).secret_pem())
+        return cls(folder)
+
+    def issue(self, role: Role, name: str, folder: Path, *, days: float | None = None) -> Path:
+        """Write a new key and certificate into a node's identity folder."""
+        key, certificate = self._grant(role, name, days or (FIRM_DAYS if role == Role.FIRM else NODE_DAYS))
+        files = {TRUST: self._root.pem(), REVOCATIONS: self.revocations(), KEY: key, CERTIFICATE: certificate}
+        if role == Role.COORDINATOR:
+            files = {FIRMS_ROOT: self._firms.secret_pem(), **files}
+        for file, content in files.items():
+            write_private(folder / file, content)
+        return folder
+
+    def ensure(self, role: Role, name: str, folder: Path) -> Path:
+        """As `issue`, but leave alone a certificate that has a month to run or that was revoked."""
+        if (folder / CERTIFICATE).exists():
+            identity = _read(folder / CERTIFICATE)
+            if identity.expires_at > time.time() + 30 * 86400 or identity.grant in self.revoked():
+                return folder
+        return self.issue(role, name, folder)
+
+    def invite(self, firm: str, coordinators: list[str], *, days: float = KIT_DAYS) -> Kit:
+        key, certificate = self._grant(Role.INVITED, firm, days)
+        return Kit(firm, coordinators, self._root.pem().decode(), certificate.decode(), key.decode())
+
+    def grants(self) -> list[Identity]:
+        """Everything ever issued. A firm's later certificates all share the grant of its kit."""
+        return sorted(map(_read, (self.folder / "issued").glob("*.pem")))
+
+    def revoked(self) -> set[int]:
+        return revoked_grants(self.revocations(), self._root.certificate)
+
+    def revocations(self) -> bytes:
+        file = self.folder / REVOCATIONS
+        return file.read_bytes() if file.exists() else self._root.revocations([])
+
+    def revoke(self, which: str) -> list[Identity]:
+        """Revoke every grant made so far to a name, or the one whose number begins so."""
+        grants = self.grants()
+        chosen = [grant for grant in grants if grant.name == which]
+        chosen = chosen or [g for g in grants if len(which) >= 8 and f"{g.grant:040x}".startswith(which)]
+        if not chosen:
+            raise ConfigError(f"nothing was issued to {which}; `enbanc ca list` shows names and grants")
+        revoked = self.revoked() | {grant.grant for grant in chosen}
+        write_private(self.folder / REVOCATIONS, self._root.revocations(revoked))
+        return chosen
+
+    def _grant(self, role: Role, name: str, days: float) -> tuple[bytes, bytes]:
+        if not (1 <= len(name.encode()) <= 64 and name.isprintable()):
+            raise ConfigError(f"{name!r} cannot go in a certificate; use 1 to 64 bytes of printable text")
+        key, root = new_key(), self._firms if role in (Role.FIRM, Role.INVITED) else self._root
+        certificate = root.sign(key.public_key(), name, role=role, days=days)
+        grant = Identity.of(x509.load_pem_x509_certificate(certificate)).grant
+        write_private(self.folder / "issued" / f"{grant:040x}.pem", certificate)
+        return key_pem(key), certificate
+
+
+def _read(file: Path) -> Identity:
+    return Identity.of(x509.load_pem_x509_certificate(file.read_bytes()))

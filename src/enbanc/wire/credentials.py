@@ -1,0 +1,131 @@
+"""A node's identity folder: its key, whom it trusts, and who has been revoked."""
+
+import enum
+import ssl
+import time
+from pathlib import Path
+
+import structlog
+from cryptography import x509
+
+from enbanc.config import ConfigError
+from enbanc.files import write_private
+from enbanc.wire.certificates import Identity, Root, revoked_grants
+
+KEY, CERTIFICATE, TRUST, REVOCATIONS, FIRMS_ROOT = "key.pem", "cert.pem", "ca.pem", "crl.pem", "firms.pem"
+FIRM_DAYS = 90
+_REFRESH_S = 1.0
+_log = structlog.get_logger()
+
+
+class Role(enum.StrEnum):
+    COORDINATOR = "coordinator"
+    GATEWAY = "gateway"
+    FIRM = "firm"
+    INVITED = "invited"
+    """The holder of a firm's kit. All it can do is to obtain that firm's certificate, once."""
+
+
+class Credentials:
+    """Files that change in the folder take effect within a second, with no restart."""
+
+    def __init__(self, folder: Path | str, role: Role) -> None:
+        self.folder = Path(folder)
+        self.revocations = b""
+        """The longest signed list seen. Grants are never taken off, so the longest is the newest."""
+        self._role = role
+        self._revoked: set[int] = set()
+        self._checked_at = time.monotonic()
+        try:
+            trust = (self.folder / TRUST).read_bytes()
+            self._root = x509.load_pem_x509_certificate(trust)
+            self.client = _context(ssl.PROTOCOL_TLS_CLIENT, trust)
+            self._contexts = [self.client]
+            if role == Role.COORDINATOR:
+                self.firms_root = Root.load((self.folder / FIRMS_ROOT).read_bytes())
+                self.for_gateways = _context(ssl.PROTOCOL_TLS_SERVER, trust)
+                self.for_firms = _context(ssl.PROTOCOL_TLS_SERVER, self.firms_root.pem())
+                self._contexts += [self.for_gateways, self.for_firms]
+            self._load()
+        except (OSError, ValueError) as error:
+            maker = "enbanc worker join" if role == Role.FIRM else f"enbanc ca issue {role}"
+            raise ConfigError(f"identity: {self.folder}: {error}. `{maker}` makes this folder") from None
+
+    def objection(self, peer: Identity) -> str | None:
+        """Why a peer whose certificate was verified may no longer be trusted."""
+        self.refresh()
+        if peer.grant in self._revoked:
+            return f"the certificate of {peer.name} is revoked"
+        return f"the certificate of {peer.name} has expired" if peer.expires_at < time.time() else None
+
+    def learn(self, revocations: bytes) -> bool:
+        """Take in a signed revocation list from anywhere, and keep it. True if it held news."""
+        try:
+            if revocations == self.revocations or not self._take(revocations):
+                return False
+        except ValueError as error:
+            _log.warning("a revocation list is ignored", reason=str(error))
+            return False
+        try:
+            write_private(self.folder / REVOCATIONS, revocations)
+        except OSError as error:
+            _log.error("the revocation list is in force but is not saved", reason=str(error))
+        return True
+
+    def renew(self, pem: bytes) -> None:
+        """Replace our certificate. Raises ValueError unless it differs from ours only in its dates."""
+        new = x509.load_pem_x509_certificate(pem)
+        old = x509.load_pem_x509_certificate((self.folder / CERTIFICATE).read_bytes())
+        if (new.subject, new.issuer, new.public_key()) != (old.subject, old.issuer, old.public_key()):
+            raise ValueError("the new certificate is somebody else's")
+        if new.not_valid_after_utc > old.not_valid_after_utc:
+            write_private(self.folder / CERTIFICATE, pem)
+        self._load()
+
+    def refresh(self) -> None:
+        if time.monotonic() - self._checked_at < _REFRESH_S:
+            return
+        self._checked_at = time.monotonic()
+        try:
+            if self._stamp() != self._loaded:
+                self._load()
+        except (OSError, ValueError) as error:
+            _log.error("the identity folder changed but cannot be used", reason=str(error))
+
+    def _load(self) -> None:
+        self._loaded = self._stamp()
+        certificate, key = self.folder / CERTIFICATE, self.folder / KEY
+        identity = Identity.of(x509.load_pem_x509_certificate(certificate.read_bytes()))
+        if identity.role != self._role:
+            raise ValueError(f"its certificate is for the role {identity.role}, not {self._role}")
+        if identity.expires_at < time.time():
+            raise ValueError("its certificate has expired")
+        # A scratch context goes first, so that a key and a certificate that do not match spoil no live one.
+        for context in [ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), *self._contexts]:
+            context.load_cert_chain(certificate, key)
+        self.identity = identity
+        if (self.folder / REVOCATIONS).exists():
+            self._take((self.folder / REVOCATIONS).read_bytes())
+
+    def _take(self, revocations: bytes) -> bool:
+        grants = revoked_grants(revocations, self._root)
+        news = not grants <= self._revoked
+        if news:
+            self._revoked |= grants
+            self.revocations = revocations
+        return news
+
+    def _stamp(self) -> list[int]:
+        files = [self.folder / name for name in (KEY, CERTIFICATE, REVOCATIONS)]
+        return [file.stat().st_ctime_ns for file in files if file.exists()]
+
+
+def _context(side: ssl._SSLMethod, trust: bytes) -> ssl.SSLContext:
+    context = ssl.SSLContext(side)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # a peer is known by its certificate's role, at whatever address
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(cadata=trust.decode())
+    if side == ssl.PROTOCOL_TLS_SERVER:
+        context.num_tickets = 0
+    return context
