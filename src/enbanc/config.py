@@ -26,6 +26,7 @@ _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
 
 _Store = Annotated[str, _help("The store's URL, such as sqlite:///var/lib/enbanc/store.db.", min_length=1)]
+_Identity = Annotated[str | None, _help("The folder with this node's key and certificate.", extra=_PATH)]
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,6 +38,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
 
 class GatewayConfig(Config, frozen=True, kw_only=True):
     store: _Store
+    identity: _Identity = None
     name: Annotated[str, _help("This gateway's name in logs.")] = "gateway"
     listen: Annotated[str, _help("The host:port to serve HTTP on.", extra=_ADDRESS)] = "127.0.0.1:8400"
     max_k: Annotated[int, _help("The largest k that a session may ask for.", ge=1)] = 1024
@@ -50,6 +52,7 @@ class GatewayConfig(Config, frozen=True, kw_only=True):
 
 class CoordinatorConfig(Config, frozen=True, kw_only=True):
     store: _Store
+    identity: _Identity = None
     name: Annotated[str, _help("A name that no other coordinator has.", min_length=1)] = "coordinator-0"
     listen: Annotated[str, _help("The host:port that workers dial.", extra=_ADDRESS)] = "127.0.0.1:8401"
     feed: Annotated[str, _help("The host:port to serve gateways on.", extra=_ADDRESS)] = "127.0.0.1:0"
@@ -61,13 +64,17 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
 
 class WorkerConfig(Config, frozen=True, kw_only=True):
     firm: Annotated[str, _help("The firm's name in the roster.", min_length=1)]
+    identity: _Identity = None
     server: Annotated[int, _help("This server's number within the firm, 0 to 255.", ge=0, le=255)] = 0
     models: Annotated[list[str], _help("A list of model folders to serve.", min_length=1, extra=_PATH)]
     coordinators: Annotated[
         list[str], _help("A list with every coordinator's host:port.", min_length=1, extra=_ADDRESS)
     ]
-    max_entries: Annotated[int, _help("The most entries to disclose for one position.", ge=1, lt=2**31)] = 1 << 24
+    max_entries: Annotated[int, _help("The most entries to disclose for one position.", ge=1, lt=2**31)] = (
+        1 << 24
+    )
     audits: Annotated[bool, _help("Whether audits may ask for full lists: true or false.")] = True
+    record: Annotated[str | None, _help("A file to note what was disclosed in.", extra=_PATH)] = None
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0
     position_us: Annotated[float, _help("Injected: the microseconds that each token adds.", ge=0)] = 0.0

@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from enbanc.wire.link import Offer, Revocations
+
 SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
 
@@ -38,6 +40,15 @@ class ServerStatus(msgspec.Struct):
     """This and the counts below are the server's own since it started, over all its coordinators."""
     scored: int
     read: int
+    answers: int = 0
+    """This and the next two are counted by the coordinator, since the server connected."""
+    waited_s: float = 0.0
+    """The time from being asked to next answering, summed over `answers`."""
+    stalls: int = 0
+    """The waits that were much longer than is usual for this server."""
+    expires_at: float = 0.0
+    """When its certificate does, in Unix time."""
+    offers: list[Offer] = []
 
 
 class Status(msgspec.Struct, tag=2):
@@ -54,6 +65,11 @@ class Status(msgspec.Struct, tag=2):
     servers: list[ServerStatus]
     counters: dict[str, int]
     """Monotonic since the coordinator started."""
+    draining: bool = False
+    fit: bool = True
+    """False if it is cut off from the store, or has lately lost sessions for lack of a firm."""
+    expires_at: float = 0.0
+    """When its certificate does, in Unix time."""
 
 
 class Nudge(msgspec.Struct, tag=3):
@@ -68,5 +84,24 @@ class Cancel(msgspec.Struct, tag=4):
     session: str
 
 
-ToGateway = Commits | Status
-ToCoordinator = Nudge | Cancel
+class Audit(msgspec.Struct, tag=5):
+    """Replay this session through the live firms."""
+
+    session: str
+
+
+class Finding(msgspec.Struct, tag=6):
+    """The result of an audit. It holds no token, since the operator may read no session's text."""
+
+    session: str
+    verdict: Literal["verified", "altered", "model_not_served", "firm_absent", "refused", "unavailable"]
+    """Only the first two say anything about the record."""
+    detail: str
+    checked: int = 0
+    """How many tokens the firms reproduced. Under `altered`, the position of the first that differs."""
+    firms: list[str] = []
+    """The firms that kept the audit from finishing."""
+
+
+ToGateway = Commits | Status | Finding | Revocations
+ToCoordinator = Nudge | Cancel | Audit

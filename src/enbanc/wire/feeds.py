@@ -8,7 +8,9 @@ from typing import NoReturn
 import msgspec
 
 from enbanc.wire.channel import Channel, dial
-from enbanc.wire.feed import Cancel, Commit, Commits, Nudge, Status, ToGateway
+from enbanc.wire.credentials import Credentials
+from enbanc.wire.feed import Audit, Cancel, Commit, Commits, Finding, Nudge, Status, ToGateway
+from enbanc.wire.link import Revocations
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
@@ -26,7 +28,9 @@ class Feeds:
         on_commits: Callable[[list[Commit]], None],
         on_status: Callable[[], None],
         on_gap: Callable[[], None],
+        credentials: Credentials | None = None,
     ) -> None:
+        self.credentials = credentials
         self.on_commits = on_commits
         self.on_status = on_status
         self.on_gap = on_gap
@@ -57,25 +61,20 @@ class Feeds:
         return min(known, key=len, default=None)
 
     def waiting_for(self, session: str, roster: str) -> list[str]:
-        """The firms that an open session is paused for. Sessions move to a coordinator that lacks none."""
+        """The firms that an open session is paused for."""
         for status in self.live.values():
             if session in status.paused:
                 return status.paused[session]
-        known = [status.silent[roster] for status in self.live.values() if roster in status.silent]
-        return min(known, key=len, default=[])
+        # Sessions leave a coordinator that alone lacks a firm, and an idle one asks the firms nothing.
+        known = [status for status in self.live.values() if roster in status.silent]
+        busy = [status for status in known if status.sessions] or known
+        return min((status.silent[roster] for status in busy), key=len, default=[])
 
     def choose(self, roster: str) -> str | None:
         """The coordinator that should own a new session: the least busy of those best able to serve it."""
-
-        def burden(feed: _Feed) -> tuple[bool, int, int, float]:
-            status = self.live[feed]
-            doubtful = feed.quiet_s > _DOUBT_S
-            return doubtful, len(status.absent[roster]), status.sessions + feed.chosen, random.random()
-
-        able = [feed for feed, status in self.live.items() if roster in status.absent]
-        if not able:
+        feed = self._best(roster)
+        if feed is None:
             return None
-        feed = min(able, key=burden)
         feed.chosen += 1
         return self.live[feed].coordinator
 
@@ -90,25 +89,52 @@ class Feeds:
         for feed in self.live:
             feed.send(Cancel(session))
 
+    async def audit(self, session: str, roster: str) -> Finding:
+        """Replay a session through the live firms. It takes a round trip for each token."""
+        feed = self._best(roster) or next(iter(self.live), None)
+        if feed is None:
+            return Finding(session, "unavailable", "no coordinator is running")
+        if session not in feed.audits:
+            feed.audits[session] = asyncio.get_running_loop().create_future()
+            feed.send(Audit(session))
+        return await asyncio.shield(feed.audits[session])
+
+    def _best(self, roster: str) -> "_Feed | None":
+        def burden(feed: _Feed) -> tuple[int, bool, int, float]:
+            status = self.live[feed]
+            doubtful = feed.quiet_s > _DOUBT_S or status.draining or not status.fit
+            return len(status.absent[roster]), doubtful, status.sessions + feed.chosen, random.random()
+
+        able = [feed for feed, status in self.live.items() if roster in status.absent]
+        return min(able, key=burden, default=None)
+
 
 class _Feed(Channel[ToGateway]):
     def __init__(self, feeds: Feeds) -> None:
         super().__init__(_INBOX, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 22)
         self.chosen = 0
+        self.audits: dict[str, asyncio.Future[Finding]] = {}
         self._feeds = feeds
 
     def on_message(self, message: ToGateway) -> None:
-        if isinstance(message, Commits):
-            self._feeds.on_commits(message.commits)
-            return
-        new = self not in self._feeds.live
-        self._feeds.live[self] = message
-        self.chosen = 0
-        self._feeds.on_status()
-        if new:
-            self._feeds.on_gap()
+        feeds = self._feeds
+        match message:
+            case Commits(commits):
+                feeds.on_commits(commits)
+            case Status():
+                new = self not in feeds.live
+                feeds.live[self], self.chosen = message, 0
+                feeds.on_status()
+                if new:
+                    feeds.on_gap()
+            case Finding(session) if session in self.audits:
+                self.audits.pop(session).set_result(message)
+            case Revocations(pem) if feeds.credentials:
+                feeds.credentials.learn(pem)
 
     def on_close(self, reason: str) -> None:
+        for session, finding in self.audits.items():
+            finding.set_result(Finding(session, "unavailable", "the coordinator was lost; try again"))
         if self._feeds.live.pop(self, None):
             self._feeds.on_status()
             self._feeds.on_gap()

@@ -8,7 +8,7 @@ from msgspec import Meta
 from enbanc.domain.roster import Vocabulary
 from enbanc.wire.frames import LANES
 
-MAX_MESSAGE = 1 << 16
+MAX_MESSAGE = 1 << 20
 MAX_PAYLOAD = 1 << 30
 MAX_QUEUE = 1 << 30
 
@@ -64,5 +64,23 @@ class Notice(msgspec.Struct, tag=5):
     reason: str
 
 
-FromWorker = Hello | Report
-ToWorker = Serve | Release | Notice
+class Enrol(msgspec.Struct, tag=6):
+    """The only message of a kit's holder: certify this public key for the kit's firm."""
+
+    public_key: bytes
+
+
+class Certificate(msgspec.Struct, tag=7):
+    """A firm's first or renewed certificate."""
+
+    pem: bytes
+
+
+class Revocations(msgspec.Struct, tag=8):
+    """The consortium's signed revocation list, passed on."""
+
+    pem: bytes
+
+
+FromWorker = Hello | Report | Enrol
+ToWorker = Serve | Release | Notice | Certificate | Revocations
