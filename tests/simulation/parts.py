@@ -1,0 +1,134 @@
+"""The real session logic, scorer and store, with lists in place of sockets."""
+
+import functools
+import sqlite3
+from collections.abc import Coroutine, Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.sessions import Sessions
+from enbanc.decoding.arrays import F32, I32
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.models.base import Model
+from enbanc.store import Append, Receipt, Store
+from enbanc.store.database import Batch, Row, Trigger, Value
+from enbanc.store.schema import migrate
+from enbanc.store.sqlite.database import _definition, _statements, _translate
+from enbanc.worker.passes import Pass
+from enbanc.worker.scorer import Scorer
+from tests.oracle.toys import Toy
+
+_Result = TypeVar("_Result")
+
+
+def at_once(call: Coroutine[Any, Any, _Result]) -> _Result:
+    """The result of a call to a store that never waits."""
+    try:
+        call.send(None)
+    except StopIteration as end:
+        return end.value
+    raise AssertionError("the call waited")
+
+
+class Memory:
+    """The store's own SQL, on a SQLite database in this process."""
+
+    def __init__(self) -> None:
+        self.connection = sqlite3.connect(":memory:", isolation_level=None)
+
+    async def define(self, statements: Sequence[str | Trigger]) -> None:
+        for statement in statements:
+            self.connection.execute(_translate(_definition(statement)))
+
+    async def write(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        for statement, values, many in _statements(sql, arguments, batch):
+            run = self.connection.executemany if many else self.connection.execute
+            rows = run(statement, values).fetchall()
+        return rows
+
+    read = write
+
+
+@functools.cache
+def _migrated() -> bytes:
+    database = Memory()
+    at_once(migrate(database))
+    return database.connection.serialize()
+
+
+def empty_store() -> Store:
+    database = Memory()
+    database.connection.deserialize(_migrated())
+    return Store(database)
+
+
+class Letters(Tokenizer):
+    """After three control tokens, each token is one letter."""
+
+    bos, leading_space = 1, False
+
+    def __init__(self, model: Model) -> None:
+        super().__init__(b"letters")
+        self.vocabulary = model.vocabulary
+        self.pieces = [b"", b"", b"", *(bytes([ord("a") + n]) for n in range(model.vocabulary.size - 3))]
+
+    def _split(self, text: str) -> list[int]:
+        return [self.pieces.index(letter.encode()) for letter in text]
+
+
+class Server:
+    """One of a firm's servers. It remembers, through crashes, every prefix that it really scored."""
+
+    def __init__(self, firm: int, number: int, model: Model) -> None:
+        self.firm, self.number = firm, number
+        self.scored: set[tuple[int, ...]] = set()
+
+        def row(prefix: I32) -> F32:
+            self.scored.add(tuple(prefix.tolist()))
+            return model.probabilities(0, prefix)
+
+        self.model = Toy(model.fingerprint, model.vocabulary.size, row)
+        self.restart()
+
+    def restart(self) -> None:
+        self.scorer = Scorer(max_entries=1 << 24, audits=True)
+        self.running: Pass | None = None
+
+
+@dataclass(eq=False)
+class Coordinator:
+    """One life of a coordinator process."""
+
+    name: str
+    panel: Panel
+    sessions: Sessions = field(default_factory=Sessions)
+    writing: bool = False
+
+    @property
+    def engine(self) -> Engine:
+        return self.panel.engine
+
+
+@dataclass(eq=False)
+class Connection:
+    """Each end learns on its own, and perhaps late, that a connection is dead."""
+
+    id: int
+    coordinator: Coordinator
+    server: Server
+    down: list[bytes] = field(default_factory=list)
+    up: list[bytes] = field(default_factory=list)
+    coordinator_open: bool = True
+    server_open: bool = True
+    tampered: bool = False
+
+
+@dataclass(eq=False)
+class Write:
+    """A group commit on its way to the store, or its receipt on the way back. It outlives its sender."""
+
+    coordinator: Coordinator
+    appends: list[Append]
+    receipt: Receipt | None = None

@@ -1,0 +1,136 @@
+"""What can go wrong in a world, and the seeded schedules that make it go wrong."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from tests.simulation.parts import at_once
+from tests.simulation.world import Move, World
+
+Fault = Callable[[World], None]
+_CALM_MOVES = 50_000
+
+
+def _queue(world: World) -> list[bytes]:
+    """The messages on their way in some direction of some connection, which is now untrustworthy."""
+    busy = [(each, queue) for each in world.connections for queue in (each.up, each.down) if queue]
+    if not busy:
+        return [b""]
+    connection, queue = world.random.choice(busy)
+    connection.tampered = True
+    return queue
+
+
+def lose(world: World) -> None:
+    queue = _queue(world)
+    queue.pop(world.random.randrange(len(queue)))
+
+
+def duplicate(world: World) -> None:
+    queue = _queue(world)
+    queue.insert(world.random.randint(0, len(queue)), world.random.choice(queue))
+
+
+def reorder(world: World) -> None:
+    world.random.shuffle(_queue(world))
+
+
+def replay(world: World) -> None:
+    """An answer from any time, server and connection turns up."""
+    if world.connections and world.answers:
+        connection = world.random.choice(world.connections)
+        connection.tampered = True
+        connection.up.insert(0, world.random.choice(world.answers))
+
+
+def disconnect(world: World) -> None:
+    if world.connections:
+        close = world.random.choice([world.close_at_coordinator, world.close_at_server])
+        close(world.random.choice(world.connections))
+
+
+def crash_a_coordinator(world: World) -> None:
+    world.crash_coordinator(world.random.choice(world.coordinators))
+
+
+def crash_a_server(world: World) -> None:
+    world.crash_server(world.random.choice(world.servers))
+
+
+def crash_everything(world: World) -> None:
+    for coordinator in list(world.coordinators):
+        world.crash_coordinator(coordinator)
+    for server in world.servers:
+        world.crash_server(server)
+    world.writes = [write for write in world.writes if world.random.random() < 0.5]
+    world.notices.clear()
+
+
+def usurp(world: World) -> None:
+    """A coordinator takes over sessions whose owner is alive and well, and does not know."""
+    usurper = world.random.choice(world.coordinators)
+    leases = [lease for lease in at_once(world.store.ledger.leases()) if world.random.random() < 0.7]
+    at_once(world.store.ledger.transfer(usurper.name, leases))
+
+
+def cancel(world: World) -> None:
+    if leases := at_once(world.store.ledger.leases()):
+        session = at_once(world.store.sessions.cancel(world.random.choice(leases).session))
+        world.cancelled[session.id] = session.count
+
+
+CRASHES: list[Fault] = [crash_a_coordinator, crash_a_server, crash_everything]
+FAULTS: list[Fault] = [*CRASHES, *[lose, duplicate, reorder, replay, disconnect, usurp] * 3, cancel]
+
+
+def storm(seed: int) -> Counter[str]:
+    """Random faults, while one part after another is held up so that its messages come late."""
+    world = World(seed)
+    choose = world.random
+    rate, late = choose.choice([0, 0.005, 0.02, 0.1]), None
+    for _ in range(choose.choice([100, 400, 800])):
+        if choose.random() < 0.02:
+            late = choose.choice(
+                [None, *world.servers, *world.coordinators, *world.connections, *world.writes]
+            )
+        if choose.random() < rate:
+            choose.choice(FAULTS)(world)
+        choose.choice([move for move in world.moves() if not _concerns(move, late)])()
+        if _over(world):
+            break
+    return calm(world)
+
+
+def crash_at(seed: int, step: int, crash: Fault) -> bool:
+    """One crash, before that step of a healthy run. False if the run is not so long."""
+    world = World(seed)
+    for _ in range(step):
+        world.random.choice(world.moves())()
+    if _over(world):
+        return False
+    crash(world)
+    calm(world)
+    return True
+
+
+def calm(world: World) -> Counter[str]:
+    """With no more faults, every session must end, and end right.
+
+    TCP loses no message without losing the connection, so one that was tampered with ends here.
+    """
+    for connection in [each for each in world.connections if each.tampered]:
+        world.hang_up(connection)
+    for _ in range(_CALM_MOVES // 20):
+        if _over(world):
+            world.assert_all_ended_right()
+            return world.seen
+        for _ in range(20):
+            world.random.choice(world.moves())()
+    raise AssertionError("sessions are stuck in a healthy cluster")
+
+
+def _over(world: World) -> bool:
+    return not (world.unsubmitted or at_once(world.store.ledger.leases()))
+
+
+def _concerns(move: Move, part: object) -> bool:
+    return any(argument is part for argument in getattr(move, "args", ()))

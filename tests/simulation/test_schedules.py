@@ -1,0 +1,40 @@
+"""The session logic without sockets, under thousands of seeded schedules."""
+
+import itertools
+from collections import Counter
+
+import pytest
+
+from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
+
+SHARD = 250
+
+
+def storms(seeds: range) -> Counter[str]:
+    seen: Counter[str] = Counter()
+    for seed in seeds:
+        try:
+            seen += storm(seed)
+        except Exception as error:
+            error.add_note(f"to repeat it: tests.simulation.schedules.storm({seed})")
+            raise
+    return seen
+
+
+def test_a_few_storms_reach_every_kind_of_refusal() -> None:
+    assert storms(range(60)).keys() == {"tokens", "refused", "work refused", "answer refused"}
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("first", range(1000, 3000, SHARD))
+def test_no_schedule_of_faults_changes_or_loses_a_token(first: int) -> None:
+    assert storms(range(first, first + SHARD))["tokens"] > SHARD
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("crash", CRASHES)
+def test_a_crash_at_every_step(crash: Fault) -> None:
+    steps = 0
+    for seed in (1, 2):
+        steps += next(step for step in itertools.count() if not crash_at(seed, step, crash))
+    assert steps > 200

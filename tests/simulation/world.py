@@ -1,0 +1,240 @@
+"""A small cluster in which a seeded choice decides what happens next, and every step is checked."""
+
+import functools
+import itertools
+import random
+from collections import Counter
+from collections.abc import Callable
+
+from enbanc import reference
+from enbanc.coordinator.engine import Decided, Engine
+from enbanc.coordinator.panel import Panel
+from enbanc.domain.session import NewSession, Session
+from enbanc.domain.settings import Reconstruction, Settings
+from enbanc.gateway.hub import Tail
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.feed import Commit
+from tests.oracle import toys
+from tests.simulation.parts import Connection, Coordinator, Letters, Server, Write, at_once, empty_store
+
+Move = Callable[[], None]
+
+
+class World:
+    def __init__(self, seed: int) -> None:
+        self.random = choose = random.Random(seed)
+        self.now = 0.0
+        self.seen: Counter[str] = Counter()
+        size, firms = choose.choice([6, 12, 28]), choose.choice([1, 2, 3, 5])
+        self.models = [
+            toys.chaotic(f"{seed}/{n}", size, choose.choice(list(toys.SHAPES))) for n in range(firms)
+        ]
+        self.drafter = choose.choice([None, *self.models[:2], toys.chaotic("drafter", size, "smooth")])
+        self.roster = toys.roster_of(self.models, [choose.choice([1, 1, 5, 0.001]) for _ in self.models])
+        self.tokenizer = Letters(self.models[0])
+        self.store = empty_store()
+        at_once(self.store.rosters.add(self.roster))
+        self.servers = [
+            Server(firm, number, model)
+            for firm, model in enumerate(self.models)
+            for number in range(choose.choice([1, 1, 2]))
+        ]
+        self.coordinators = [self._start(f"coordinator-{n}") for n in range(choose.choice([1, 2]))]
+        self.connections: list[Connection] = []
+        self.writes: list[Write] = []
+        self.notices: list[Commit] = []
+        self.answers: list[bytes] = []
+        """Every answer ever sent, so that any of them can turn up again."""
+        self.unsubmitted = choose.randint(1, 4)
+        self.sessions: dict[str, Session] = {}
+        self.expected: dict[str, reference.Generated] = {}
+        self.clients: dict[str, Tail] = {}
+        self.cancelled: dict[str, int] = {}
+        self._ids = itertools.count()
+
+    def moves(self) -> list[Move]:
+        """All that could happen next in a healthy cluster."""
+        bind = functools.partial
+        moves: list[Move] = [self.submit] * bool(self.unsubmitted) + [self.notify] * bool(self.notices)
+        moves += [bind(self.work, server) for server in self.servers]
+        moves += [bind(self.carry, write) for write in self.writes]
+        for coordinator in self.coordinators:
+            moves += [bind(act, coordinator) for act in (self.step, self.commit, self.sweep)]
+            held = {each.server for each in self.connections if each.coordinator is coordinator}
+            moves += [bind(self.connect, coordinator, one) for one in self.servers if one not in held]
+        for connection in self.connections:
+            moves += [bind(self.deliver_work, connection)] * bool(connection.down)
+            moves += [bind(self.deliver_answer, connection)] * bool(connection.up)
+            if not (connection.coordinator_open and connection.server_open):
+                moves.append(bind(self.hang_up, connection))
+        return moves
+
+    def submit(self) -> None:
+        choose, size = self.random, self.roster.vocabulary.size
+        settings = Settings(
+            seed=choose.getrandbits(53),
+            max_tokens=choose.choice([1, 5, 12, 25]),
+            k=choose.choice([1, 2, 4, size]),
+            reconstruction=choose.choice(list(Reconstruction)),
+            temperature=choose.choice([0, 0.8, 0.8, 2]),
+            top_p=choose.choice([1, 1, 0.7]),
+            stop=choose.choice([(), (), ("ab", "cc")]),
+            ignore_eos=choose.random() < 0.8,
+        )
+        prompt = [1, *choose.choices(range(3, size), k=choose.randrange(4))]
+        new = NewSession(user="lawyer", roster=self.roster.id, prompt=prompt, settings=settings)
+        session, _ = at_once(self.store.sessions.create(new, owner=choose.choice(self.coordinators).name))
+        self.unsubmitted -= 1
+        self.sessions[session.id], self.clients[session.id] = session, Tail()
+        self.expected[session.id] = reference.generate(
+            self.models, self.roster, self.tokenizer, prompt, settings
+        )
+
+    def sweep(self, coordinator: Coordinator) -> None:
+        mine = [
+            each.session for each in at_once(self.store.ledger.leases()) if each.owner == coordinator.name
+        ]
+        coordinator.sessions.drop([session for session in coordinator.sessions.held if session not in mine])
+        for session in mine:
+            coordinator.sessions.adopt(
+                at_once(self.store.sessions.read(session)), coordinator.panel, self.now
+            )
+
+    def step(self, coordinator: Coordinator) -> None:
+        self.now += self.random.choice([0.001, 0.01, 0.1])
+        step = coordinator.engine.step(self.now)
+        assert not step.halted, "an honest firm was blamed"
+        connections = {connection.id: connection for connection in self.connections}
+        for link, payload in step.sends:
+            connections[link].down.append(payload)
+        for decided in step.decided:
+            self._check_decision(decided)
+            coordinator.sessions.decided(decided)
+
+    def commit(self, coordinator: Coordinator) -> None:
+        if not coordinator.writing and (appends := coordinator.sessions.appends()):
+            coordinator.writing = True
+            self.writes.append(Write(coordinator, appends))
+
+    def carry(self, write: Write) -> None:
+        if write.receipt is None:
+            epochs = {lease.session: lease.epoch for lease in at_once(self.store.ledger.leases())}
+            write.receipt = at_once(self.store.ledger.append(write.appends))
+            for append in write.receipt.committed:
+                assert append.epoch == epochs.get(append.session), "a former owner has committed"
+            self.seen["refused"] += len(write.receipt.refused)
+            return
+        self.writes.remove(write)
+        if write.coordinator in self.coordinators:
+            write.coordinator.writing = False
+            for commit in write.coordinator.sessions.saved(write.receipt):
+                saved = at_once(self.store.sessions.read(commit.session, commit.start)).tokens
+                assert saved[: len(commit.tokens)] == commit.tokens, "a client is told of unsaved tokens"
+                self.notices.append(commit)
+
+    def notify(self) -> None:
+        """Commits reach a gateway in any order, and now and then twice or never."""
+        commit, luck = self.random.choice(self.notices), self.random.random()
+        if luck > 0.1:
+            self.notices.remove(commit)
+        if luck < 0.9:
+            tail = self.clients[commit.session]
+            tail.extend(commit.start, commit.tokens)
+            assert tail.tokens == self.expected[commit.session].tokens[: len(tail.tokens)], "a wrong stream"
+
+    def connect(self, coordinator: Coordinator, server: Server) -> None:
+        connection = Connection(next(self._ids), coordinator, server)
+        self.connections.append(connection)
+        server.scorer.attach(connection.id, server.model)
+        coordinator.engine.attach(connection.id, server.firm, server.number, max_entries=1 << 24, audits=True)
+
+    def hang_up(self, connection: Connection) -> None:
+        self.close_at_coordinator(connection)
+        self.close_at_server(connection)
+        self.connections.remove(connection)
+
+    def close_at_coordinator(self, connection: Connection) -> None:
+        if connection.coordinator_open:
+            connection.coordinator_open = False
+            connection.coordinator.engine.detach(connection.id)
+
+    def close_at_server(self, connection: Connection) -> None:
+        if connection.server_open:
+            connection.server_open = False
+            connection.server.scorer.detach(connection.id)
+
+    def deliver_work(self, connection: Connection) -> None:
+        payload = connection.down.pop(0)
+        try:
+            if connection.server_open:
+                connection.server.scorer.receive(connection.id, payload)
+        except ProtocolError:
+            assert connection.tampered, "sound work was refused"
+            self.seen["work refused"] += 1
+            self.close_at_server(connection)
+
+    def deliver_answer(self, connection: Connection) -> None:
+        payload = connection.up.pop(0)
+        try:
+            if connection.coordinator_open:
+                connection.coordinator.engine.receive(connection.id, payload, self.now)
+        except ProtocolError:
+            assert connection.tampered, "a sound answer was refused"
+            self.seen["answer refused"] += 1
+            self.close_at_coordinator(connection)
+
+    def work(self, server: Server) -> None:
+        """A pass begins in one move and ends in another, so edits can arrive in between."""
+        if server.running is None:
+            server.running = server.scorer.next_pass()
+            return
+        feeds = {each.id: each for each in self.connections if each.server is server and each.server_open}
+        for answer in server.running.run():
+            self.answers.append(answer.payload)
+            if answer.feed in feeds:
+                feeds[answer.feed].up.append(answer.payload)
+        server.running = None
+
+    def crash_coordinator(self, coordinator: Coordinator) -> None:
+        for connection in self.connections:
+            if connection.coordinator is coordinator:
+                self.close_at_coordinator(connection)
+        self.coordinators[self.coordinators.index(coordinator)] = self._start(coordinator.name)
+
+    def crash_server(self, server: Server) -> None:
+        for connection in self.connections:
+            if connection.server is server:
+                self.close_at_server(connection)
+        server.restart()
+
+    def assert_all_ended_right(self) -> None:
+        for name, expected in self.expected.items():
+            saved, client = at_once(self.store.sessions.read(name)), self.clients[name]
+            client.absorb(saved)
+            assert client.tokens == saved.tokens == expected.tokens[: self.cancelled.get(name)]
+            assert client.finish_reason == ("cancelled" if name in self.cancelled else expected.finish_reason)
+            spans = at_once(self.store.sessions.provenance(name))
+            assert sum(span.count for span in spans) == len(saved.tokens)
+            for span in spans:
+                for index in range(span.start, span.start + span.count):
+                    self._check_scored(name, index, span.servers)
+
+    def _check_decision(self, decided: Decided) -> None:
+        """The engine may decide past a stop string, where the reference has ended."""
+        expected, firms = self.expected[decided.session].tokens, len(self.models)
+        for index, token in zip(range(decided.start, len(expected)), decided.tokens, strict=False):
+            assert token == expected[index], "a token differs from the reference"
+            self._check_scored(
+                decided.session, index, decided.servers[(index - decided.start) * firms :][:firms]
+            )
+            self.seen["tokens"] += 1
+
+    def _check_scored(self, session: str, index: int, numbers: bytes) -> None:
+        prefix = (*self.sessions[session].prompt, *self.expected[session].tokens[:index])
+        scorers = {(server.firm, server.number) for server in self.servers if prefix in server.scored}
+        assert len(numbers) == len(self.models)
+        assert scorers >= set(enumerate(numbers)), "a token was decided without a firm"
+
+    def _start(self, name: str) -> Coordinator:
+        engine = Engine(self.roster, self.drafter, draft_tokens=self.random.choice([1, 3, 8]))
+        return Coordinator(name, Panel(self.roster, self.tokenizer, engine, self.now))
