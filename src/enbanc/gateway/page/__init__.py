@@ -2,8 +2,10 @@
 
 from aiohttp import web
 
-from enbanc.gateway.page import assets
+from enbanc.gateway.page import assets, drafts, status
 
 
 def mount(app: web.Application) -> None:
-    app.add_routes(assets.routes)
+    for module in (assets, drafts, status):
+        app.add_routes(module.routes)
+    app.cleanup_ctx.append(status.recording)

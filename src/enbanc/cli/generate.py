@@ -1,0 +1,117 @@
+"""`enbanc generate`."""
+
+import re
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from enbanc.cli import remote
+from enbanc.client import Client, ClientError, Done, Paused, Resumed, Session, prompts
+
+app = typer.Typer()
+
+_CONTROL = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f]")
+_ENDINGS = {
+    "stop": "finished",
+    "length": "cut off by --max-tokens",
+    "cancelled": "cancelled",
+    "roster_retired": "ended because its roster was retired",
+    "failed": "failed",
+}
+
+
+@app.command()
+def generate(
+    prompt: Annotated[str | None, Argument(help="The text to continue.", show_default="stdin")] = None,
+    file: Annotated[Path | None, Option("--file", "-f", help="Read the prompt from this UTF-8 file.")] = None,
+    resume: Annotated[str | None, Option(metavar="SESSION", help="Print an earlier session instead.")] = None,
+    max_tokens: Annotated[int | None, Option(help="About 1.6 tokens make a word.")] = None,
+    seed: Annotated[int | None, Option(help="The same seed and prompt give the same text.")] = None,
+    temperature: Annotated[float | None, Option(help="0 to 2.")] = None,
+    top_p: Annotated[float | None, Option(help="Applied by each firm, before the blend.")] = None,
+    k: Annotated[int | None, Option(help="Entries that each firm uploads for a position.")] = None,
+    reconstruction: Annotated[str | None, Option(help="exact, renormalize or uniform.")] = None,
+    stop: Annotated[list[str] | None, Option(help="End before this text. May be repeated.")] = None,
+    ignore_eos: Annotated[bool, Option("--ignore-eos", help="Write on past the end of a text.")] = False,
+    matter: Annotated[str | None, Option(help="A label for your history.")] = None,
+    tidy: Annotated[bool, Option(help="Make line ends uniform and drop trailing spaces.")] = True,
+    as_json: Annotated[bool, Option("--json", help="Print the whole session at its end instead.")] = False,
+    docx: Annotated[Path | None, Option(help="Also save a Word file with a provenance note.")] = None,
+    url: remote.Url = None,
+    key: remote.Key = None,
+    ca_file: remote.CaFile = None,
+    directory: remote.Directory = None,
+) -> None:
+    """Continue a prompt, and print the committed text as it arrives. Ctrl-C cancels the session."""
+    if sum(source is not None for source in (prompt, file, resume)) > 1:
+        raise typer.BadParameter("give only one of a prompt, --file and --resume")
+    with remote.explained():
+        client = remote.connect(url, key, ca_file, directory)
+        if resume is not None:
+            session = client.get(resume)
+        else:
+            text = _read(prompt, file)
+            session = client.start(
+                prompts.tidy(text) if tidy else text,
+                max_tokens=max_tokens,
+                seed=seed,
+                temperature=temperature,
+                top_p=top_p,
+                k=k,
+                reconstruction=reconstruction,
+                stop=stop,
+                ignore_eos=ignore_eos,
+                matter=matter,
+            )
+        remote.note(f"session {session.id}, seed {session.seed}")
+        try:
+            done = _follow(client, session, quiet=as_json)
+        except (KeyboardInterrupt, BrokenPipeError):
+            if resume is None:
+                remote.connect(url, key, ca_file, directory, patience_s=0).cancel(session.id)
+            raise
+        except ClientError as error:
+            raise ClientError(f"{error}. To get its text later, use --resume {session.id}") from None
+        if as_json:
+            sys.stdout.buffer.write(msgspec.json.encode(client.get(session.id)) + b"\n")
+        if docx is not None:
+            docx.write_bytes(client.export(session.id))
+    reason = f": {done.error}" if done.error else ""
+    remote.note(f"{done.count:,} tokens, {_ENDINGS[done.finish_reason]}{reason}")
+    raise typer.Exit(0 if done.finish_reason in ("stop", "length") else 1)
+
+
+def _read(prompt: str | None, file: Path | None) -> str:
+    if file is not None:
+        return prompts.decode(file.read_bytes(), str(file))
+    if prompt not in (None, "-"):
+        return str(prompt)
+    if sys.stdin.isatty():
+        remote.note("type the prompt, then Ctrl-D")
+    return prompts.decode(sys.stdin.buffer.read(), "standard input")
+
+
+def _follow(client: Client, session: Session, *, quiet: bool) -> Done:
+    for event in client.stream(session.id):
+        if isinstance(event, Paused):
+            remote.note(f"paused: waiting for {', '.join(event.waiting_for)}")
+        elif isinstance(event, Resumed):
+            remote.note("resumed")
+        elif not quiet:
+            _write(event.text)
+        if isinstance(event, Done):
+            break
+    assert isinstance(event, Done)
+    if not quiet:
+        _write("\n")
+    return event
+
+
+def _write(text: str) -> None:
+    """A file gets the exact text. A terminal gets none of the characters that would command it."""
+    sys.stdout.buffer.write((_CONTROL.sub("\ufffd", text) if sys.stdout.isatty() else text).encode())
+    sys.stdout.buffer.flush()

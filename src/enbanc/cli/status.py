@@ -1,0 +1,102 @@
+"""`enbanc status`."""
+
+import sys
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.table import Column, Table
+from rich.text import Text
+from typer import Option
+
+from enbanc.cli import remote
+from enbanc.domain.health import Report
+
+app = typer.Typer()
+
+_BARS = "▁▂▃▄▅▆▇█"
+_COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red"}
+_FIGURES = {
+    "sessions": ("Open sessions", "{:,}"),
+    "paused": ("Paused", "{:,}"),
+    "tokens_per_s": ("Tokens a second", "{:,.0f}"),
+    "acceptance": ("Draft acceptance", "{:.1%}"),
+    "bytes_per_token": ("Bytes a token", "{:,.0f}"),
+    "skew": ("Skew bound", "{:.2%}"),
+}
+
+
+@app.command()
+def status(
+    as_json: Annotated[bool, Option("--json", help="Print the whole report as JSON.")] = False,
+    url: remote.Url = None,
+    key: remote.Key = None,
+    ca_file: remote.CaFile = None,
+    directory: remote.Directory = None,
+) -> None:
+    """Show each firm's health and the load. It needs the admin key, and exits with 1 on any problem."""
+    with remote.explained():
+        client = remote.connect(url, key, ca_file, directory, admin=True, patience_s=2)
+        report = client.read("/v1/admin/status", Report)
+    if as_json:
+        sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")
+    else:
+        _show(report)
+    raise typer.Exit(1 if report.problems else 0)
+
+
+def _show(report: Report) -> None:
+    console = Console(markup=False, highlight=False, emoji=False)
+    for problem in report.problems:
+        console.print(problem, style="bold red", soft_wrap=True)
+    if not report.problems:
+        console.print(
+            f"All {sum(firm.share is not None for firm in report.firms)} firms answer.", style="green"
+        )
+    console.print(f"Roster {report.roster}. Figures cover the last {report.window_s:.0f} s.")
+    for table in (_figures(report), _firms(report), _coordinators(report)):
+        console.print()
+        console.print(table)
+
+
+def _figures(report: Report) -> Table:
+    table = Table("", Column(justify="right"), "", box=None, show_header=False, pad_edge=False)
+    for name, (label, form) in _FIGURES.items():
+        past = [getattr(point, name) for point in report.history[-48:]]
+        table.add_row(label, _figure(getattr(report.recent, name), form), _sparkline(past))
+    return table
+
+
+def _firms(report: Report) -> Table:
+    numbers = (Column(name, justify="right") for name in ("Weight", "Servers", "Latency", "Stalls", "kB/s"))
+    table = Table("Firm", "State", *numbers, "Latency chart", box=None, pad_edge=False)
+    for firm in report.firms:
+        table.add_row(
+            firm.name,
+            Text(firm.state, _COLOURS[firm.state]),
+            _figure(firm.share, "{:.1%}"),
+            f"{sum(server.state == 'serving' for server in firm.servers)}/{len(firm.servers)}",
+            _figure(firm.latency_ms, "{:,.0f} ms"),
+            str(firm.stalls),
+            f"{firm.bytes_per_s / 1000:,.1f}",
+            _sparkline(firm.latency_history[-16:]),
+        )
+    return table
+
+
+def _coordinators(report: Report) -> Table:
+    table = Table("Coordinator", "State", Column("Sessions", justify="right"), box=None, pad_edge=False)
+    for coordinator in report.coordinators:
+        table.add_row(coordinator.name, coordinator.state, f"{coordinator.sessions:,}")
+    return table
+
+
+def _figure(value: float | None, form: str) -> str:
+    return "-" if value is None else form.format(value)
+
+
+def _sparkline(values: Sequence[float | None]) -> str:
+    top = max(filter(None, values), default=1)
+    return "".join(" " if value is None else _BARS[round(value / top * (len(_BARS) - 1))] for value in values)

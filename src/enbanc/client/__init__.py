@@ -1,0 +1,22 @@
+"""A small client of the native API. It retries and resumes by itself, and loads no numeric library."""
+
+from enbanc.client.api import Client
+from enbanc.client.errors import ApiError, ClientError, Unreachable
+from enbanc.client.shapes import Commit, Done, Event, Options, Paused, Resumed, Session, Span, Summary, Worker
+
+__all__ = [
+    "ApiError",
+    "Client",
+    "ClientError",
+    "Commit",
+    "Done",
+    "Event",
+    "Options",
+    "Paused",
+    "Resumed",
+    "Session",
+    "Span",
+    "Summary",
+    "Unreachable",
+    "Worker",
+]

@@ -1,0 +1,156 @@
+"""The client's calls."""
+
+import os
+import secrets
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import TypeVar, Unpack
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from enbanc.client.errors import ClientError, Unreachable
+from enbanc.client.shapes import Commit, Done, Event, Options, Paused, Resumed, Session, Span, Summary
+from enbanc.client.transport import Patience, Transport
+
+_Shape = TypeVar("_Shape")
+_EVENTS: dict[bytes, type[Event]] = {b"commit": Commit, b"paused": Paused, b"resumed": Resumed, b"done": Done}
+_PAGE = 200
+
+
+class _Page(msgspec.Struct):
+    data: list[Summary]
+    next: str | None
+
+
+class _Provenance(msgspec.Struct):
+    spans: list[Span]
+
+
+class Client:
+    """One user's connection to a gateway, or to any of several. Threads may share it.
+
+    A call outlasts lost connections, restarts and "try again later" for up to `patience_s` without
+    progress, telling `on_retry` of each. A gateway that says nothing for `timeout_s` counts as lost.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        key: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        patience_s: float = 120,
+        timeout_s: float = 20,
+        on_retry: Callable[[ClientError], object] | None = None,
+    ) -> None:
+        self._transport = Transport([url] if isinstance(url, str) else url, key.strip(), ca_file, timeout_s)
+        self._patience_s = patience_s
+        self._on_retry = on_retry
+
+    def generate(self, prompt: str, **options: Unpack[Options]) -> Session:
+        """Start a session and wait for its end. `finish_reason` says how it ended."""
+        session = self.start(prompt, **options)
+        for _ in self.stream(session.id):
+            pass
+        return self.get(session.id)
+
+    def start(
+        self, prompt: str, *, idempotency_key: str | None = None, **options: Unpack[Options]
+    ) -> Session:
+        """Start a session. However often the request is retried, it makes only one."""
+        try:
+            body = msgspec.json.encode({"prompt": prompt, **options})
+        except UnicodeEncodeError:
+            raise ClientError("the request holds bytes that are not valid Unicode text") from None
+        once = {"Idempotency-Key": idempotency_key or secrets.token_hex(16)}
+        return _decode(self._call("POST", "/v1/sessions", body, once), Session)
+
+    def stream(self, session: str, after: int = 0) -> Iterator[Event]:
+        """The events from output token `after` to `Done`, with no token missed or repeated.
+
+        Leaving the loop does not cancel the session.
+        """
+        patience = self._patience()
+        while True:
+            try:
+                with self._transport.open("GET", f"{_path(session)}/stream?after={after}") as lines:
+                    for event in _events(lines):
+                        patience.renew()
+                        if isinstance(event, Commit):
+                            if event.start != after:
+                                raise ClientError(f"the stream went on at token {event.start}, not {after}")
+                            after += len(event.tokens)
+                        if event is not None:
+                            yield event
+                        if isinstance(event, Done):
+                            return
+                raise Unreachable("the stream was cut")
+            except ClientError as error:
+                patience.endure(error)
+
+    def get(self, session: str) -> Session:
+        return self.read(_path(session), Session)
+
+    def cancel(self, session: str) -> Session:
+        """End the session. Its committed tokens stay."""
+        return _decode(self._call("POST", f"{_path(session)}/cancel"), Session)
+
+    def provenance(self, session: str) -> list[Span]:
+        return self.read(f"{_path(session)}/provenance", _Provenance).spans
+
+    def export(self, session: str) -> bytes:
+        """The clause and its provenance note, as a Word file."""
+        return self._call("GET", f"{_path(session)}/export.docx")
+
+    def history(self, search: str | None = None, matter: str | None = None) -> Iterator[Summary]:
+        """Your sessions, newest first. Pages are fetched as they are needed."""
+        query = {"limit": _PAGE, "search": search, "matter": matter}
+        while True:
+            given = {name: value for name, value in query.items() if value is not None}
+            page = self.read(f"/v1/sessions?{urlencode(given)}", _Page)
+            yield from page.data
+            if page.next is None:
+                return
+            query["before"] = page.next
+
+    def read(self, path: str, shape: type[_Shape]) -> _Shape:
+        """GET any route, and decode its JSON as `shape`."""
+        return _decode(self._call("GET", path), shape)
+
+    def _call(
+        self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None
+    ) -> bytes:
+        patience = self._patience()
+        while True:
+            try:
+                with self._transport.open(method, path, body, headers) as response:
+                    return response.read()
+            except ClientError as error:
+                patience.endure(error)
+
+    def _patience(self) -> Patience:
+        return Patience(self._transport, self._patience_s, self._on_retry)
+
+
+def _events(lines: Iterable[bytes]) -> Iterator[Event | None]:
+    """Each whole server-sent event. A heartbeat, or an event unknown here, is None."""
+    fields: dict[bytes, bytes] = {}
+    for line in lines:
+        if line not in (b"\n", b"\r\n"):
+            name, _, value = line.partition(b":")
+            fields[name] = value.strip()
+            continue
+        shape = _EVENTS.get(fields.get(b"event", b""))
+        yield None if shape is None else _decode(fields.get(b"data", b""), shape)
+        fields = {}
+
+
+def _decode(content: bytes, shape: type[_Shape]) -> _Shape:
+    try:
+        return msgspec.json.decode(content, type=shape)
+    except msgspec.DecodeError as error:
+        raise ClientError(f"the answer is not that of an enbanc gateway: {error}") from None
+
+
+def _path(session: str) -> str:
+    return f"/v1/sessions/{quote(session, safe='')}"

@@ -1,0 +1,22 @@
+"""What the client raises."""
+
+
+class ClientError(Exception):
+    """The base of every error here. It is raised itself for faults that no retry can cure."""
+
+
+class Unreachable(ClientError):
+    """No gateway answered for as long as the client's patience lasted."""
+
+
+class ApiError(ClientError):
+    """The gateway refused the request. `param` names the field at fault, if one is."""
+
+    def __init__(
+        self, status: int, message: str, code: str = "", param: str | None = None, retry_after_s: float = 0
+    ) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+        self.param = param
+        self.retry_after_s = retry_after_s

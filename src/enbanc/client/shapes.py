@@ -1,0 +1,96 @@
+"""What the native routes take and give. Fields that a newer gateway adds are ignored."""
+
+from collections.abc import Sequence
+from typing import TypedDict
+
+import msgspec
+
+from enbanc.domain.session import FinishReason, State
+
+
+class Options(TypedDict, total=False):
+    """A new session's settings. One that is left out or None takes the gateway's default."""
+
+    max_tokens: int | None
+    seed: int | None
+    temperature: float | None
+    top_p: float | None
+    k: int | None
+    reconstruction: str | None
+    stop: str | Sequence[str] | None
+    ignore_eos: bool | None
+    matter: str | None
+    parent: str | None
+    clause_start: int | None
+
+
+class _Overview(msgspec.Struct, frozen=True, kw_only=True):
+    id: str
+    state: State
+    waiting_for: list[str]
+    finish_reason: FinishReason | None
+    error: str | None
+    count: int
+    created_at: float
+    roster: str
+    matter: str
+    parent: str | None
+    seed: int
+    max_tokens: int
+    temperature: float
+    top_p: float
+    k: int
+    reconstruction: str
+    stop: list[str]
+    ignore_eos: bool
+
+
+class Session(_Overview, frozen=True, kw_only=True):
+    prompt: str
+    tokens: list[int]
+    text: str
+
+
+class Summary(_Overview, frozen=True, kw_only=True):
+    preview: str
+
+
+class Worker(msgspec.Struct, frozen=True, gc=False):
+    firm: str
+    server: str
+    model: str
+    weight: float
+
+
+class Span(msgspec.Struct, frozen=True):
+    start: int
+    count: int
+    workers: list[Worker]
+
+
+class Commit(msgspec.Struct, frozen=True):
+    """Durable tokens from output position `start` on, and the text that they release."""
+
+    start: int
+    tokens: list[int]
+    text: str
+
+
+class Paused(msgspec.Struct, frozen=True):
+    waiting_for: list[str]
+
+
+class Resumed(msgspec.Struct, frozen=True):
+    pass
+
+
+class Done(msgspec.Struct, frozen=True):
+    """The last event. Its `text` was held back until now, and ends the session's text."""
+
+    finish_reason: FinishReason
+    count: int
+    text: str
+    error: str | None = None
+
+
+Event = Commit | Paused | Resumed | Done

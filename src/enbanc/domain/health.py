@@ -1,0 +1,62 @@
+"""The operator's report on a running installation. It holds no session's text, id or user."""
+
+from typing import Literal
+
+import msgspec
+
+FirmState = Literal["serving", "degraded", "silent"]
+"""A degraded firm answers, but has a server that does not. A silent one pauses sessions."""
+
+
+class Point(msgspec.Struct, frozen=True, kw_only=True):
+    """The whole installation over an interval that ends `at`. A ratio of nothing is None."""
+
+    at: float
+    sessions: int
+    paused: int
+    tokens_per_s: float
+    acceptance: float | None
+    """The share of draft tokens that were right."""
+    bytes_per_token: float | None
+    skew: float | None
+    """The mean weighted dropped mass of a token, which bounds its skew. It is 0 under `exact`."""
+
+
+class Server(msgspec.Struct, frozen=True, kw_only=True):
+    number: int
+    state: Literal["serving", "silent", "refused"]
+    detail: str
+    coordinators: int
+    """How many coordinators it is serving."""
+
+
+class Firm(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    share: float | None
+    """Its part of the current roster's weight. None if it has no seat there."""
+    state: FirmState
+    servers: list[Server]
+    latency_ms: float | None
+    stalls: int
+    bytes_per_s: float
+    expires_at: float | None
+    """When the first of its servers' certificates does."""
+    latency_history: list[float | None]
+
+
+class Coordinator(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    state: Literal["serving", "draining", "unfit"]
+    sessions: int
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    roster: str | None
+    problems: list[str]
+    """What needs the operator, the worst first. Empty when all is well."""
+    window_s: float
+    """The time that `recent` and each firm's figures cover."""
+    recent: Point
+    history: list[Point]
+    firms: list[Firm]
+    coordinators: list[Coordinator]

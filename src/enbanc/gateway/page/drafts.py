@@ -1,0 +1,42 @@
+"""The routes that the drafting page needs beyond the native ones."""
+
+import asyncio
+
+from aiohttp import web
+
+from enbanc.domain.session import Session
+from enbanc.gateway.context import GATEWAY, caller
+from enbanc.gateway.page import word
+from enbanc.gateway.page.passages import Passages, passages
+from enbanc.gateway.replies import reply
+from enbanc.store import User
+
+routes = web.RouteTableDef()
+
+_SESSION = "/v1/sessions/{id:[0-9A-Za-z_-]+}"
+
+
+@routes.get(f"{_SESSION}/passages")
+async def show_passages(request: web.Request) -> web.Response:
+    _, record = await _read(request, await caller(request))
+    return reply(record)
+
+
+@routes.get(f"{_SESSION}/export.docx")
+async def export(request: web.Request) -> web.Response:
+    user = await caller(request)
+    session, record = await _read(request, user)
+    return web.Response(
+        body=await asyncio.to_thread(word.document, session, user.name, record),
+        content_type=word.CONTENT_TYPE,
+        headers={"Content-Disposition": f'attachment; filename="clause-{session.id[:8]}.docx"'},
+    )
+
+
+async def _read(request: web.Request, user: User) -> tuple[Session, Passages]:
+    gateway = request.app[GATEWAY]
+    transcript = await gateway.sessions.read(user, request.match_info["id"])
+    session = transcript.session
+    spans = await gateway.store.sessions.provenance(session.id)
+    entry = await gateway.catalog.get(session.roster)
+    return session, passages(entry, transcript, await gateway.sessions.text(transcript), spans)

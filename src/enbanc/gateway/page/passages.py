@@ -1,0 +1,42 @@
+"""Provenance by text instead of by token, which is how a reader asks for it."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from enbanc.domain.roster import Member
+from enbanc.domain.session import Span, Transcript
+from enbanc.domain.text import TextStream
+from enbanc.gateway.catalog import Entry
+
+
+class Passage(msgspec.Struct, gc=False):
+    start: int
+    count: int
+    text: str
+    servers: list[int]
+    """Each firm's server number, in the order of `firms`."""
+
+
+class Passages(msgspec.Struct):
+    """The passages' texts, joined, are the session's text."""
+
+    firms: tuple[Member, ...]
+    passages: list[Passage]
+
+
+def passages(entry: Entry, transcript: Transcript, text: str, spans: Sequence[Span]) -> Passages:
+    """`spans` may have been read later than `transcript`, and so cover more."""
+    session, tokens = transcript.session, transcript.tokens
+    # A stop string holds text back, which would credit it to the servers of later tokens.
+    stream = TextStream(entry.tokenizer, session.prompt, msgspec.structs.replace(session.settings, stop=()))
+    found: list[Passage] = []
+    offset = 0
+    for span in spans:
+        if own := tokens[span.start : span.start + span.count]:
+            end = offset + len(stream.feed(own).text)
+            found.append(Passage(span.start, len(own), text[offset:end], list(span.servers)))
+            offset = end
+    if found:
+        found[-1].text += text[offset:]
+    return Passages(entry.roster.members, found)

@@ -1,0 +1,90 @@
+"""The coordinators' running totals, turned into what happened between two moments."""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from enbanc.domain.health import Point
+from enbanc.wire.feed import Status
+
+_SERVER_TOTALS = "bytes_in", "answers", "waited_s", "stalls"
+
+
+@dataclass
+class Interval:
+    """What was counted in the `seconds` up to `at`, and the sessions open at its end."""
+
+    at: float
+    seconds: float
+    sessions: int = 0
+    paused: int = 0
+    counts: Counter[str] = field(default_factory=Counter)
+    firms: defaultdict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
+
+    def point(self) -> Point:
+        tokens = self.counts["committed"]
+        return Point(
+            at=self.at,
+            sessions=self.sessions,
+            paused=self.paused,
+            tokens_per_s=self.per_second(tokens),
+            acceptance=_ratio(self.counts["accepted"], self.counts["drafted"]),
+            bytes_per_token=_ratio(sum(firm["bytes_in"] for firm in self.firms.values()), tokens),
+            skew=_ratio(self.counts["dropped_ppm"] / 1e6, tokens),
+        )
+
+    def per_second(self, count: float) -> float:
+        return _ratio(count, self.seconds) or 0.0
+
+    def latency_ms(self, firm: str) -> float | None:
+        counts = self.firms.get(firm, Counter())
+        latency = _ratio(1000 * counts["waited_s"], counts["answers"])
+        return None if latency is None else round(latency, 1)
+
+
+class Readings:
+    """The latest `keep` intervals."""
+
+    def __init__(self, keep: int) -> None:
+        self.intervals: deque[Interval] = deque(maxlen=keep)
+        self._totals: dict[tuple[object, ...], Mapping[str, int]] = {}
+
+    def take(self, statuses: Sequence[Status], at: float, seconds: float) -> None:
+        interval = Interval(at, seconds, sum(status.sessions for status in statuses), paused(statuses))
+        before, self._totals = self._totals, {}
+
+        def count(into: Counter[str], totals: Mapping[str, int], *source: object) -> None:
+            self._totals[source] = totals
+            # Nobody knows when the totals of a source seen for the first time grew.
+            earlier = before.get(source, totals)
+            restarted = any(total < earlier.get(name, 0) for name, total in totals.items())
+            into.update(totals)
+            into.subtract({} if restarted else earlier)
+
+        for status in statuses:
+            count(interval.counts, status.counters, status.coordinator)
+            for server in status.servers:
+                totals = {name: getattr(server, name) for name in _SERVER_TOTALS}
+                count(interval.firms[server.firm], totals, status.coordinator, server.firm, server.server)
+        self.intervals.append(interval)
+
+
+def merge(intervals: Iterable[Interval]) -> Interval:
+    """Consecutive intervals as one."""
+    whole = Interval(0, 0)
+    for interval in intervals:
+        whole.at, whole.sessions, whole.paused = interval.at, interval.sessions, interval.paused
+        whole.seconds += interval.seconds
+        whole.counts.update(interval.counts)
+        for firm, counts in interval.firms.items():
+            whole.firms[firm].update(counts)
+    return whole
+
+
+def paused(statuses: Iterable[Status]) -> int:
+    """A coordinator that lacks a firm of any roster counts all its sessions, so this errs high."""
+    return sum(status.sessions if any(status.silent.values()) else len(status.paused) for status in statuses)
+
+
+def _ratio(part: float, whole: float) -> float | None:
+    return part / whole if whole else None

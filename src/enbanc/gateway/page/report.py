@@ -1,0 +1,114 @@
+"""From what the coordinators say to what the operator needs to know."""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
+from enbanc.domain.roster import Roster
+from enbanc.gateway.page.readings import Interval, merge, paused
+from enbanc.wire.feed import ServerStatus, Status
+
+_RECENT = 12
+"""How many intervals the headline figures cover."""
+_DAY_S = 86_400
+_EXPIRY_WARNING_S = 14 * _DAY_S
+
+
+def report(
+    roster: Roster | None, statuses: Sequence[Status], intervals: Sequence[Interval], now: float
+) -> Report:
+    recent = merge(intervals[-_RECENT:])
+    weights = {member.firm: member.weight for member in roster.members} if roster else {}
+    heard = {server.firm for status in statuses for server in status.servers}
+    missed = {firm for status in statuses for firms in status.silent.values() for firm in firms}
+    firms = [
+        _firm(name, weights, statuses, intervals, recent)
+        for name in [*weights, *sorted((heard | missed) - weights.keys())]
+    ]
+    coordinators = [
+        Coordinator(
+            name=status.coordinator,
+            state="draining" if status.draining else "serving" if status.fit else "unfit",
+            sessions=status.sessions,
+        )
+        for status in sorted(statuses, key=lambda status: status.coordinator)
+    ]
+    sessions = sum(status.sessions for status in statuses)
+    return Report(
+        roster=roster.id if roster else None,
+        problems=list(_problems(roster, statuses, firms, now)),
+        window_s=recent.seconds,
+        recent=msgspec.structs.replace(recent.point(), at=now, sessions=sessions, paused=paused(statuses)),
+        history=[interval.point() for interval in intervals],
+        firms=firms,
+        coordinators=coordinators,
+    )
+
+
+def _firm(
+    name: str,
+    weights: dict[str, float],
+    statuses: Sequence[Status],
+    intervals: Sequence[Interval],
+    recent: Interval,
+) -> Firm:
+    links = [server for status in statuses for server in status.servers if server.firm == name]
+    servers = [
+        _server([link for link in links if link.server == number])
+        for number in sorted({link.server for link in links})
+    ]
+    lacking = [any(name in firms for firms in status.silent.values()) for status in statuses]
+    state: FirmState = "serving"
+    if all(lacking):
+        state = "silent"
+    elif any(lacking) or not servers or any(server.state != "serving" for server in servers):
+        state = "degraded"
+    return Firm(
+        name=name,
+        share=weights[name] / sum(weights.values()) if name in weights else None,
+        state=state,
+        servers=servers,
+        latency_ms=recent.latency_ms(name),
+        stalls=recent.firms[name]["stalls"],
+        bytes_per_s=recent.per_second(recent.firms[name]["bytes_in"]),
+        expires_at=min((link.expires_at for link in links if link.expires_at), default=None),
+        latency_history=[interval.latency_ms(name) for interval in intervals],
+    )
+
+
+def _server(links: list[ServerStatus]) -> Server:
+    """One server, as the coordinator with the worst view of it sees it."""
+    worst = max(links, key=lambda link: ("serving", "silent", "refused").index(link.state))
+    serving = sum(link.state == "serving" for link in links)
+    return Server(number=worst.server, state=worst.state, detail=worst.detail, coordinators=serving)
+
+
+def _problems(
+    roster: Roster | None, statuses: Sequence[Status], firms: list[Firm], now: float
+) -> Iterator[str]:
+    if roster is None:
+        yield "There is no current roster, so no session can start."
+    if not statuses:
+        yield "This gateway hears no coordinator, so nothing is being written."
+        return
+    if silent := [firm.name for firm in firms if firm.state == "silent"]:
+        yield f"No answer from {', '.join(silent)}. Sessions are paused, and new ones are refused."
+    for status in statuses:
+        lacking = {firm for absent in status.silent.values() for firm in absent}.difference(silent)
+        if lacking:
+            yield f"{status.coordinator} gets no answer from {', '.join(sorted(lacking))}, though others do."
+        elif not status.fit and not silent:
+            yield f"{status.coordinator} takes no sessions: it lost the store, or a firm a moment ago."
+    if disputed := {firm for status in statuses for blamed in status.paused.values() for firm in blamed}:
+        yield f"Some sessions are paused on account of {', '.join(sorted(disputed))}."
+    for firm in firms:
+        for server in firm.servers:
+            if server.state == "refused" and firm.share is not None:
+                yield f"{firm.name}/{server.number} is refused: {server.detail}"
+            elif server.state == "silent" and firm.state != "silent":
+                yield f"{firm.name}/{server.number} is silent."
+    expiries = [(firm.name, firm.expires_at) for firm in firms]
+    for name, expires_at in [*expiries, *((status.coordinator, status.expires_at) for status in statuses)]:
+        if expires_at and expires_at - now < _EXPIRY_WARNING_S:
+            yield f"The certificate of {name} expires in {max(0, expires_at - now) / _DAY_S:.1f} days."
