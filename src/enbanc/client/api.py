@@ -40,7 +40,7 @@ class Client:
         *,
         ca_file: str | os.PathLike[str] | None = None,
         patience_s: float = 120,
-        timeout_s: float = 20,
+        timeout_s: float = 45,
         on_retry: Callable[[ClientError], object] | None = None,
     ) -> None:
         self._transport = Transport([url] if isinstance(url, str) else url, key.strip(), ca_file, timeout_s)
@@ -63,7 +63,7 @@ class Client:
         except UnicodeEncodeError:
             raise ClientError("the request holds bytes that are not valid Unicode text") from None
         once = {"Idempotency-Key": idempotency_key or secrets.token_hex(16)}
-        return _decode(self._call("POST", "/v1/sessions", body, once), Session)
+        return _decode(self._retried("POST", "/v1/sessions", body, once), Session)
 
     def stream(self, session: str, after: int = 0) -> Iterator[Event]:
         """The events from output token `after` to `Done`, with no token missed or repeated.
@@ -89,35 +89,39 @@ class Client:
                 patience.endure(error)
 
     def get(self, session: str) -> Session:
-        return self.read(_path(session), Session)
+        return self.call("GET", _path(session), Session)
 
     def cancel(self, session: str) -> Session:
         """End the session. Its committed tokens stay."""
-        return _decode(self._call("POST", f"{_path(session)}/cancel"), Session)
+        return _decode(self._retried("POST", f"{_path(session)}/cancel"), Session)
 
     def provenance(self, session: str) -> list[Span]:
-        return self.read(f"{_path(session)}/provenance", _Provenance).spans
+        return self.call("GET", f"{_path(session)}/provenance", _Provenance).spans
 
     def export(self, session: str) -> bytes:
         """The clause and its provenance note, as a Word file."""
-        return self._call("GET", f"{_path(session)}/export.docx")
+        return self._retried("GET", f"{_path(session)}/export.docx")
 
     def history(self, search: str | None = None, matter: str | None = None) -> Iterator[Summary]:
         """Your sessions, newest first. Pages are fetched as they are needed."""
-        query = {"limit": _PAGE, "search": search, "matter": matter}
+        query = {"limit": _PAGE, "q": search, "matter": matter}
         while True:
             given = {name: value for name, value in query.items() if value is not None}
-            page = self.read(f"/v1/sessions?{urlencode(given)}", _Page)
+            page = self.call("GET", f"/v1/sessions?{urlencode(given)}", _Page)
             yield from page.data
             if page.next is None:
                 return
             query["before"] = page.next
 
-    def read(self, path: str, shape: type[_Shape]) -> _Shape:
-        """GET any route, and decode its JSON as `shape`."""
-        return _decode(self._call("GET", path), shape)
+    def call(self, method: str, path: str, shape: type[_Shape], body: object = None) -> _Shape:
+        """Ask any route, and decode its JSON as `shape`. A POST is tried once: it may not be safe twice."""
+        content = None if body is None else msgspec.json.encode(body)
+        if method != "POST":
+            return _decode(self._retried(method, path, content), shape)
+        with self._transport.open(method, path, content) as response:
+            return _decode(response.read(), shape)
 
-    def _call(
+    def _retried(
         self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None
     ) -> bytes:
         patience = self._patience()
@@ -147,7 +151,7 @@ def _events(lines: Iterable[bytes]) -> Iterator[Event | None]:
 
 def _decode(content: bytes, shape: type[_Shape]) -> _Shape:
     try:
-        return msgspec.json.decode(content, type=shape)
+        return msgspec.json.decode(content or b"null", type=shape)
     except msgspec.DecodeError as error:
         raise ClientError(f"the answer is not that of an enbanc gateway: {error}") from None
 
