@@ -1,13 +1,15 @@
 """The single-machine reference: one token at a time, with no drafter, network or store."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import ASK, Batch
-from enbanc.decoding.blend import SPAN, decide, new_blend
+from enbanc.decoding.arrays import ASK, I32, Batch
+from enbanc.decoding.blend import EXACT, SPAN, decide, new_blend
+from enbanc.decoding.full import add_row, winner
+from enbanc.decoding.nucleus import checked
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
@@ -24,26 +26,48 @@ class Generated(NamedTuple):
     finish_reason: str
 
 
+def _from_rows(models: Sequence[Model], roster: Roster, rule: Rule, handle: int) -> Callable[[I32], int]:
+    """`exact` is the blend of whole rows. It knows nothing of lists or proofs."""
+    size, banned, units = roster.vocabulary.size, np.array(roster.vocabulary.banned, np.int32), roster.units()
+
+    def choose(prefix: I32) -> int:
+        sums = np.zeros(size, np.int64)
+        for model, weight in zip(models, units, strict=True):
+            add_row(sums, checked(model.probabilities(handle, prefix), size), weight, banned, rule.top_p)
+        return winner(sums, banned, rule.key, len(prefix), rule.heat)
+
+    return choose
+
+
+def _from_lists(models: Sequence[Model], roster: Roster, rule: Rule, handle: int) -> Callable[[I32], int]:
+    blend, sweep = new_blend(roster)
+    asks, spans = np.zeros(1, ASK), np.zeros(len(models), SPAN)
+    asks["handle"], asks["k"], asks["top_p"] = handle, rule.k, rule.top_p
+
+    def choose(prefix: I32) -> int:
+        asks["trunk_size"] = len(prefix)
+        lists = [model.score(Batch(prefix, asks)) for model in models]
+        spans["count"] = [answer.ends[1] for answer in lists]
+        spans["start"] = np.cumsum(spans["count"]) - spans["count"]
+        spans["cutoff"] = [answer.cutoffs[0] for answer in lists]
+        entries = np.concatenate([answer.entries[: answer.ends[1]] for answer in lists])
+        return decide(blend, sweep, entries, spans, rule.mode, rule.key, len(prefix), rule.heat)[0]
+
+    return choose
+
+
 def tokens(
     models: Sequence[Model], roster: Roster, prompt: Sequence[int], settings: Settings
 ) -> Iterator[int]:
     """The `max_tokens` tokens that the rule defines after `prompt`, whatever they spell."""
     if [model.fingerprint for model in models] != [member.model for member in roster.members]:
         raise ValueError(f"these are not the models of roster {roster.id}")
-    rule = Rule.of(settings, roster.vocabulary.size)
-    blend, sweep = new_blend(roster)
+    rule, handle = Rule.of(settings, roster.vocabulary.size), next(_handles)
+    choose = (_from_rows if rule.mode == EXACT else _from_lists)(models, roster, rule, handle)
     text = np.array([*prompt, *[0] * settings.max_tokens], np.int32)
-    asks, spans, handle = np.zeros(1, ASK), np.zeros(len(models), SPAN), next(_handles)
-    asks["handle"], asks["k"], asks["top_p"] = handle, rule.k, rule.top_p
     try:
         for position in range(len(prompt), len(text)):
-            asks["trunk_size"] = position
-            lists = [model.score(Batch(text, asks)) for model in models]
-            spans["count"] = [answer.ends[1] for answer in lists]
-            spans["start"] = np.cumsum(spans["count"]) - spans["count"]
-            spans["cutoff"] = [answer.cutoffs[0] for answer in lists]
-            entries = np.concatenate([answer.entries[: answer.ends[1]] for answer in lists])
-            text[position], _ = decide(blend, sweep, entries, spans, rule.mode, rule.key, position, rule.heat)
+            text[position] = choose(text[:position])
             yield int(text[position])
     finally:
         for model in models:

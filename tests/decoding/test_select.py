@@ -48,7 +48,9 @@ def test_a_list_is_the_head_of_the_sorted_row(shape, size, k, heat, reach, seed)
     scores = every_score(row, mix(seed, 9), heat)
     scores[BANNED] = 0
     head = np.argsort(-scores, kind="stable")[:k]
-    head = head[(scores[head] > 0) & (scores[head] >= (scores.max() / reach if reach else 0))]
+    head = head[
+        (scores[head] > 0) & (scores[head] >= (np.sqrt(np.sort(scores)[-2:].prod()) / reach if reach else 0))
+    ]
     assert (lists.entries[: lists.ends[1]] >> 16).tolist() == sorted(head)
     assert lists.cutoffs[0] == np.delete(scores, head).max()
 

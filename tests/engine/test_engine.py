@@ -79,7 +79,7 @@ def test_a_cap_below_k_halts_the_session():
         lambda head, body: (head._replace(mirror=2), body),
         lambda head, body: (head._replace(serial=99), body),
         lambda head, body: (head, body._replace(digests=body.digests ^ 1)),
-        lambda head, body: (head, body._replace(ks=body.ks + 1)),
+        lambda head, body: (head, body._replace(levels=body.levels + 1)),
         lambda head, body: (head, body._replace(nodes=body.nodes + 10**6)),
         lambda head, body: (
             head,

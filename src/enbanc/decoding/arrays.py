@@ -24,7 +24,7 @@ ASK = np.dtype(
         ("top_p", np.int64),  # in units of 1/65536
         ("key", np.int64),  # the session's noise key
         ("heat", np.int64),  # the temperature to rank under, in units of 1/65536; 0 ranks by probability
-        ("reach", np.int64),  # list only entries within this factor of the best; 0 sets no such limit
+        ("reach", np.int64),  # list only scores within this factor of the best two's geometric mean, unless 0
     ]
 )
 

@@ -11,7 +11,7 @@ from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
 from enbanc.domain.roster import Roster
 from enbanc.jit import kernel
 
-RENORMALIZE, UNIFORM = range(2)
+EXACT, RENORMALIZE, UNIFORM = range(3)
 
 SPAN = [("start", np.int64), ("count", np.int32), ("cutoff", np.float32)]
 """The fields that locate one firm's list among the entries. A count of -1 is a list yet to come."""
@@ -64,7 +64,7 @@ def tally(
             continue
         start, end = span["start"], span["start"] + span["count"]
         scale, fill = 1.0, 0
-        if span["cutoff"] > 0:
+        if span["cutoff"] > 0 and mode != EXACT:
             kept = 0
             for at in range(start, end):
                 kept += entry_mass(entries[at])
@@ -111,7 +111,7 @@ def first_allowed(banned: I32) -> int:
 def decide(
     blend: Blend, sweep: Sweep, entries: I64, spans: Records, mode: int, key: int, position: int, heat: int
 ) -> tuple[int, float]:
-    """The token that every firm's list defines at `position`, and the weighted dropped mass."""
+    """The token that plain top-K lists define at `position`, and the weighted dropped mass."""
     position_key = mix(key, position)
     count, shared, dropped = tally(blend, entries, spans, mode, position_key, heat)
     if shared:

@@ -7,7 +7,11 @@ from enbanc.decoding.codes import fixed
 from enbanc.decoding.noise import session_key
 from enbanc.domain.settings import RULE, Reconstruction, Settings
 
-_MODES = {Reconstruction.RENORMALIZE: blend.RENORMALIZE, Reconstruction.UNIFORM: blend.UNIFORM}
+_MODES = {
+    Reconstruction.EXACT: blend.EXACT,
+    Reconstruction.RENORMALIZE: blend.RENORMALIZE,
+    Reconstruction.UNIFORM: blend.UNIFORM,
+}
 
 
 class Rule(NamedTuple):

@@ -158,11 +158,11 @@ def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lis
         runner_up = _nth_score(scratch, count, k + 1)
 
     found, scores = scratch.found, scratch.scores
-    best, ties = 0.0, k
+    best, second, ties = 0.0, 0.0, k
     for at in range(count):
-        best = max(best, scores[at])
+        best, second = max(best, scores[at]), max(second, min(best, scores[at]))
         ties -= scores[at] > runner_up
-    least = best / ask["reach"] if ask["reach"] else 0.0
+    least = np.sqrt(best * second) / ask["reach"] if ask["reach"] else 0.0
     end, cutoff = lists.ends[index], 0.0
     for at in range(count):
         score = scores[at]

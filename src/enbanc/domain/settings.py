@@ -11,11 +11,12 @@ RULE = 1
 class Reconstruction(enum.StrEnum):
     """How the coordinator rebuilds a firm's distribution from its list."""
 
+    EXACT = "exact"
     RENORMALIZE = "renormalize"
     UNIFORM = "uniform"
 
 
-DEFAULT_RECONSTRUCTION = Reconstruction.RENORMALIZE
+DEFAULT_RECONSTRUCTION = Reconstruction.EXACT
 DEFAULT_K = 64
 
 

@@ -13,7 +13,7 @@ from enbanc.decoding.noise import mix
 from enbanc.jit import kernel
 from enbanc.wire.arena import Arena, grown
 from enbanc.wire.errors import ProtocolError
-from enbanc.wire.work import ADD, ADVANCE, CLOSE, DROP, Open, Terms
+from enbanc.wire.work import ADD, ADVANCE, CLOSE, DEEPEN, DROP, FOLLOW_UPS, LEVELS, Open, Terms
 
 NONE = -1
 
@@ -26,8 +26,8 @@ NODE = np.dtype(
         ("parent", np.int32),
         ("child", np.int32),
         ("sibling", np.int32),
-        ("k", np.int32),  # how many entries are asked for
-        ("scored", np.int32),  # the last `k` that this side scored it for
+        ("level", np.int32),  # 1, and one more for each follow-up
+        ("scored", np.int32),  # the last level that this side scored it for
     ]
 )
 SLOT = np.dtype(
@@ -60,9 +60,15 @@ def child_of(nodes: Records, parent: int, token: int) -> int:
 
 
 @kernel
-def _plant(nodes: Records, node: int, slot: int, size: int, digest: int, k: int) -> None:
+def asked(slot: np.void, level: int) -> int:
+    """The most entries that a list may have."""
+    return int(slot["k"]) if level == 1 else FOLLOW_UPS[level - 2]
+
+
+@kernel
+def _plant(nodes: Records, node: int, slot: int, size: int, digest: int) -> None:
     new = nodes[node]
-    new["slot"], new["size"], new["digest"], new["k"], new["scored"] = slot, size, digest, k, 0
+    new["slot"], new["size"], new["digest"], new["level"], new["scored"] = slot, size, digest, 1, 0
     new["parent"] = new["child"] = new["sibling"] = NONE
 
 
@@ -96,7 +102,7 @@ def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
     target = nodes[node]
     slot = slots[target["slot"]]
     if kind == ADD and first < len(nodes) and nodes[first]["size"] == 0 and target["size"] + 1 < slot["room"]:
-        _plant(nodes, first, target["slot"], target["size"] + 1, mix(target["digest"], second), slot["k"])
+        _plant(nodes, first, target["slot"], target["size"] + 1, mix(target["digest"], second))
         new = nodes[first]
         new["token"], new["parent"], new["sibling"] = second, node, target["child"]
         target["child"] = first
@@ -112,6 +118,8 @@ def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
     elif kind == CLOSE and target["parent"] == NONE:
         _fell(nodes, node)
         slot["size"] = 0
+    elif kind == DEEPEN and target["level"] < first <= LEVELS:
+        target["level"] = first
     else:
         return False
     return True
@@ -130,7 +138,7 @@ def _plant_root(nodes: Records, slots: Records, slot: int, named: I64) -> None:
     digest = 0
     for value in named:
         digest = mix(digest, value)
-    _plant(nodes, slots[slot]["root"], slot, slots[slot]["size"], digest, slots[slot]["k"])
+    _plant(nodes, slots[slot]["root"], slot, slots[slot]["size"], digest)
 
 
 @kernel
@@ -140,8 +148,9 @@ def _spell(nodes: Records, slots: Records, tokens: I32, chosen: I64, branch: int
         slot = slots[node["slot"]]
         depth = node["size"] - slot["size"]
         ask["handle"], ask["trunk"], ask["trunk_size"] = slot["handle"], slot["start"], slot["size"]
-        ask["branch"], ask["branch_size"], ask["k"] = branch, depth, node["k"]
-        ask["top_p"], ask["key"], ask["heat"], ask["reach"] = slot["top_p"], slot["key"], slot["heat"], 0
+        ask["branch"], ask["branch_size"], ask["k"] = branch, depth, asked(slot, node["level"])
+        ask["top_p"], ask["key"], ask["heat"] = slot["top_p"], slot["key"], slot["heat"]
+        ask["reach"] = slot["reach"] if node["level"] == 1 else 0
         for at in range(depth - 1, -1, -1):
             tokens[branch + at] = node["token"]
             node = nodes[node["parent"]]

@@ -6,14 +6,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import I64, U16, Lists
+from enbanc.decoding.arrays import F64, I64, U16, Lists
 from enbanc.decoding.codes import entry_token
 from enbanc.jit import kernel
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
+from enbanc.wire.work import LEVELS
 
 _HEAD = struct.Struct("<qq8sIII")
-_LIST = np.dtype([("digest", "<u4"), ("cutoff", "<f4")])
+_LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
+
+_TINY = 16
 
 DIGEST_MASK = 0xFFFFFFFF
 
@@ -34,8 +37,7 @@ class Head(NamedTuple):
 class Columns(NamedTuple):
     nodes: I64
     digests: I64
-    ks: I64
-    """What each node asked for."""
+    levels: I64
     lists: Lists
 
 
@@ -62,12 +64,20 @@ def _join(ends: I64, gaps: I64, codes: U16) -> I64:
     return gaps
 
 
+def _round_up(cutoffs: F64) -> I64:
+    """As 16-bit floats with nine bits of mantissa. Scores lie between 2 ** -10 and 2 ** 105."""
+    codes = (cutoffs.view(np.int64) + (1 << 43) - 1 >> 43) - (1023 - _TINY << 9)
+    return np.maximum(codes, cutoffs > 0)
+
+
 def encode(head: Head, columns: Columns) -> bytes:
     ends, entries, cutoffs = columns.lists
     gaps, codes = _split(ends, entries)
     rows = np.empty(len(cutoffs), _LIST)
-    rows["digest"], rows["cutoff"] = columns.digests & DIGEST_MASK, cutoffs
-    numbers = varint.pack(np.concatenate((columns.nodes, columns.ks, np.diff(ends))))
+    rows["digest"], rows["cutoff"] = columns.digests & DIGEST_MASK, _round_up(cutoffs)
+    steps = np.diff(columns.nodes, prepend=0)
+    zigzag = steps << 1 ^ steps >> 63
+    numbers = varint.pack(np.concatenate((zigzag, np.diff(ends) * LEVELS + columns.levels - 1)))
     parts = rows.tobytes(), codes.tobytes(), numbers, varint.pack(gaps)
     return b"".join((_HEAD.pack(*head, len(rows), len(codes)), *parts))
 
@@ -80,9 +90,12 @@ def decode(payload: bytes) -> tuple[Head, Columns]:
     except (struct.error, ValueError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
     numbers = varint.unpack(memoryview(payload)[_HEAD.size + rows.nbytes + codes.nbytes :])
-    if len(numbers) != 3 * count + total or numbers[2 * count : 3 * count].sum() != total:
+    counts, levels = np.divmod(numbers[count : 2 * count], LEVELS)
+    if len(numbers) != 2 * count + total or counts.sum() != total:
         raise ProtocolError("the lists' lengths do not add up")
-    nodes, ks, counts = numbers[: 3 * count].reshape(3, count)
-    ends = np.concatenate(([0], np.cumsum(counts)))
-    lists = Lists(ends, _join(ends, numbers[3 * count :], codes), rows["cutoff"].astype(np.float64))
-    return Head(*head), Columns(nodes, rows["digest"].astype(np.int64), ks, lists)
+    nodes, ends = np.cumsum(numbers[:count] >> 1 ^ -(numbers[:count] & 1)), np.append(0, np.cumsum(counts))
+    cutoffs = (
+        np.ldexp(1 + (rows["cutoff"] & 511) / 512, rows["cutoff"] >> 9) * (rows["cutoff"] > 0) / 2**_TINY
+    )
+    lists = Lists(ends, _join(ends, numbers[2 * count :], codes), cutoffs)
+    return Head(*head), Columns(nodes, rows["digest"].astype(np.int64), levels + 1, lists)

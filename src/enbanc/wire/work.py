@@ -10,14 +10,19 @@ from enbanc.decoding.codes import UNIT
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 
-ADD, DROP, ADVANCE, CLOSE = range(4)
+ADD, DROP, ADVANCE, CLOSE, DEEPEN = range(5)
 """An edit is four numbers: its kind, the node that it acts on, and two more.
 
 ADD      parent, child, token    a new draft
 DROP     node                    it and its descendants are no longer wanted
 ADVANCE  child of the root       its token is decided: it joins the trunk, and its rivals go
 CLOSE    root                    the session is over
+DEEPEN   node, level             a follow-up: the firms are to send a longer list
 """
+
+FOLLOW_UPS = (128, 2048, (1 << 31) - 1)
+"""The entries asked for at levels 2, 3 and 4. Level 1 is what the session's terms say."""
+LEVELS = 1 + len(FOLLOW_UPS)
 
 MAX_NODES = 1 << 21
 MAX_SLOTS = 1 << 17
@@ -36,6 +41,8 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     top_p: Annotated[int, Meta(ge=0, le=UNIT)]
     key: Int64
     heat: Annotated[int, Meta(ge=0, le=2 * UNIT)]
+    reach: Count
+    """Above 0 under `exact`, where a first list holds only the entries within this factor of the best."""
     audit: Annotated[int, Meta(ge=0, le=1)]
 
     def values(self) -> tuple[int, ...]:

@@ -18,8 +18,8 @@ def _unscored(nodes: Records, slots: Records) -> I64:
     for slot in slots:
         node = slot["root"] if slot["size"] and slot["read"] + 1 >= slot["size"] else NONE
         while node != NONE:
-            if nodes[node]["scored"] != nodes[node]["k"]:
-                nodes[node]["scored"], slot["read"] = nodes[node]["k"], slot["size"]
+            if nodes[node]["scored"] != nodes[node]["level"]:
+                nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
                 wanted[count] = node
                 count += 1
             node = following(nodes, slot["root"], node)

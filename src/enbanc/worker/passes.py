@@ -23,7 +23,7 @@ class Share(NamedTuple):
     head: Head
     nodes: I64
     digests: I64
-    ks: I64
+    levels: I64
     batch: Batch
 
 
@@ -48,8 +48,8 @@ class Pass:
         for model, handle, prefix in self.reads:
             model.read(handle, prefix)
         answers = []
-        for feed, model, head, nodes, digests, ks, batch in self.shares:
+        for feed, model, head, nodes, digests, levels, batch in self.shares:
             lists = model.score(batch)
-            payload = encode(head, Columns(nodes, digests, ks, lists))
+            payload = encode(head, Columns(nodes, digests, levels, lists))
             answers.append(Answer(feed, payload, len(nodes), int(lists.ends[-1])))
         return answers

@@ -91,10 +91,11 @@ class Scorer:
     def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
         forest = mirror.forest
         batch = forest.batch(chosen)
-        ks = batch.asks["k"].copy()
-        batch.asks["k"] = np.minimum(ks, self._caps[forest.slots["audit"][forest.nodes["slot"][chosen]]])
+        nodes = forest.nodes[chosen]
+        batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
+        head = mirror.next_head()
         return Share(
-            feed, mirror.model, mirror.next_head(), chosen, forest.nodes["digest"][chosen], ks, batch
+            feed, mirror.model, head, chosen, nodes["digest"], nodes["level"].astype(np.int64), batch
         )
 
     def _orphan(self, feed: int) -> None:
@@ -130,7 +131,7 @@ def warm() -> None:
     keep_freed_memory()
     forest = Forest()
     forest.widen(1, 1)
-    forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 0), np.zeros(1, np.int64))
+    forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 0, 0), np.zeros(1, np.int64))
     scorer = Scorer(max_entries=1, audits=False)
     scorer.attach(0, FlatModel())
     scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())

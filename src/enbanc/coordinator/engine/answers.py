@@ -7,13 +7,16 @@ import numpy as np
 from enbanc.coordinator.engine.trees import Editor, Trees
 from enbanc.decoding.arrays import F64, I32, I64, Lists, Records
 from enbanc.decoding.codes import MAX_CODE, WHOLE, entry_mass, entry_token
+from enbanc.decoding.noise import mix
+from enbanc.decoding.proof import within
 from enbanc.domain.roster import Roster
 from enbanc.jit import kernel
 from enbanc.wire.arena import Arena
 from enbanc.wire.errors import ProtocolError
+from enbanc.wire.forest import asked
 from enbanc.wire.scores import DIGEST_MASK, Columns, decode, model_tag
 
-_STALE, _FRESH, _REPEAT, _CONTRADICTS, _WITHHELD = range(5)
+_STALE, _FITS, _CONTRADICTS, _WITHHELD = range(4)
 
 
 @dataclass(slots=True)
@@ -58,46 +61,55 @@ def _classify(
     ends, listed, cutoffs = scores.lists
     for index in range(len(kinds)):
         number, count = scores.nodes[index], ends[index + 1] - ends[index]
-        if number >= len(trees.nodes):
+        if not 0 <= number < len(trees.nodes):
             return False
         node, cell = trees.nodes[number], trees.cells[number, firm]
         if node["size"] == 0 or trees.marks[number]["born"] > serial:
             kinds[index] = _STALE
             continue
-        allowed = min(node["k"], caps[trees.slots[node["slot"]]["audit"]])
-        if node["digest"] & DIGEST_MASK != scores.digests[index] or scores.ks[index] != node["k"]:
+        slot, level, cutoff = trees.slots[node["slot"]], scores.levels[index], cutoffs[index]
+        if node["digest"] & DIGEST_MASK != scores.digests[index] or level > node["level"]:
             return False
-        if count > allowed or (count < allowed and cutoffs[index]):
+        allowed = min(asked(slot, level), caps[slot["audit"]])
+        if count > allowed or (count < allowed and cutoff and not (slot["reach"] and level == 1)):
             return False
-        if allowed < node["k"] and cutoffs[index]:
+        kinds[index] = _FITS
+        if allowed < slot["k"] and cutoff and not slot["reach"]:
             kinds[index] = _WITHHELD
-        elif cell["count"] < 0:
-            kinds[index] = _FRESH
-        else:
-            old = entries[cell["start"] : cell["start"] + cell["count"]]
-            same = len(old) == count and (old == listed[ends[index] : ends[index + 1]]).all()
-            kinds[index] = _REPEAT if same and cell["cutoff"] == cutoffs[index] else _CONTRADICTS
+        elif cell["count"] >= 0:
+            old, new = entries[cell["start"] :][: cell["count"]], listed[ends[index] : ends[index + 1]]
+            if len(old) == count:
+                agrees = (old == new).all() and cell["cutoff"] == cutoff
+            else:
+                key, heat = mix(slot["key"], node["size"]), slot["heat"]
+                agrees = within(old, new, cutoff, key, heat) and within(new, old, cell["cutoff"], key, heat)
+            kinds[index] = _FITS if agrees else _CONTRADICTS
     return True
 
 
 @kernel
 def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, server: int) -> None:
+    """Keep each firm's longest list."""
     ends = scores.lists.ends
     for index in range(len(kinds)):
-        cell = trees.cells[scores.nodes[index], firm]
-        if kinds[index] == _FRESH and cell["k"] != scores.ks[index]:
+        if kinds[index] != _FITS:
+            continue
+        cell, mark = trees.cells[scores.nodes[index], firm], trees.marks[scores.nodes[index]]
+        mark["heard"] += cell["count"] < 0
+        mark["news"] |= scores.levels[index] > cell["level"] or ends[index + 1] - ends[index] > cell["count"]
+        cell["level"] = max(cell["level"], scores.levels[index])
+        if ends[index + 1] - ends[index] > cell["count"]:
             cell["start"], cell["count"] = start + ends[index], ends[index + 1] - ends[index]
-            cell["cutoff"], cell["k"], cell["server"] = scores.lists.cutoffs[index], scores.ks[index], server
-            trees.marks[scores.nodes[index]]["heard"] += 1
+            cell["cutoff"], cell["server"] = scores.lists.cutoffs[index], server
 
 
 @kernel
 def _oldest_debts(nodes: Records, marks: Records, cells: Records) -> F64:
     oldest = np.full(cells.shape[1], np.inf)
     for node in range(len(nodes)):
-        if nodes[node]["size"] and marks[node]["heard"] < len(oldest):
+        if nodes[node]["size"] and (marks[node]["heard"] < len(oldest) or nodes[node]["level"] > 1):
             for firm in range(len(oldest)):
-                if cells[node, firm]["k"] != nodes[node]["k"]:
+                if cells[node, firm]["level"] < nodes[node]["level"]:
                     oldest[firm] = min(oldest[firm], marks[node]["asked_at"])
     return oldest
 

@@ -13,6 +13,7 @@ from enbanc.coordinator.engine.events import Decided, Halted, Reason, Step
 from enbanc.coordinator.engine.trees import Editor
 from enbanc.coordinator.engine.verdicts import Verdicts
 from enbanc.decoding.arrays import F64, I64
+from enbanc.decoding.blend import EXACT, RENORMALIZE
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
@@ -21,6 +22,8 @@ from enbanc.wire.work import Terms
 
 COUNTERS = ("tokens", "drafted", "accepted", "rounds", "nodes", "lists", "entries", "stale", "follow_ups")
 
+FIRST_LIST, REACH = 32, 15
+"""Under `exact`, a first list is at most this long, and holds scores within this factor of its best."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
@@ -72,7 +75,14 @@ class Engine:
         rule = Rule.of(settings, self._roster.vocabulary.size)
         handle = int.from_bytes(hashlib.sha256(session.encode()).digest()[:8], "little", signed=True)
         room = len(prefix) - done + settings.max_tokens
-        terms = Terms(handle, room, rule.k, rule.top_p, key=0, heat=0, audit=int(audit))
+        if rule.mode == EXACT and audit:
+            rule = rule._replace(mode=RENORMALIZE, k=self._roster.vocabulary.size)
+        if rule.mode == EXACT:
+            terms = Terms(
+                handle, room, min(rule.k, FIRST_LIST), rule.top_p, rule.key, rule.heat, REACH, audit=0
+            )
+        else:
+            terms = Terms(handle, room, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit))
         self._arrivals[session] = Arrival(terms, rule, np.array(prefix, np.int64), done)
 
     def close(self, session: str) -> None:
@@ -109,6 +119,8 @@ class Engine:
             for run in decided:
                 if not self._editor.forest.slots[self._slots[run.session]]["size"]:
                     self.close(run.session)
+            for slot, firm in self._verdicts.withheld():
+                self._halt(slot, firm, "disclosure_cap")
             self._admit()
             if self._drafter and self._slots:
                 draft(self._editor, self._drafter, self._draft_tokens, self._window)

@@ -39,6 +39,7 @@ def draft(editor: Editor, drafter: Model, depth: int, window: int) -> None:
     rows, plans = editor.forest.slots[slots], editor.plans[slots]
     room = np.minimum(rows["room"], drafter.context) - rows["size"] - 1
     depths = np.minimum(room, window // (len(slots) * rows["k"]) - 1) * (1 - rows["audit"])
+    depths[editor.forest.nodes["child"][rows["root"]] >= 0] = 0
     tips = rows["root"].copy()
     for level in range(depth):
         going = depths > level

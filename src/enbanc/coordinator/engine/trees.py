@@ -11,20 +11,23 @@ from enbanc.jit import kernel
 from enbanc.wire import varint
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE, Forest, apply
-from enbanc.wire.work import ADD, CLOSE, Open, Terms, Work
+from enbanc.wire.work import ADD, CLOSE, DEEPEN, Open, Terms, Work
 
 MARK = np.dtype(
     [
         ("born", np.int64),  # the serial of the work that first named the node
         ("asked_at", np.float64),
-        ("heard", np.int32),  # how many firms have answered what the node now asks
+        ("heard", np.int32),  # how many firms have given a list
         ("guess", np.int32),  # the drafter's choice here
+        ("news", np.int32),  # whether a list has come since the node was last weighed
+        ("verdict", np.int32),  # the token, once every firm's list decides it
+        ("dropped", np.float64),
     ]
 )
 """What the coordinator knows of a node."""
 
-CELL = np.dtype([*SPAN, ("k", np.int32), ("server", np.int32)])
-"""One firm's list for one node, the `k` that it answers, and the server that sent it."""
+CELL = np.dtype([*SPAN, ("level", np.int32), ("server", np.int32)])
+"""One firm's list for one node, the level that it answers, and the server that sent it."""
 
 PLAN = np.dtype([("mode", np.int64), ("key", np.int64), ("heat", np.int64), ("prompt", np.int64)])
 """What the coordinator knows of a slot."""
@@ -64,8 +67,9 @@ def _new_node(trees: Trees) -> int:
     cursor["taken"] += 1
     mark = trees.marks[node]
     mark["born"], mark["asked_at"], mark["heard"], mark["guess"] = cursor["serial"], cursor["now"], 0, NONE
+    mark["news"], mark["verdict"], mark["dropped"] = 0, NONE, 0
     for cell in trees.cells[node]:
-        cell["count"], cell["k"] = -1, 0
+        cell["count"], cell["level"] = -1, 0
     return int(node)
 
 
@@ -139,7 +143,9 @@ class Editor:
         drafts = np.flatnonzero((nodes["size"] > 0) & (nodes["parent"] != NONE))
         drafts = drafts[np.argsort(nodes["size"][drafts], kind="stable")]
         adds = np.full(len(drafts), ADD), nodes["parent"][drafts], drafts, nodes["token"][drafts]
-        return self._work(self.serial - 1, mirror, opens, np.column_stack(adds))
+        deep = np.flatnonzero((nodes["size"] > 0) & (nodes["level"] > 1))
+        follow_ups = np.full(len(deep), DEEPEN), deep, nodes["level"][deep], 0 * deep
+        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T)
 
     def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64) -> bytes:
         sizes = len(self.forest.nodes), len(self.forest.slots)

@@ -6,12 +6,15 @@ from enbanc.coordinator.engine.answers import Answers
 from enbanc.coordinator.engine.events import Decided
 from enbanc.coordinator.engine.trees import Editor, Trees, edit, sprout
 from enbanc.decoding.arrays import I64, U8, Records
-from enbanc.decoding.blend import Blend, Sweep, decide, new_blend
+from enbanc.decoding.blend import EXACT, Blend, Sweep, decide, new_blend
+from enbanc.decoding.noise import mix
+from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.domain.roster import Roster
 from enbanc.jit import kernel
 from enbanc.wire.forest import NONE, child_of
-from enbanc.wire.work import ADVANCE, CLOSE
+from enbanc.wire.work import ADVANCE, CLOSE, DEEPEN, LEVELS
 
+_WITHHELD = -2
 _VERDICT = np.dtype(
     [
         ("slot", np.int64),
@@ -20,8 +23,51 @@ _VERDICT = np.dtype(
         ("dropped", np.float64),
         ("guess", np.int64),
         ("ends_round", np.int64),
+        ("followed_up", np.int64),
     ]
 )
+
+
+_LONG_FOLLOW_UPS = 16
+"""How many roots at a time may ask for thousands of entries."""
+
+
+@kernel
+def _follow_up(trees: Trees, number: int) -> None:
+    """Ask for longer lists, once every firm has sent what was asked and it was not enough."""
+    node = trees.nodes[number]
+    for cell in trees.cells[number]:
+        if cell["level"] < node["level"]:
+            return
+    if node["level"] > 1:
+        busy = 0
+        for slot in trees.slots:
+            busy += slot["size"] > 0 and slot["root"] != number and trees.nodes[slot["root"]]["level"] > 2
+        if node["parent"] != NONE or busy >= _LONG_FOLLOW_UPS:
+            trees.marks[number]["news"] = 1
+            return
+    if node["level"] == LEVELS:
+        trees.marks[number]["verdict"] = _WITHHELD
+    else:
+        edit(trees, DEEPEN, number, node["level"] + 1, 0)
+        trees.marks[number]["asked_at"] = trees.cursor[0]["now"]
+
+
+@kernel
+def verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) -> int:
+    """The node's token, or a negative number unless every firm has answered and the answers decide it."""
+    node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
+    if mark["verdict"] == NONE and mark["news"] and mark["heard"] == len(cells):
+        mark["news"], plan = 0, trees.plans[node["slot"]]
+        if plan["mode"] == EXACT:
+            mark["verdict"] = prove(blend, entries, cells, mix(plan["key"], node["size"]), plan["heat"])
+            if mark["verdict"] == UNPROVEN:
+                _follow_up(trees, number)
+        else:
+            mark["verdict"], mark["dropped"] = decide(
+                blend, sweep, entries, cells, plan["mode"], plan["key"], node["size"], plan["heat"]
+            )
+    return int(mark["verdict"])
 
 
 @kernel
@@ -29,12 +75,14 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
     count, firms = 0, len(blend.units)
     for number in range(len(trees.slots)):
         slot, plan = trees.slots[number], trees.plans[number]
-        while slot["size"] and trees.marks[slot["root"]]["heard"] == firms:
+        while slot["size"] and verdict_at(trees, blend, sweep, entries, slot["root"]) >= 0:
             root, size, verdict = slot["root"], slot["size"], verdicts[count]
-            cells = trees.cells[root]
-            token, dropped = decide(
-                blend, sweep, entries, cells, plan["mode"], plan["key"], size, plan["heat"]
+            token, cells, dropped = (
+                trees.marks[root]["verdict"],
+                trees.cells[root],
+                trees.marks[root]["dropped"],
             )
+            verdict["followed_up"] = trees.nodes[root]["level"] > 1
             verdict["slot"], verdict["index"], verdict["token"] = number, size - plan["prompt"], token
             verdict["dropped"], verdict["guess"], verdict["ends_round"] = (
                 dropped,
@@ -91,9 +139,17 @@ class Verdicts:
             for slot, index, start, end in runs
         ]
 
+    def withheld(self) -> list[tuple[int, int]]:
+        """The slots whose root even full lists did not prove, each with the firm that held back most."""
+        editor, slots = self._editor, self._editor.forest.slots
+        stuck = np.flatnonzero((slots["size"] > 0) & (editor.marks["verdict"][slots["root"]] == _WITHHELD))
+        cutoffs = editor.cells["cutoff"][slots["root"][stuck]]
+        return list(zip(stuck.tolist(), np.argmax(cutoffs * self._blend.units, axis=1).tolist(), strict=True))
+
     def _count(self, verdicts: Records) -> None:
         counters = self._counters
         counters["tokens"] += len(verdicts)
         counters["drafted"] += int(np.count_nonzero(verdicts["guess"] != NONE))
         counters["accepted"] += int(np.count_nonzero(verdicts["guess"] == verdicts["token"]))
+        counters["follow_ups"] += int(verdicts["followed_up"].sum())
         counters["rounds"] += int(verdicts["ends_round"].sum())

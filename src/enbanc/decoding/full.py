@@ -1,0 +1,25 @@
+"""The full blend, from whole rows. It is the definition that `exact` must reproduce."""
+
+from enbanc.decoding.arrays import F32, I32, I64
+from enbanc.decoding.blend import first_allowed
+from enbanc.decoding.codes import code_of, mass_of
+from enbanc.decoding.noise import boost, mix
+from enbanc.decoding.nucleus import restrict
+from enbanc.jit import kernel
+
+
+@kernel
+def add_row(sums: I64, row: F32, units: int, banned: I32, top_p: int) -> None:
+    restrict(row, banned, top_p)
+    for token in range(len(row)):
+        sums[token] += units * mass_of(code_of(row[token]))
+
+
+@kernel
+def winner(sums: I64, banned: I32, key: int, position: int, heat: int) -> int:
+    position_key, best, best_score = mix(key, position), first_allowed(banned), 0.0
+    for token in range(len(sums)):
+        score = sums[token] * boost(position_key, token, heat)
+        if score > best_score:
+            best, best_score = token, score
+    return best
