@@ -67,6 +67,8 @@ def rounded_row(row: Row, banned: Collection[int], top_p: float) -> list[int]:
 
 
 def rebuilt_row(masses: Sequence[int], allowed: int, k: int, reconstruction: str) -> list[int]:
+    if reconstruction == "exact":
+        return list(masses)
     listed = {token for token in _ranked(masses)[:k] if masses[token]}
     kept = sum(masses[token] for token in listed)
     missing = 0 if kept == sum(masses) else max(2**40 - kept, 0)

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from enbanc import reference
-from enbanc.coordinator.engine import Decided, Engine
+from enbanc.coordinator.engine import Decided, Engine, Step
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.settings import Reconstruction, Settings
@@ -103,13 +103,12 @@ class World:
     def step(self, coordinator: Coordinator) -> None:
         self.now += self.random.choice([0.001, 0.01, 0.1])
         step = coordinator.engine.step(self.now)
-        assert not step.halted, "an honest firm was blamed"
         connections = {connection.id: connection for connection in self.connections}
         for link, payload in step.sends:
             connections[link].down.append(payload)
         for decided in step.decided:
-            self._check_decision(decided)
             coordinator.sessions.decided(decided)
+        self.check_step(step)
 
     def commit(self, coordinator: Coordinator) -> None:
         if not coordinator.writing and (appends := coordinator.sessions.appends()):
@@ -218,6 +217,11 @@ class World:
             for span in spans:
                 for index in range(span.start, span.start + span.count):
                     self._check_scored(name, index, span.servers)
+
+    def check_step(self, step: Step) -> None:
+        assert not step.halted, "an honest firm was blamed"
+        for decided in step.decided:
+            self._check_decision(decided)
 
     def _check_decision(self, decided: Decided) -> None:
         """The engine may decide past a stop string, where the reference has ended."""
