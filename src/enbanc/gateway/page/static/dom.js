@@ -1,0 +1,29 @@
+// Building and finding elements. Strings only ever become text nodes.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, properties = {}, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+/** Show `message` in `box`, or hide the box if there is none. */
+export function say(box, message = "", tone = "error") {
+  box.textContent = message;
+  box.dataset.tone = tone;
+  box.hidden = !message;
+}
+
+export const number = (value, digits = 0) =>
+  value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+
+export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+export const percent = (share, digits = 1) => `${number(100 * share, digits)}%`;
+
+export const listed = (names) => new Intl.ListFormat("en-GB").format(names);
+
+const DATE_TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+export const dateTime = (unixTime) => DATE_TIME.format(1000 * unixTime);

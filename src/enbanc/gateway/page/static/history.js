@@ -1,0 +1,100 @@
+// The user's own drafts: searched and paged by the gateway, so the list is as quick with 10,000 as with 10.
+
+import { byId, dateTime, element, say } from "./dom.js";
+import { markState } from "./states.js";
+
+const PAGE = 40;
+const TYPING_MS = 200;
+const POLL_MS = 5000;
+
+export class History {
+  #api;
+  #rows = new Map();
+  #next = null;
+  #current = null;
+  #request = new AbortController();
+
+  constructor(api) {
+    this.#api = api;
+    let typing;
+    byId("search").oninput = () => {
+      clearTimeout(typing);
+      typing = setTimeout(() => this.#fetch(), TYPING_MS);
+    };
+    byId("matter-filter").onchange = () => this.#fetch();
+    byId("older").onclick = () => this.#fetch(this.#next);
+    setInterval(() => this.#poll(), POLL_MS);
+  }
+
+  async reload() {
+    await Promise.all([this.#fetch(), this.#fetchMatters()]);
+  }
+
+  /** Mark the draft that is on screen. */
+  select(id) {
+    this.#current = id;
+    for (const [other, { link }] of this.#rows) link.ariaCurrent = other === id ? "page" : null;
+  }
+
+  update(session) {
+    const row = this.#rows.get(session.id);
+    if (!row?.open) return;
+    markState(row.badge, session);
+    row.open = !session.finish_reason;
+  }
+
+  #path(before) {
+    const filters = { limit: PAGE, q: byId("search").value.trim(), matter: byId("matter-filter").value, before };
+    return `v1/sessions?${new URLSearchParams(Object.entries(filters).filter(([, value]) => value))}`;
+  }
+
+  async #fetch(before = null) {
+    this.#request.abort();
+    const { signal } = (this.#request = new AbortController());
+    const page = await this.#api.read(this.#path(before), { signal }).catch((error) => error);
+    if (signal.aborted) return;
+    if (page instanceof Error) return say(byId("history-note"), page.message);
+    if (!before) {
+      this.#rows.clear();
+      byId("drafts").replaceChildren();
+    }
+    byId("drafts").append(...page.data.map((session) => this.#row(session)));
+    this.#next = page.next;
+    byId("older").hidden = !page.next;
+    const filtered = byId("search").value.trim() || byId("matter-filter").value;
+    const empty = filtered ? "No draft matches." : "Your drafts will appear here. No other user can see them.";
+    say(byId("history-note"), this.#rows.size ? "" : empty, "quiet");
+    this.select(this.#current);
+  }
+
+  async #fetchMatters() {
+    const matters = await this.#api.read("v1/matters").catch(() => null);
+    if (!matters) return;
+    const filter = byId("matter-filter");
+    const chosen = filter.value;
+    const options = (names) => [...new Set(names)].filter(Boolean).map((name) => new Option(name, name));
+    filter.replaceChildren(new Option("All matters", ""), ...options([...matters.data, chosen]));
+    filter.value = chosen;
+    byId("matters").replaceChildren(...options(matters.data));
+  }
+
+  /** Drafts go on being written while another is on screen. */
+  async #poll() {
+    if (document.hidden || ![...this.#rows].some(([id, row]) => row.open && id !== this.#current)) return;
+    const page = await this.#api.read(this.#path()).catch(() => null);
+    page?.data.forEach((session) => this.update(session));
+  }
+
+  #row(session) {
+    const badge = markState(element("span", { className: "badge" }), session);
+    const link = element(
+      "a",
+      { href: `#/draft/${session.id}` },
+      element("span", { className: "matter" }, session.matter),
+      element("span", { className: "preview" }, session.preview),
+      element("span", { className: "when" }, dateTime(session.created_at), badge),
+    );
+    this.#rows.set(session.id, { link, badge, open: !session.finish_reason });
+    return element("li", {}, link);
+  }
+}

@@ -1,0 +1,118 @@
+// The panel that says which firms' models produced the draft, or the selected part of it.
+
+import { sessionPath } from "./api.js";
+import { byId, counted, element, number, percent } from "./dom.js";
+import { countWords } from "./prompt.js";
+
+const QUOTE = 110;
+
+export class Sources {
+  #api;
+  #session = null;
+  #signal = null;
+  /** The store's record, as far as it has been fetched. `length` is that of its text. */
+  #record = null;
+  #loading = false;
+
+  constructor(api) {
+    this.#api = api;
+    document.addEventListener("selectionchange", () => this.refresh());
+  }
+
+  open(session, signal) {
+    [this.#session, this.#signal, this.#record, this.#loading] = [session, signal, null, false];
+    byId("sources-firms").replaceChildren();
+    byId("sources-summary").textContent = "Nothing has been written yet.";
+    byId("sources-quote").hidden = true;
+  }
+
+  /** While the text grows, the record is fetched again only if a selection reaches past it. */
+  refresh() {
+    const session = this.#session;
+    if (!session?.text || this.#signal.aborted) return;
+    const selection = selected();
+    const needed = selection?.to ?? (session.finish_reason ? session.text.length : 1);
+    if (this.#record && needed <= this.#record.length) this.#show(selection);
+    else if (!this.#loading) this.#load(session, this.#signal);
+  }
+
+  async #load(session, signal) {
+    this.#loading = true;
+    const record = await this.#api.read(sessionPath(session.id, "/passages"), { signal }).catch((error) => error);
+    if (signal.aborted) return;
+    this.#loading = false;
+    if (record instanceof Error) {
+      byId("sources-summary").textContent = record.message;
+      return;
+    }
+    const known = this.#record?.length;
+    record.length = 0;
+    for (const passage of record.passages) {
+      Object.assign(passage, { from: record.length, to: (record.length += passage.text.length) });
+    }
+    this.#record = record;
+    if (record.length !== known) this.refresh();
+  }
+
+  #show(selection) {
+    const { from, to } = selection ?? { from: 0, to: Infinity };
+    const { firms, passages } = this.#record;
+    const within = passages.filter((passage) => passage.from < to && passage.to > from);
+    const shown = JSON.stringify([selection, this.#record.length]);
+    if (shown === this.#record.shown) return;
+    this.#record.shown = shown;
+
+    const quote = selection ? getSelection().toString().trim() : "";
+    byId("sources-quote").textContent = quote.length > QUOTE ? `${quote.slice(0, QUOTE).toWellFormed()}…` : quote;
+    byId("sources-quote").hidden = !quote;
+    byId("sources-summary").textContent = this.#summary(selection);
+    const total = firms.reduce((sum, firm) => sum + firm.weight, 0);
+    const heaviest = Math.max(...firms.map((firm) => firm.weight));
+    const rows = firms.map(({ firm, weight, model }, seat) => {
+      const servers = [...new Set(within.map((passage) => passage.servers[seat]))].sort((a, b) => a - b);
+      const bar = element("span", { className: "bar" });
+      bar.style.setProperty("--share", weight / heaviest);
+      return element(
+        "tr",
+        {},
+        element("th", { scope: "row" }, firm),
+        element("td", {}, bar, percent(weight / total)),
+        element("td", { className: "fingerprint", title: model }, model.slice(0, 8)),
+        element("td", {}, servers.map((server) => number(server)).join(", ")),
+      );
+    });
+    byId("sources-firms").replaceChildren(...(within.length ? rows : []));
+  }
+
+  #summary(selection) {
+    const blend = `the weighted blend of these ${counted(this.#record.firms.length, "model")}`;
+    if (!selection) return `Every generated word came from ${blend}. Select text to see its own record.`;
+    const supplied = this.#session.parent
+      ? "The opening was carried over from the earlier draft, which has its own record, with your edits."
+      : "You wrote the opening. No model produced it.";
+    if (selection.to === 0) return supplied;
+    const words = countWords(this.#session.text.slice(selection.from, selection.to));
+    return `${counted(words, "selected word")} came from ${blend}. ${selection.opening ? supplied : ""}`;
+  }
+}
+
+/** The selection's offsets in the generated text and whether it takes in the opening, or null. */
+function selected() {
+  const selection = getSelection();
+  if (selection.isCollapsed) return null;
+  const range = selection.getRangeAt(0);
+  const [from, to] = offsets(byId("generated"), range);
+  const [openingFrom, openingTo] = offsets(byId("opening"), range);
+  const opening = openingFrom < openingTo;
+  return from < to || opening ? { from, to, opening } : null;
+}
+
+function offsets(box, range) {
+  const before = (node, offset) => {
+    const lead = new Range();
+    lead.setStart(box, 0);
+    lead.setEnd(node, offset);
+    return Math.min(lead.toString().length, box.textContent.length);
+  };
+  return [before(range.startContainer, range.startOffset), before(range.endContainer, range.endOffset)];
+}

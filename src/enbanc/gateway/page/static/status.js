@@ -1,0 +1,94 @@
+// The operator's status page.
+
+import { sleep } from "./api.js";
+import { chart, highest } from "./chart.js";
+import { byId, counted, element, number, percent, say } from "./dom.js";
+import { signIn } from "./signin.js";
+
+const EVERY_MS = 2000;
+const TIMEOUT_MS = 6000;
+const DAY_S = 86_400;
+const TONES = { serving: "good", degraded: "wait", draining: "wait" };
+const FIGURES = [
+  ["sessions", "Open sessions", number],
+  ["paused", "Paused sessions", number],
+  ["tokens_per_s", "Tokens a second", number],
+  ["acceptance", "Draft acceptance", percent],
+  ["bytes_per_token", "Bytes a token", number],
+  ["skew", "Skew bound", (share) => percent(share, 2)],
+];
+
+const shown = (value, format) => (value === null ? "–" : format(value));
+const clock = (unixTime) => new Date(1000 * unixTime).toLocaleTimeString();
+const cell = (...content) => element("td", {}, ...content);
+const figureCell = (value, format) => element("td", { className: "figure" }, shown(value, format));
+const row = (name, ...cells) => element("tr", {}, element("th", { scope: "row" }, name), ...cells);
+
+function toned(className, tone, text, title = "") {
+  const made = element(className === "badge" ? "span" : "p", { className, title }, text);
+  made.dataset.tone = tone;
+  return made;
+}
+
+const badge = (state, text = state, title = "") => toned("badge", TONES[state] ?? "error", text, title);
+
+function figure({ recent, history }, [name, label, format]) {
+  const values = history.map((point) => point[name]);
+  const top = highest(values);
+  const axis = (...ends) => element("p", { className: "axis" }, ...ends.map((end) => element("span", {}, end)));
+  return element(
+    "figure",
+    { className: "card" },
+    element("figcaption", {}, label, element("output", { ariaLive: "off" }, shown(recent[name], format))),
+    axis(format(top)),
+    chart(values, top, `${label}, at most ${format(top)}`),
+    axis(clock(history[0]?.at ?? recent.at), "now"),
+  );
+}
+
+function firmRow(firm, slowest, now) {
+  const servers = firm.servers.map((server) =>
+    badge(server.state, `${server.number}`, server.detail || `serving ${counted(server.coordinators, "coordinator")}`),
+  );
+  return row(
+    firm.name,
+    cell(badge(firm.state)),
+    cell(...(servers.length ? servers : ["none"])),
+    figureCell(firm.share, percent),
+    figureCell(firm.latency_ms, (ms) => `${number(ms)} ms`),
+    cell(chart(firm.latency_history, slowest, `Latency of ${firm.name}`)),
+    figureCell(firm.stalls, number),
+    figureCell(firm.bytes_per_s, (bytes) => `${number(bytes / 1000, 1)} kB/s`),
+    figureCell(firm.expires_at, (at) => `${counted(Math.floor((at - now) / DAY_S), "day")} left`),
+  );
+}
+
+function show(report) {
+  const { roster, problems, window_s, recent, firms, coordinators } = report;
+  const seated = firms.filter((firm) => firm.share !== null).length;
+  const notices = problems.map((problem) => toned("notice", "error", problem));
+  if (!problems.length) notices.push(toned("notice", "good", `All ${counted(seated, "firm")} answer.`));
+  const text = notices.map((notice) => notice.textContent).join("");
+  if (byId("problems").textContent !== text) byId("problems").replaceChildren(...notices);
+
+  byId("scope").textContent =
+    `Roster ${roster ?? "not set"} · figures cover the last ${number(window_s)} s · updated ${clock(recent.at)}`;
+  byId("figures").replaceChildren(...FIGURES.map((which) => figure(report, which)));
+  const slowest = highest(firms.flatMap((firm) => firm.latency_history));
+  const ailingFirst = firms.toSorted((a, b) => (a.state === "serving") - (b.state === "serving"));
+  byId("firms").replaceChildren(...ailingFirst.map((firm) => firmRow(firm, slowest, recent.at)));
+  byId("coordinators").replaceChildren(
+    ...coordinators.map(({ name, state, sessions }) => row(name, cell(badge(state)), figureCell(sessions, number))),
+  );
+}
+
+const { api } = await signIn({ admin: true });
+for (;;) {
+  try {
+    show(await api.read("v1/admin/status", { signal: AbortSignal.timeout(TIMEOUT_MS) }));
+    say(byId("stale"));
+  } catch (error) {
+    say(byId("stale"), `${error.message} The gateway or the store may be down. What follows is out of date.`);
+  }
+  await sleep(EVERY_MS);
+}

@@ -1,0 +1,58 @@
+// A session's events, resumed after any cut. EventSource cannot send a key, so this reads the stream itself.
+
+import { lost, persist, sessionPath } from "./api.js";
+
+/** The gateway sends a heartbeat every 5 s, so a longer silence means a dead connection. */
+const SILENCE_MS = 15_000;
+
+/**
+ * Call `on.commit`, `on.paused` and `on.resumed` from output token `after` on, and return the `done` event.
+ * `on.lost` and `on.connected` tell of the connection.
+ */
+export function follow(api, id, after, signal, on) {
+  async function attempt() {
+    const silence = new AbortController();
+    let timer;
+    const heard = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => silence.abort(), SILENCE_MS);
+    };
+    heard();
+    try {
+      const path = sessionPath(id, `/stream?after=${after}`);
+      const response = await api.open(path, { signal: AbortSignal.any([signal, silence.signal]) });
+      on.connected();
+      for await (const { name, data } of events(response, heard)) {
+        signal.throwIfAborted();
+        if (name === "done") return data;
+        if (name === "commit") {
+          if (data.start !== after) break;
+          after += data.tokens.length;
+        }
+        on[name]?.(data);
+      }
+      throw lost();
+    } finally {
+      clearTimeout(timer);
+      silence.abort();
+    }
+  }
+  return persist(attempt, signal, on.lost);
+}
+
+async function* events(response, heard) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let unfinished = "";
+  for (;;) {
+    const { value, done } = await reader.read().catch(() => ({ done: true }));
+    if (done) return;
+    heard();
+    const blocks = (unfinished + value).split("\n\n");
+    unfinished = blocks.pop();
+    for (const block of blocks) {
+      const lines = block.split("\n");
+      const field = (name) => lines.find((line) => line.startsWith(`${name}: `))?.slice(name.length + 2);
+      if (field("event")) yield { name: field("event"), data: JSON.parse(field("data")) };
+    }
+  }
+}
