@@ -10,11 +10,8 @@ from typing import Annotated, Any, TypeVar, get_args, get_type_hints
 import msgspec
 from msgspec import Meta
 
+from enbanc.errors import ConfigError as ConfigError
 from enbanc.wire import address
-
-
-class ConfigError(Exception):
-    """A setting is missing or wrong. The message says where, and how to put it right."""
 
 
 def _help(text: str, **limits: Any) -> Meta:

@@ -1,18 +1,19 @@
 """The consortium's certificate authority: a folder that the operator keeps.
 
-It has two roots. One signs coordinators and gateways, and its key never leaves the folder. The other signs
+It has two roots. One signs the operator's nodes, and its key never leaves the folder. The other signs
 only firms, and coordinators hold it, so that firms can join and renew with nobody's help.
 """
 
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
 from cryptography import x509
 
-from enbanc.config import ConfigError
+from enbanc.errors import ConfigError
 from enbanc.files import write_private
-from enbanc.wire.certificates import Identity, Root, key_pem, new_key, revoked_grants
+from enbanc.wire.certificates import Identity, Root, covers, key_pem, new_key, revoked_grants
 from enbanc.wire.credentials import CERTIFICATE, FIRM_DAYS, FIRMS_ROOT, KEY, REVOCATIONS, TRUST, Role
 from enbanc.wire.kit import Kit
 
@@ -38,9 +39,12 @@ class Authority:
                 write_private(folder / file, Root.create(name).secret_pem())
         return cls(folder)
 
-    def issue(self, role: Role, name: str, folder: Path, *, days: float | None = None) -> Path:
-        """Write a new key and certificate into a node's identity folder."""
-        key, certificate = self._grant(role, name, days or (FIRM_DAYS if role == Role.FIRM else NODE_DAYS))
+    def issue(
+        self, role: Role, name: str, folder: Path, *, hosts: Sequence[str] = (), days: float | None = None
+    ) -> Path:
+        """Write a new key and certificate into a node's identity folder. Only the store needs `hosts`."""
+        days = days or (FIRM_DAYS if role == Role.FIRM else NODE_DAYS)
+        key, certificate = self._grant(role, name, days, hosts)
         files = {TRUST: self._root.pem(), REVOCATIONS: self.revocations(), KEY: key, CERTIFICATE: certificate}
         if role == Role.COORDINATOR:
             files = {FIRMS_ROOT: self._firms.secret_pem(), **files}
@@ -48,13 +52,15 @@ class Authority:
             write_private(folder / file, content)
         return folder
 
-    def ensure(self, role: Role, name: str, folder: Path) -> Path:
+    def ensure(self, role: Role, name: str, folder: Path, *, hosts: Sequence[str] = ()) -> Path:
         """As `issue`, but leave alone a certificate that has a month to run or that was revoked."""
         if (folder / CERTIFICATE).exists():
-            identity = _read(folder / CERTIFICATE)
-            if identity.expires_at > time.time() + 30 * 86400 or identity.grant in self.revoked():
+            certificate = x509.load_pem_x509_certificate((folder / CERTIFICATE).read_bytes())
+            identity = Identity.of(certificate)
+            good = identity.expires_at > time.time() + 30 * 86400 and covers(certificate, hosts)
+            if good or identity.grant in self.revoked():
                 return folder
-        return self.issue(role, name, folder)
+        return self.issue(role, name, folder, hosts=hosts)
 
     def invite(self, firm: str, coordinators: list[str], *, days: float = KIT_DAYS) -> Kit:
         key, certificate = self._grant(Role.INVITED, firm, days)
@@ -82,11 +88,11 @@ class Authority:
         write_private(self.folder / REVOCATIONS, self._root.revocations(revoked))
         return chosen
 
-    def _grant(self, role: Role, name: str, days: float) -> tuple[bytes, bytes]:
+    def _grant(self, role: Role, name: str, days: float, hosts: Sequence[str] = ()) -> tuple[bytes, bytes]:
         if not (1 <= len(name.encode()) <= 64 and name.isprintable()):
             raise ConfigError(f"{name!r} cannot go in a certificate; use 1 to 64 bytes of printable text")
         key, root = new_key(), self._firms if role in (Role.FIRM, Role.INVITED) else self._root
-        certificate = root.sign(key.public_key(), name, role=role, days=days)
+        certificate = root.sign(key.public_key(), name, role=role, days=days, hosts=hosts)
         grant = Identity.of(x509.load_pem_x509_certificate(certificate)).grant
         write_private(self.folder / "issued" / f"{grant:040x}.pem", certificate)
         return key_pem(key), certificate

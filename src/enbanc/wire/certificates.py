@@ -130,6 +130,13 @@ def revoked_grants(pem: bytes, root: x509.Certificate) -> set[int]:
     return {entry.serial_number for entry in revocations}
 
 
+def covers(certificate: x509.Certificate, hosts: Sequence[str]) -> bool:
+    """Whether a certificate is good for all these names and addresses."""
+    extensions = (extension.value for extension in certificate.extensions)
+    named = [name for names in extensions if isinstance(names, x509.SubjectAlternativeName) for name in names]
+    return all(_host(host) in named for host in hosts)
+
+
 def _builder(
     subject: x509.Name, key: ec.EllipticCurvePublicKey, serial: int, days: float, *, root: bool
 ) -> x509.CertificateBuilder:

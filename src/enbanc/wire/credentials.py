@@ -8,11 +8,13 @@ from pathlib import Path
 import structlog
 from cryptography import x509
 
-from enbanc.config import ConfigError
+from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.wire.certificates import Identity, Root, revoked_grants
 
 KEY, CERTIFICATE, TRUST, REVOCATIONS, FIRMS_ROOT = "key.pem", "cert.pem", "ca.pem", "crl.pem", "firms.pem"
+REVOCATIONS_DOCUMENT = "revocations"
+"""The name under which the store holds the list."""
 FIRM_DAYS = 90
 _REFRESH_S = 1.0
 _log = structlog.get_logger()
@@ -21,6 +23,7 @@ _log = structlog.get_logger()
 class Role(enum.StrEnum):
     COORDINATOR = "coordinator"
     GATEWAY = "gateway"
+    STORE = "store"
     FIRM = "firm"
     INVITED = "invited"
     """The holder of a firm's kit. All it can do is to obtain that firm's certificate, once."""
