@@ -85,8 +85,8 @@ def test_fingerprints_tell_models_apart(folder):
     [
         ("own_entries", lambda data: data[:-1], "checksum"),
         ("unigram", lambda data: data[::-1], "checksum"),
-        (CARD, lambda data: data.replace(b"32000", b"64000"), "not the tokenizer"),
-        ("tokenizer", lambda data: data.replace(b"licen", b"lizen"), "not the tokenizer"),
+        (CARD, lambda data: data.replace(b"32000", b"64000"), "checksum"),
+        ("tokenizer", lambda data: data.replace(b"licen", b"lizen"), "another tokenizer"),
         (CARD, lambda data: data.replace(b"ngram", b"other"), "unknown backend"),
         (CARD, lambda data: data[:-9], CARD),
     ],

@@ -3,9 +3,12 @@
 import codecs
 import functools
 import hashlib
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
+from typing import Any
 
+import msgspec
 import sentencepiece
 
 from enbanc.domain.roster import Vocabulary
@@ -39,7 +42,7 @@ class Tokenizer(ABC):
     @functools.lru_cache(maxsize=4)
     def from_bytes(blob: bytes) -> "Tokenizer":
         """The inverse of `to_bytes`. Raises ValueError if `blob` is no tokenizer."""
-        return SentencePiece(blob)
+        return TokenizersJson(blob) if blob.startswith(b"{") else SentencePiece(blob)
 
     def to_bytes(self) -> bytes:
         return self._blob
@@ -47,6 +50,10 @@ class Tokenizer(ABC):
     @abstractmethod
     def _split(self, text: str) -> list[int]:
         """The tokens of `text`, none of them a control token."""
+
+    def _vocabulary(self, eos: int) -> Vocabulary:
+        banned = tuple(token for token, piece in enumerate(self.pieces) if not piece and token != eos)
+        return Vocabulary(self.fingerprint, len(self.pieces), eos, banned)
 
     def encode(self, text: str) -> list[int]:
         """The tokens of a prompt, BOS first. Raises ValueError if `text` has a lone surrogate."""
@@ -76,18 +83,83 @@ class SentencePiece(Tokenizer):
             raise ValueError("this is not a SentencePiece model") from None
         self.bos = model.bos_id()
         self.pieces = [self._piece(token) for token in range(model.vocab_size())]
-        eos = model.eos_id()
-        banned = tuple(token for token, piece in enumerate(self.pieces) if not piece and token != eos)
-        self.vocabulary = Vocabulary(self.fingerprint, len(self.pieces), eos, banned)
+        self.vocabulary = self._vocabulary(model.eos_id())
 
     def _piece(self, token: int) -> bytes:
         if self._model.is_control(token) or self._model.is_unknown(token):
             return b""
-        name: str = self._model.id_to_piece(token)
-        if self._model.is_byte(token):
-            return bytes.fromhex(name.removeprefix("<0x").removesuffix(">"))
-        return name.replace("\u2581", " ").encode()
+        return _fallback_piece(self._model.id_to_piece(token))
 
     def _split(self, text: str) -> list[int]:
         tokens: list[int] = self._model.encode(text)
         return tokens
+
+
+class _Packed(msgspec.Struct):
+    bos: int
+    eos: int
+    tokenizer: dict[str, Any]
+
+
+class TokenizersJson(Tokenizer):
+    """A Hugging Face tokenizer.json, byte-level or with byte fallback. Its bytes come from `pack`."""
+
+    _SAMPLE = "Clause 4.2: the “Buyer” pays €5.\n\n株式会社 🙂"
+
+    def __init__(self, blob: bytes) -> None:
+        super().__init__(blob)
+        packed = msgspec.json.decode(blob, type=_Packed)
+        self._model = model = _parse(msgspec.json.encode(packed.tokenizer))
+        model.encode_special_tokens = True
+        names = {token: name for name, token in model.get_vocab().items()}
+        byte_level = b'"ByteLevel"' in msgspec.json.encode(packed.tokenizer["decoder"])
+        spell = _byte_level_piece if byte_level else _fallback_piece
+        pieces = {token: spell(name) for token, name in names.items()}
+        for token, added in model.get_added_tokens_decoder().items():
+            pieces[token] = b"" if added.special else added.content.replace("\u2581", " ").encode()
+        if packed.bos not in names or packed.eos not in names:
+            raise ValueError(f"it has no token {packed.bos} or {packed.eos}, which are to be BOS and EOS")
+        pieces[packed.bos] = pieces[packed.eos] = b""
+        self.bos = packed.bos
+        self.pieces = [pieces.get(token, b"") for token in range(max(names) + 1)]
+        self.vocabulary = self._vocabulary(packed.eos)
+        sample = self.encode(self._SAMPLE)
+        self.leading_space = self.pieces[sample[1]].startswith(b" ")
+        if self.decode(sample) != self._SAMPLE:
+            raise ValueError("its tokens do not spell the text that they encode")
+
+    @staticmethod
+    def pack(tokenizer_json: bytes, bos: int, eos: int) -> bytes:
+        """Keep only what decides the tokens, so that the same tokenizer saved twice has one fingerprint."""
+        content = msgspec.json.decode(_parse(tokenizer_json).to_str())
+        content.update(padding=None, truncation=None, post_processor=None)
+        return msgspec.json.encode(_Packed(bos, eos, content), order="sorted")
+
+    def _split(self, text: str) -> list[int]:
+        # Only the batch call lets other threads run meanwhile.
+        [encoding] = self._model.encode_batch_fast([text], add_special_tokens=False)
+        return [token for token in encoding.ids if self.pieces[token]]
+
+
+def _parse(tokenizer_json: bytes) -> Any:
+    try:
+        import tokenizers
+    except ModuleNotFoundError:
+        raise ValueError("a Hugging Face tokenizer needs the package `tokenizers`: install it") from None
+    return tokenizers.Tokenizer.from_buffer(tokenizer_json)
+
+
+# A byte-level vocabulary writes a printable Latin-1 byte as itself, and the others as U+0100 and on.
+_UNPRINTABLE = [*range(33), *range(127, 161), 173]
+_TO_LATIN_1 = dict(enumerate(_UNPRINTABLE, 256))
+_BYTE_PIECE = re.compile("<0x([0-9A-F]{2})>")
+
+
+def _byte_level_piece(name: str) -> bytes:
+    return name.translate(_TO_LATIN_1).encode("latin-1", errors="ignore")
+
+
+def _fallback_piece(name: str) -> bytes:
+    if byte := _BYTE_PIECE.fullmatch(name):
+        return bytes.fromhex(byte[1])
+    return name.replace("\u2581", " ").encode()

@@ -1,17 +1,48 @@
-"""Finds the back end that a model folder's card names."""
+"""Finds the back end that reads a model folder."""
 
+import importlib.metadata
+from collections.abc import Callable
 from pathlib import Path
 
 from enbanc.models.base import Model
-from enbanc.models.card import CARD, TOKENIZER, ModelError, load_tokenizer, read_card
-from enbanc.models.ngram.folder import BACKEND
+from enbanc.models.card import CARD, ModelError, backend_of, load_tokenizer
 from enbanc.models.ngram.model import NgramModel
+
+ENTRY_POINTS = "enbanc.backends"
+"""An installed package adds a back end here. A model folder can name one, but never supplies code."""
+
+Backend = Callable[[Path], Model]
+
+
+def _transformers(folder: Path) -> Model:
+    try:
+        from enbanc.models.hf.model import TransformersModel
+    except ModuleNotFoundError as error:
+        raise ModelError(
+            f"{folder} needs {error.name}: install enbanc with its `transformers` extra"
+        ) from None
+    return TransformersModel(folder)
+
+
+_BUILT_IN: dict[str, Backend] = {"ngram": NgramModel, "transformers": _transformers}
 
 
 def load(folder: Path) -> Model:
-    card = read_card(folder)
-    if card.backend != BACKEND:
-        raise ModelError(f"{folder / CARD}: unknown backend {card.backend!r}; use {BACKEND!r}")
-    if load_tokenizer(folder).vocabulary != card.vocabulary:
-        raise ModelError(f"{folder / TOKENIZER} is not the tokenizer that {CARD} names: copy the model again")
-    return NgramModel(folder, card)
+    model = _backend(folder)(folder)
+    if load_tokenizer(folder).vocabulary != model.vocabulary:
+        raise ModelError(f"{folder} holds another tokenizer than the model's: copy the model again")
+    return model
+
+
+def _backend(folder: Path) -> Backend:
+    name = backend_of(folder)
+    if name in _BUILT_IN:
+        return _BUILT_IN[name]
+    installed = importlib.metadata.entry_points(group=ENTRY_POINTS)
+    if name not in installed.names:
+        known = ", ".join(sorted({*_BUILT_IN, *installed.names}))
+        raise ModelError(
+            f"{folder / CARD}: unknown backend {name!r}; install its package, or use one of {known}"
+        )
+    backend: Backend = installed[name].load()
+    return backend

@@ -57,6 +57,11 @@ def held_out_documents(progress: Progress | None = None) -> list[str]:
     return msgspec.json.decode((_common(progress or _quiet) / _HELD_OUT).read_bytes(), type=list[str])
 
 
+def firm_documents(firms: int) -> list[list[str]]:
+    """The private texts of each of `firms` firms."""
+    return [list(map(standin_tokenizer().decode, hand)) for hand in _hands(_common(_quiet), firms)]
+
+
 def public_model(progress: Progress | None = None) -> Path:
     """The public 4-gram, which every firm's stand-in adapts."""
     return _common(progress or _quiet) / _PUBLIC
@@ -97,12 +102,16 @@ def _build_common(folder: Path, progress: Progress) -> None:
 
 
 def _build_firms(folder: Path, common: Path, names: list[str], progress: Progress) -> None:
-    private = msgspec.msgpack.decode((common / _PRIVATE).read_bytes(), type=list[tuple[str, bytes]])
-    hands = corpus.deal([(owner, np.frombuffer(tokens, np.int32)) for owner, tokens in private], len(names))
+    hands = _hands(common, len(names))
     vocabulary = standin_tokenizer().vocabulary
     for done, (name, hand) in enumerate(zip(names, hands, strict=True), 1):
         write_adapted(folder / name, common / _PUBLIC, vocabulary, witten_bell(hand, vocabulary))
         progress("Training the firms", done, len(names))
+
+
+def _hands(common: Path, firms: int) -> list[list[I32]]:
+    private = msgspec.msgpack.decode((common / _PRIVATE).read_bytes(), type=list[tuple[str, bytes]])
+    return corpus.deal([(owner, np.frombuffer(tokens, np.int32)) for owner, tokens in private], firms)
 
 
 def _once(name: str, build: Callable[[Path], None]) -> Path:

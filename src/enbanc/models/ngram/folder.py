@@ -13,7 +13,7 @@ import numpy as np
 from enbanc.decoding.arrays import F32, Records
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.models.card import TOKENIZER, Card, ModelError, write_card
+from enbanc.models.card import CARD, TOKENIZER, Card, ModelError, read_json, write_card
 from enbanc.models.ngram.estimate import Base
 from enbanc.models.ngram.table import ENTRY, SLOT, Table
 
@@ -21,6 +21,12 @@ BACKEND = "ngram"
 CONTEXT = 32768
 ARITHMETIC = 1
 """Part of the fingerprint. It goes up whenever the same files would give other probabilities."""
+
+
+class NgramCard(Card, frozen=True):
+    vocabulary: Vocabulary
+    context: int
+    checksum: str
 
 
 class Arrays(NamedTuple):
@@ -56,20 +62,21 @@ def write_adapted(folder: Path, source: Path, vocabulary: Vocabulary, own: Table
     _finish(folder, vocabulary, own)
 
 
-def read_arrays(folder: Path, card: Card) -> tuple[Arrays, str]:
-    """Map the model into memory, and return it with its fingerprint."""
-    files = _map_files(folder)
+def read_model(folder: Path) -> tuple[NgramCard, Arrays, str]:
+    """Map the model into memory. The last result is its fingerprint."""
+    card, files = read_json(folder / CARD, NgramCard), _map_files(folder)
     checksum = _checksum(files, card.vocabulary)
     if checksum != card.checksum:
         raise ModelError(f"the files in {folder} do not match its checksum: copy or build the model again")
     arrays: list[Any] = [np.frombuffer(file, dtype) for file, dtype in zip(files, _DTYPES, strict=True)]
-    return Arrays(*arrays), hashlib.sha256(f"{BACKEND} {ARITHMETIC} {checksum}".encode()).hexdigest()[:16]
+    fingerprint = hashlib.sha256(f"{BACKEND} {ARITHMETIC} {checksum}".encode()).hexdigest()[:16]
+    return card, Arrays(*arrays), fingerprint
 
 
 def _finish(folder: Path, vocabulary: Vocabulary, own: Table) -> None:
     for name, array in zip(_OWN, own, strict=True):
         (folder / name).write_bytes(array.tobytes())
-    write_card(folder, Card(BACKEND, vocabulary, CONTEXT, _checksum(_map_files(folder), vocabulary)))
+    write_card(folder, NgramCard(BACKEND, vocabulary, CONTEXT, _checksum(_map_files(folder), vocabulary)))
 
 
 def _map_files(folder: Path) -> list[mmap.mmap | bytes]:

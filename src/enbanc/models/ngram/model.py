@@ -15,8 +15,7 @@ from enbanc.decoding.arrays import F32, I32, Batch, Lists, Records
 from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
 from enbanc.jit import kernel
 from enbanc.models.base import Model
-from enbanc.models.card import Card
-from enbanc.models.ngram.folder import Arrays, read_arrays
+from enbanc.models.ngram.folder import Arrays, read_model
 from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find
 
 _CACHE_ONE_IN = 10
@@ -117,8 +116,8 @@ class NgramModel(Model):
 
     thread_safe = True
 
-    def __init__(self, folder: Path, card: Card) -> None:
-        self._arrays, self.fingerprint = read_arrays(folder, card)
+    def __init__(self, folder: Path) -> None:
+        card, self._arrays, self.fingerprint = read_model(folder)
         self.vocabulary, self.context = card.vocabulary, card.context
         self._banned = np.array(card.vocabulary.banned, np.int32)
         self._workspace = _Workspace(card.vocabulary.size)

@@ -1,0 +1,152 @@
+"""Tests that a model's scores depend on the prefix and on nothing else, before it joins a roster.
+
+The scores of each prefix, asked alone and from an empty cache, are the truth. Every other way to
+ask must give the same lists, to the last code.
+"""
+
+import itertools
+import multiprocessing
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import ASK, Batch
+from enbanc.decoding.codes import UNIT
+from enbanc.decoding.nucleus import checked
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.models.base import Model
+from enbanc.models.card import load_tokenizer
+from enbanc.models.firms import load_model
+
+_CLAUSES = (
+    "The Supplier shall indemnify the Customer against all losses that arise from any breach of this "
+    "Agreement, provided that the Customer gives prompt written notice of the claim.",
+    "§ 4.2 “Confidential Information” means any information that Société Énergie or 株式会社 discloses.",
+    "Either party may terminate on 30 days' notice.\n\n9.1 This Agreement is governed by English law. " * 12,
+)
+_DRAFT = 4
+
+_Tokens = tuple[int, ...]
+_Scores = dict[_Tokens, bytes]
+
+
+class Finding(NamedTuple):
+    name: str
+    passed: bool
+    detail: str
+
+
+class _Session(NamedTuple):
+    trunk: _Tokens
+    branches: list[_Tokens]
+    """A tree of drafts, parents first."""
+
+    def prefixes(self) -> list[_Tokens]:
+        return [self.trunk + branch for branch in self.branches]
+
+
+class _Bench:
+    """Asks one model about the same sessions in different ways."""
+
+    def __init__(self, model: Model, tokenizer: Tokenizer) -> None:
+        self._model = model
+        self._handles = itertools.count(1)
+        self._sessions = []
+        for clause in _CLAUSES:
+            text = tuple(tokenizer.encode(clause)[: model.context])
+            trunk, draft = text[:-_DRAFT], text[-_DRAFT:]
+            self._sessions.append(_Session(trunk, [(), draft[1:2], draft[:1], draft[:2], draft[:3], draft]))
+        self._prefixes = [prefix for session in self._sessions for prefix in session.prefixes()]
+        self._truth: _Scores = {}
+
+    def establish(self) -> None:
+        row = self._model.probabilities(next(self._handles), np.array(self._prefixes[0], np.int32))
+        checked(row, self._model.vocabulary.size)
+        self._truth = self.alone()
+        if len(set(self._truth.values())) == 1:
+            raise ValueError("every prefix gets the same scores")
+
+    def compare(self, scores: _Scores) -> None:
+        if wrong := sum(scores[prefix] != expected for prefix, expected in self._truth.items()):
+            raise ValueError(f"the scores differ at {wrong} of {len(self._truth)} positions")
+
+    def alone(self) -> _Scores:
+        scores: _Scores = {}
+        for prefix in self._prefixes:
+            scores |= self._pass([(handle := next(self._handles), _Session(prefix, [()]))])
+            self._model.forget(handle)
+        return scores
+
+    def batched(self) -> _Scores:
+        return self._pass([(next(self._handles), session) for session in self._sessions])
+
+    def cut(self) -> _Scores:
+        scores: _Scores = {}
+        for session, handle in zip(self._sessions, self._handles, strict=False):
+            for size in (1, len(session.trunk) // 3 + 1, len(session.trunk) - 1):
+                self._model.read(handle, np.array(session.trunk[:size], np.int32))
+            for prefix in session.prefixes():
+                scores |= self._pass([(handle, _Session(prefix, [()]))])
+        return scores
+
+    def rolled_back(self) -> _Scores:
+        """Each cache has first followed another text, and a wrong draft."""
+        sessions = [(next(self._handles), session) for session in reversed(self._sessions)]
+        self._pass([(handle, _Session(own.trunk[:1] + own.trunk[:0:-1], [()])) for handle, own in sessions])
+        self._pass([(handle, _Session(own.trunk[:-1], [(), own.trunk[1:2]])) for handle, own in sessions])
+        return self._pass(sessions)
+
+    def _pass(self, sessions: Sequence[tuple[int, _Session]]) -> _Scores:
+        tokens: list[int] = []
+        places = []
+        for handle, (trunk, branches) in sessions:
+            start = len(tokens)
+            tokens += trunk
+            for branch in branches:
+                places.append((handle, start, len(trunk), len(tokens), len(branch)))
+                tokens += branch
+        asks = np.zeros(len(places), ASK)
+        asks[["handle", "trunk", "trunk_size", "branch", "branch_size"]] = places
+        asks["k"], asks["top_p"] = self._model.vocabulary.size, UNIT
+        lists = self._model.score(Batch(np.array(tokens, np.int32), asks))
+        prefixes = (prefix for _, session in sessions for prefix in session.prefixes())
+        spans = zip(prefixes, itertools.pairwise(lists.ends), strict=True)
+        return {prefix: lists.entries[start:end].tobytes() for prefix, (start, end) in spans}
+
+
+def check(folder: Path) -> Iterator[Finding]:
+    """Check the model in `folder`, here and in a second process. Raises ModelError if it does not load."""
+    model = load_model(folder)
+    yield Finding("loads", True, f"model {model.fingerprint}, context {model.context:,} tokens")
+    bench = _Bench(model, load_tokenizer(folder))
+    yield (first := _attempt("gives probabilities", bench.establish))
+    if first.passed:
+        yield _attempt("same when asked again", lambda: bench.compare(bench.alone()))
+        yield _attempt("same in one batch of draft trees", lambda: bench.compare(bench.batched()))
+        yield _attempt("same when read in pieces", lambda: bench.compare(bench.cut()))
+        yield _attempt("same after a rollback", lambda: bench.compare(bench.rolled_back()))
+        yield _attempt("same after a restart", lambda: bench.compare(_restarted(folder, model.fingerprint)))
+
+
+def _attempt(name: str, trial: Callable[[], None]) -> Finding:
+    try:
+        trial()
+    except Exception as error:  # a firm's own back end may raise anything
+        return Finding(name, False, str(error) if isinstance(error, ValueError) else repr(error))
+    return Finding(name, True, "")
+
+
+def _restarted(folder: Path, fingerprint: str) -> _Scores:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as other:
+        again, scores = other.submit(_afresh, folder).result()
+    if again != fingerprint:
+        raise ValueError(f"the fingerprint became {again}")
+    return scores
+
+
+def _afresh(folder: Path) -> tuple[str, _Scores]:
+    model = load_model(folder)
+    return model.fingerprint, _Bench(model, load_tokenizer(folder)).alone()

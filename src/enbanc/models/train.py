@@ -1,0 +1,57 @@
+"""Builds a firm's stand-in from its own documents."""
+
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import I32
+from enbanc.models.card import ModelError, backend_of, load_tokenizer
+from enbanc.models.documents import files_under, is_document, read_document
+from enbanc.models.ngram.estimate import witten_bell
+from enbanc.models.ngram.folder import BACKEND, read_model, write_adapted
+from enbanc.models.standins import Progress, public_model
+
+
+class Trained(NamedTuple):
+    fingerprint: str
+    documents: int
+    tokens: int
+    skipped: list[Path]
+    """Files of other kinds, and documents without text."""
+
+
+def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Trained:
+    """Adapt the public base of the model `base`, by default the stand-ins', to the documents in `source`."""
+    if out.exists() and not (out.is_dir() and not any(out.iterdir())):
+        raise ModelError(f"{out} exists already, and a roster may still need it: choose a new folder")
+    files = list(files_under(source))
+    base = base or public_model(progress)
+    if backend_of(base) != BACKEND:
+        raise ModelError(f"the base {base} must be an n-gram model, such as a stand-in or an earlier result")
+    read_model(base)  # a damaged base must not get a fresh checksum
+    tokenizer = load_tokenizer(base)
+
+    def tokens_of(path: Path) -> I32:
+        return np.array(tokenizer.encode(read_document(path) if is_document(path) else "")[1:], np.int32)
+
+    documents, skipped = [], []
+    with ThreadPoolExecutor(8) as pool:
+        for done, (path, tokens) in enumerate(zip(files, pool.map(tokens_of, files), strict=True), 1):
+            if len(tokens):
+                documents.append(tokens)
+            else:
+                skipped.append(path)
+            progress("Reading documents", done, len(files))
+    if not documents:
+        raise ModelError(f"{source} has no .txt, .md or .docx file with text in it")
+
+    out.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=out.parent) as scratch:
+        partial = Path(scratch, "model")
+        write_adapted(partial, base, tokenizer.vocabulary, witten_bell(documents, tokenizer.vocabulary))
+        partial.rename(out)
+    _, _, fingerprint = read_model(out)
+    return Trained(fingerprint, len(documents), sum(map(len, documents)), skipped)

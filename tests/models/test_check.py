@@ -1,0 +1,73 @@
+"""The worker check, on back ends plugged in as a firm would plug in its own."""
+
+import sys
+
+import pytest
+
+from enbanc.models.check import check
+from enbanc.models.standins import build_standins, standin_tokenizer
+
+BACKENDS = """
+import os
+import numpy as np
+from enbanc.models.base import Model
+from enbanc.models.card import load_tokenizer
+
+class Sound(Model):
+    fingerprint, context = "echo-1", 4096
+    def __init__(self, folder):
+        self.vocabulary, self.seen = load_tokenizer(folder).vocabulary, {}
+    def probabilities(self, handle, prefix):
+        counts = np.bincount(prefix, minlength=self.vocabulary.size) + 0.001
+        return (counts / counts.sum()).astype(np.float32)
+
+class Logits(Sound):
+    def probabilities(self, handle, prefix):
+        return np.log(super().probabilities(handle, prefix))
+
+class Noisy(Sound):
+    def rows(self, batch):
+        return (row * np.float32(1 + 1e-4 * len(batch.asks)) for row in super().rows(batch))
+
+class Stale(Sound):
+    def probabilities(self, handle, prefix):
+        return super().probabilities(handle, np.append(prefix, self.seen.setdefault(handle, prefix[1])))
+
+class Unsteady(Sound):
+    fingerprint = str(os.getpid())
+"""
+
+
+@pytest.fixture
+def failures(tmp_path, monkeypatch):
+    def run(name):
+        package = tmp_path / "firm_backends-1.dist-info"
+        package.mkdir()
+        (package / "METADATA").write_text("Name: firm-backends\nVersion: 1\n")
+        (package / "entry_points.txt").write_text(f"[enbanc.backends]\nours = firm_backends:{name}\n")
+        (tmp_path / "firm_backends.py").write_text(BACKENDS)
+        (tmp_path / "enbanc.json").write_text('\ufeff{"backend": "ours", "own": 1}\r\n', encoding="utf-8")
+        (tmp_path / "tokenizer").write_bytes(standin_tokenizer().to_bytes())
+        monkeypatch.syspath_prepend(tmp_path)
+        return {finding.name: finding.detail for finding in check(tmp_path) if not finding.passed}
+
+    yield run
+    sys.modules.pop("firm_backends", None)
+
+
+def test_a_standin_passes():
+    assert [finding.passed for finding in check(build_standins(3).firms[0])] == [True] * 7
+
+
+@pytest.mark.parametrize(
+    ("backend", "failed"),
+    [
+        ("Sound", set()),
+        ("Logits", {"gives probabilities"}),
+        ("Noisy", {"same in one batch of draft trees", "same after a rollback"}),
+        ("Stale", {"same after a rollback"}),
+        ("Unsteady", {"same after a restart"}),
+    ],
+)
+def test_each_fault_fails_its_own_check(failures, backend, failed):
+    assert set(failures(backend)) == failed

@@ -1,0 +1,154 @@
+import json
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from enbanc.decoding.arrays import ASK, Batch
+from enbanc.models.card import ModelError
+from enbanc.models.check import check
+from enbanc.models.firms import load_model
+from tests.models.tiny import save_tiny
+
+torch = pytest.importorskip("torch")
+pytestmark = pytest.mark.heavy
+
+TEXT = np.random.default_rng(0).integers(2, 600, 700, np.int32)
+
+
+@pytest.mark.parametrize(
+    ("architecture", "changes"),
+    [
+        ("llama", {}),
+        ("qwen3", {}),
+        ("gemma", {}),
+        ("gpt2", {}),
+        ("gpt_neox", {"rotary_pct": 0.5}),
+        ("mistral", {"sliding_window": 320}),
+    ],
+)
+def test_probabilities_are_those_of_transformers_and_do_not_depend_on_cuts(tmp_path, architecture, changes):
+    network = save_tiny(tmp_path, architecture, **changes)
+    model = load_model(tmp_path)
+    expected = network(torch.tensor(TEXT[None, :300]).long()).logits[0, :, :600].softmax(-1).numpy()
+    for size in (1, 2, 33, 34, 299, 300):
+        resumed = model.probabilities(0, TEXT[:size])
+        np.testing.assert_allclose(resumed, expected[size - 1], rtol=1e-3, atol=1e-9)
+        np.testing.assert_array_equal(resumed, model.probabilities(size, TEXT[:size]))
+    assert model.context == changes.get("sliding_window", 1024)
+
+
+@pytest.mark.parametrize("budget_mib", ["4096", "0"])
+def test_random_trees_rollbacks_and_evictions_never_change_a_bit(tmp_path, monkeypatch, budget_mib):
+    monkeypatch.setenv("ENBANC_KV_CACHE_MIB", budget_mib)
+    save_tiny(tmp_path)
+    model, fresh, random = load_model(tmp_path), load_model(tmp_path), np.random.default_rng(1)
+    trunks = {1: [0], 2: TEXT[:30].tolist(), 3: TEXT[:250].tolist()}
+    for _ in range(25):
+        tokens, places = [], []
+        for handle in random.integers(1, 4, 4).tolist():
+            trunk, start, branches = trunks[handle], len(tokens), [[]]
+            tokens += trunk
+            for _ in range(6):
+                branches.append([*branches[random.integers(len(branches))], int(random.integers(5, 7))])
+            for branch in branches[random.integers(3) :]:
+                places.append((handle, start, len(trunk), len(tokens), len(branch)))
+                tokens += branch
+            back = max(1, len(trunk) - 3) if random.random() < 0.2 else len(trunk)
+            trunks[handle] = trunk[:back] + branches[random.integers(7)] + [9] * int(random.integers(2))
+        asks = np.zeros(len(places), ASK)
+        asks[["handle", "trunk", "trunk_size", "branch", "branch_size"]] = places
+        batch = Batch(np.array(tokens, np.int32), asks)
+        rows = list(model.rows(batch))
+        for position in random.integers(len(asks), size=8):
+            fresh.forget(0)
+            np.testing.assert_array_equal(rows[position], fresh.probabilities(0, batch.prefix(position)))
+
+
+def test_an_accepted_draft_is_not_run_again(tmp_path):
+    save_tiny(tmp_path)
+    model, tokens_run = load_model(tmp_path), []
+    hook = torch.nn.modules.module.register_module_forward_hook(
+        lambda module, inputs, _: (
+            tokens_run.append(inputs[0].numel()) if type(module) is torch.nn.Embedding else None
+        )
+    )
+    asks = np.zeros(3, ASK)
+    asks[["trunk_size", "branch", "branch_size"]] = [(100, 500, 2), (100, 100, 1), (100, 100, 3)]
+    with hook:
+        model.read(0, TEXT[:100])
+        list(model.rows(Batch(TEXT, asks)))
+        model.probabilities(0, TEXT[:104])
+    assert tokens_run == [100, 5, 1]
+
+
+def test_it_passes_the_worker_check(tmp_path):
+    save_tiny(tmp_path)
+    assert [finding.passed for finding in check(tmp_path)] == [True] * 7
+
+
+def test_another_instruction_set_gives_the_same_fingerprint_and_bits(tmp_path):
+    save_tiny(tmp_path, "gpt2")
+    script = """
+import numpy as np, pathlib
+from enbanc.models.firms import load_model
+model = load_model(pathlib.Path())
+print(model.fingerprint, model.probabilities(0, np.arange(300, dtype=np.int32)).tobytes().hex())
+"""
+    plain = {**os.environ, "NUMBA_CPU_NAME": "generic", "ATEN_CPU_CAPABILITY": "default"}
+    printed = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=plain, text=True)
+    model = load_model(tmp_path)
+    row = model.probabilities(0, np.arange(300, dtype=np.int32))
+    assert printed.split() == [model.fingerprint, row.tobytes().hex()]
+
+
+def test_weights_and_configuration_are_in_the_fingerprint(tmp_path):
+    variants = [{}, {}, {"seed": 1}, {"rms_norm_eps": 1e-3}]
+    for index, variant in enumerate(variants):
+        save_tiny(tmp_path / str(index), **variant)
+    first, *others = (load_model(tmp_path / str(index)).fingerprint for index in range(4))
+    assert [other == first for other in others] == [True, False, False]
+
+
+def test_pickled_weights_are_refused(tmp_path):
+    torch.save(save_tiny(tmp_path).state_dict(), tmp_path / "pytorch_model.bin")
+    (tmp_path / "model.safetensors").unlink()
+    with pytest.raises(ModelError, match="safetensors weights"):
+        load_model(tmp_path)
+
+
+def edit_config(folder, **changes):
+    config = folder / "config.json"
+    config.write_text(json.dumps(json.loads(config.read_text()) | changes))
+
+
+def test_code_in_the_folder_is_never_run(tmp_path):
+    save_tiny(tmp_path)
+    (tmp_path / "own.py").write_text(f"open({str(tmp_path / 'ran')!r}, 'w')")
+    edit_config(tmp_path, model_type="own", auto_map={"AutoConfig": "own.A", "AutoModelForCausalLM": "own.B"})
+    with pytest.raises(ModelError, match="custom code"):
+        load_model(tmp_path)
+    assert not (tmp_path / "ran").exists()
+
+
+def test_missing_weights_are_not_made_up(tmp_path):
+    save_tiny(tmp_path)
+    edit_config(tmp_path, num_hidden_layers=3)
+    with pytest.raises(ModelError, match="lacks the weights"):
+        load_model(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("architecture", "changes"),
+    [
+        ("mixtral", {}),
+        ("gemma2", {}),
+        ("llama", {"rope_parameters": {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}}),
+    ],
+)
+def test_an_architecture_that_cannot_be_made_repeatable_is_refused(tmp_path, architecture, changes):
+    save_tiny(tmp_path, architecture, **changes)
+    with pytest.raises(ModelError, match="no repeatable form"):
+        load_model(tmp_path)

@@ -1,0 +1,32 @@
+"""Small Transformers folders with random weights."""
+
+import tokenizers
+
+from enbanc.models.standins import held_out_documents
+
+
+def byte_level_tokenizer(size=600):
+    tokenizer = tokenizers.ByteLevelBPETokenizer()
+    tokenizer.train_from_iterator(
+        held_out_documents()[:9], size, special_tokens=["<end>", "<role>"], show_progress=False
+    )
+    return tokenizer.to_str()
+
+
+def save_tiny(folder, architecture="llama", seed=0, **changes):
+    """Its sizes are no multiples of any vector's width. Returns the network as Transformers runs it."""
+    import torch
+    import transformers
+
+    sizes = {"hidden_size": 72, "intermediate_size": 100, "num_hidden_layers": 2, "num_attention_heads": 6}
+    if architecture not in ("gpt2", "gpt_neox"):
+        sizes["num_key_value_heads"] = 2
+    tokens = {"vocab_size": 610, "bos_token_id": 0, "eos_token_id": 0, "pad_token_id": None}
+    options = {**sizes, **tokens, "max_position_embeddings": 1024, "initializer_range": 0.2, **changes}
+    torch.manual_seed(seed)
+    network = transformers.AutoModelForCausalLM.from_config(
+        transformers.AutoConfig.for_model(architecture, **options)
+    )
+    network.save_pretrained(folder)
+    (folder / "tokenizer.json").write_text(byte_level_tokenizer(), encoding="utf-8")
+    return network.eval().requires_grad_(False)
