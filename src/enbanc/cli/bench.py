@@ -45,6 +45,7 @@ def bench(
     compare: Annotated[int, Option(min=1, help="Sessions to compare with the reference.")] = 50,
     compare_all: Annotated[bool, Option("--compare-all", help="Compare every session.")] = False,
     up: Annotated[str, Option(help="Flags for `enbanc up`, such as '--draft-tokens 4'.")] = "",
+    kill: Annotated[str | None, Option(help="SIGKILL this node a third into the window.")] = None,
 ) -> None:
     """Measure a workload, and check its tokens against the reference.
 
@@ -68,6 +69,7 @@ def bench(
             directory=directory and directory.resolve(),
             conditions=None if conditions is None else load_conditions(conditions),
             options=shlex.split(up),
+            kill=kill,
         )
         report = run(plan, messages.print)
         print(*lines(report), sep="\n", flush=True)

@@ -9,13 +9,24 @@ import typer
 from rich.console import Console
 from rich.progress import Progress, TaskID
 
+from enbanc.config import ConfigError
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import ConditionsError
+from enbanc.lab.topology import TopologyError
 from enbanc.models.card import ModelError
 from enbanc.store import StoreError
 
 messages = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
+_EXPECTED: tuple[type[Exception], ...] = (
+    ClusterError,
+    ConditionsError,
+    ConfigError,
+    ModelError,
+    OSError,
+    StoreError,
+    TopologyError,
+)
 
 
 @contextlib.contextmanager
@@ -30,8 +41,7 @@ def orderly(*expected: type[Exception], interrupted: int = 0) -> Iterator[None]:
     for number in _STOP_SIGNALS:
         if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, interrupt)
-    errors: tuple[type[Exception], ...] = ClusterError, ConditionsError, ModelError, StoreError, OSError
-    errors += expected
+    errors = _EXPECTED + expected
     try:
         yield
     except KeyboardInterrupt:

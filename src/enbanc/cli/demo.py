@@ -14,9 +14,8 @@ from enbanc.cli.console import Bars, messages, orderly
 from enbanc.lab.bench.client import Client, Record, connect
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.home import Home
-from enbanc.lab.layout import Options
 from enbanc.lab.manifest import Manifest, manifest_path
-from enbanc.lab.up import running
+from enbanc.lab.up import Options, running
 
 app = typer.Typer()
 _PROMPT = "Limitation of Liability. In no event shall either party be liable to the other for"
@@ -37,7 +36,7 @@ def demo(
         messages.print("Starting the cluster. The first start also builds the models and compiles.")
         with running(home, None, Options(port=port, preferred_port=8400), bars) as cluster:
             bars.close()
-            manifest = cluster.publish()
+            manifest = cluster.manifest
             asyncio.run(_write_sample(manifest))
             print(f"Page: {manifest.url}\nKey:  {manifest.user_key}")
             print(f"The admin key is in {manifest_path(home.root)}. Ctrl-C stops the cluster.", flush=True)

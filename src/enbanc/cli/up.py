@@ -1,40 +1,65 @@
 """`enbanc up`."""
 
 import contextlib
-from pathlib import Path
+import enum
 from typing import Annotated
 
 import typer
 from typer import Option
 
+from enbanc.cli import cluster_flags as flags
 from enbanc.cli.console import Bars, messages, orderly
 from enbanc.lab.conditions import load_conditions
 from enbanc.lab.home import Home
-from enbanc.lab.layout import Options
-from enbanc.lab.manifest import manifest_path
-from enbanc.lab.up import running
+from enbanc.lab.spread import running_host
+from enbanc.lab.up import Options, running
 
 app = typer.Typer()
 
 
+class Store(enum.Enum):
+    SQLITE = "sqlite"
+    POSTGRES = "postgres"
+
+
 @app.command()
 def up(
-    directory: Annotated[Path, Option("--dir", help="Where the cluster keeps its models, keys and data.")],
+    directory: flags.Directory,
     port: Annotated[int, Option(min=0, max=65535, help="The gateway's port. 0 picks a free one.")] = 8400,
-    conditions: Annotated[
-        str | None, Option(help="A conditions file, or a built-in name such as `reference`.")
+    conditions: flags.Conditions = None,
+    coordinators: Annotated[int, Option(min=1, max=64)] = 1,
+    gateways: Annotated[int, Option(min=1, max=64)] = 1,
+    servers_per_firm: Annotated[int, Option(min=1, max=256)] = 1,
+    store: Annotated[
+        Store | None, Option(help="A directory keeps its first choice.", show_default="sqlite")
     ] = None,
-    draft_tokens: Annotated[int | None, Option(min=0, max=64, help="The longest draft.")] = None,
-    drafter: Annotated[str | None, Option(help="Another drafter's folder, or `none`.")] = None,
+    models: flags.Models = None,
+    draft_tokens: flags.DraftTokens = None,
+    drafter: flags.Drafter = None,
+    host: Annotated[str | None, Option(help="Run only this host's share of `enbanc prepare`.")] = None,
     parent: Annotated[int | None, Option(hidden=True, help="Stop when this parent process ends.")] = None,
 ) -> None:
     """Run a whole cluster on this machine, restarting any node that dies, until Ctrl-C."""
     home = Home(directory.resolve())
-    options = Options(port=port, draft_tokens=draft_tokens, drafter=drafter)
+    options = Options(
+        port=port,
+        coordinators=coordinators,
+        gateways=gateways,
+        servers_per_firm=servers_per_firm,
+        store=None if store is None else store.value,
+        models=models or (),
+        drafting=flags.drafting(draft_tokens, drafter),
+    )
+    if host is not None and (conditions or options != Options()):
+        raise typer.BadParameter("`enbanc prepare` has fixed the rest; give only --dir", param_hint="--host")
     with orderly(), contextlib.closing(Bars()) as bars:
-        chosen = None if conditions is None else load_conditions(conditions)
-        with running(home, chosen, options, bars, parent) as cluster:
+        if host is None:
+            chosen = None if conditions is None else load_conditions(conditions)
+            nodes = running(home, chosen, options, bars, parent)
+        else:
+            nodes = running_host(home, host, bars, parent)
+        with nodes as cluster:
             bars.close()
-            messages.print(f"Serving at {cluster.publish().url}. The keys are in {manifest_path(home.root)}")
+            messages.print(f"The cluster is at {cluster.manifest.url}. Its keys are in {cluster.path}")
             for node in cluster.restarts():
                 messages.print(f"Restarted {node.name}. Its log is {node.log}")

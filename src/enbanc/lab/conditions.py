@@ -1,21 +1,23 @@
 """What a local cluster pretends about its firms: weights, links, compute time and stalls."""
 
+import itertools
 import json
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from enbanc.domain.roster import MAX_FIRMS
 
+_Content = TypeVar("_Content")
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
 _Amount = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 
 
 class ConditionsError(ValueError):
-    """A conditions file that cannot be used."""
+    """A conditions or hosts file that cannot be used."""
 
 
 class Firm(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -58,19 +60,41 @@ def reference(firms: int = 24) -> Conditions:
     return Conditions(tuple(replace(firm, rtt_ms=trip) for trip in trips), ingress_mbit_s=1000)
 
 
-NAMED: dict[str, Callable[[], Conditions]] = {"plain": plain, "reference": reference}
+def _varied(change: Callable[[int, Firm], Firm], firms: int = 24) -> Callable[[], Conditions]:
+    def build() -> Conditions:
+        base = reference(firms)
+        return replace(base, firms=tuple(itertools.starmap(change, enumerate(base.firms))))
+
+    return build
+
+
+NAMED: dict[str, Callable[[], Conditions]] = {
+    "plain": plain,
+    "reference": reference,
+    "96-firms": lambda: reference(96),
+    "old-accelerator": _varied(lambda _, firm: replace(firm, position_us=60)),
+    "timed-stalls": _varied(lambda _, firm: replace(firm, stall_rate=0, stalls_per_s=0.15)),
+    "uneven-weights": _varied(lambda index, firm: replace(firm, weight=1 / (1 + index * 7 % 24))),
+    "thin-link": _varied(lambda index, firm: firm if index else replace(firm, rtt_ms=150, link_mbit_s=10)),
+    "heavy-staller": _varied(lambda index, firm: firm if index else replace(firm, weight=8, stall_rate=0.05)),
+}
 
 
 def load_conditions(source: str | Path) -> Conditions:
     """The conditions in a JSON file or, failing that, the built-in ones of that name."""
-    path = Path(source)
-    if not path.exists() and str(source) in NAMED:
-        return NAMED[str(source)]()
+    if Path(source).exists():
+        return read_json(Path(source), Conditions)
+    if str(source) not in NAMED:
+        raise ConditionsError(f"{source} is neither a file nor one of: {', '.join(NAMED)}")
+    return NAMED[str(source)]()
+
+
+def read_json(path: Path, kind: type[_Content]) -> _Content:
+    """A file that a person may have written."""
     try:
-        return msgspec.convert(json.loads(path.read_text(encoding="utf-8-sig")), Conditions)
+        return msgspec.convert(json.loads(path.read_text(encoding="utf-8-sig")), kind)
     except OSError as error:
-        known = ", ".join(NAMED)
-        raise ConditionsError(f"{path}: {error.strerror}. The built-in conditions are: {known}") from error
+        raise ConditionsError(f"{path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise ConditionsError(f"{path} is not UTF-8 text") from error
     except (ValueError, RecursionError, msgspec.ValidationError) as error:

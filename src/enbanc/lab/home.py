@@ -1,23 +1,25 @@
 """The directory of a local cluster: its models, keys, rosters and logs."""
 
+import contextlib
 import fcntl
 import os
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from enbanc.domain.roster import Member, Roster
-from enbanc.domain.tokenizer import Tokenizer
+from enbanc.files import write_private
 from enbanc.lab.cluster import ClusterError
-from enbanc.lab.conditions import firm_name
-from enbanc.lab.manifest import write_json, write_private
+from enbanc.lab.conditions import Conditions, Firm, firm_name, plain
+from enbanc.lab.manifest import Manifest, write_json
+from enbanc.lab.topology import StoreKind
+from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model
-from enbanc.models.standins import build_standins
-from enbanc.store import open_store
+from enbanc.models.standins import build_standins, standin_tokenizer
 from enbanc.store.accounts import new_key
 
 Progress = Callable[[str, int, int], None]
@@ -30,7 +32,8 @@ class Identity(msgspec.Struct, frozen=True, kw_only=True):
 
     admin_key: str = msgspec.field(default_factory=new_key)
     user_key: str = msgspec.field(default_factory=new_key)
-    port: int = 0
+    ports: dict[str, int] = {}
+    store: StoreKind | None = None
     roster: Roster | None = None
     """The last roster that was made from the conditions and put in the store."""
 
@@ -59,20 +62,20 @@ class Home:
     def log(self, name: str) -> Path:
         return self.root / "logs" / f"{name.replace('/', '-')}.log"
 
-    def lock(self) -> int:
-        """Claim the directory for as long as the returned descriptor is open."""
+    @contextlib.contextmanager
+    def lock(self, host: str = "") -> Iterator[int]:
+        """Claim the directory, or one host's share, for as long as any process holds the descriptor."""
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock = os.open(self.root / "lock", os.O_RDWR | os.O_CREAT, 0o600)
-        deadline = time.monotonic() + _LOCK_WAIT_S
-        while time.monotonic() < deadline:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
+        with (self.root / f"{host}.lock").open("a") as file:
+            deadline = time.monotonic() + _LOCK_WAIT_S
+            while True:
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                if time.monotonic() > deadline:
+                    raise ClusterError(f"a cluster is already running in {self.root}; stop it first")
                 time.sleep(0.05)
-            else:
-                return lock
-        os.close(lock)
-        raise ClusterError(f"a cluster is already running in {self.root}; stop it, or choose another --dir")
+            yield file.fileno()
 
     def identity(self) -> Identity:
         path = self.root / "identity.json"
@@ -86,57 +89,93 @@ class Home:
     def remember(self, identity: Identity) -> None:
         write_json(self.root / "identity.json", identity)
 
-    def install_standins(self, firms: int, progress: Progress | None) -> None:
-        """Give a stand-in to each firm that has no model. What is already here stays."""
-        folders = [self.drafter, *map(self.model, range(firms))]
-        if self.tokenizer.exists() and all(folder.exists() for folder in folders):
-            return
-        standins = build_standins(firms, progress)
-        for source, folder in zip([standins.drafter, *standins.firms], folders, strict=True):
-            if not folder.exists():
-                draft = folder.with_suffix(".partial")
-                shutil.rmtree(draft, ignore_errors=True)
-                shutil.copytree(source, draft, copy_function=_link_or_copy)
-                draft.rename(folder)
-        if not self.tokenizer.exists():
-            write_private(self.tokenizer, standins.tokenizer.read_bytes())
+    def manifest(self, urls: list[str], links: str | None = None) -> Manifest:
+        keys = self.identity()
+        return Manifest(url=urls[0], urls=urls, admin_key=keys.admin_key, user_key=keys.user_key, links=links)
+
+    def settle_firms(self, conditions: Conditions | None, firms: int | None) -> Conditions:
+        """A directory keeps its firms. Without conditions it also keeps their weights."""
+        roster = self.identity().roster
+        if conditions is None and roster is not None:
+            conditions = Conditions(tuple(Firm(weight=member.weight) for member in roster.members))
+        conditions = conditions or (plain() if firms is None else plain(firms))
+        count = len(conditions.firms)
+        if roster is not None and {count, firms or count} != {len(roster.members)}:
+            raise ClusterError(f"{self.root} holds {len(roster.members)} firms; choose another --dir")
+        if firms not in (None, count):
+            raise ClusterError(f"the conditions have {count} firms, but {firms} were given")
+        return conditions
+
+    def settle_store(self, asked: StoreKind | None) -> StoreKind:
+        """A directory that has served keeps its store, since another would start without its sessions."""
+        identity = self.identity()
+        held = identity.store if identity.roster else None
+        if asked and held and asked != held:
+            raise ClusterError(f"{self.root} keeps its data in {held}; choose another --dir for {asked}")
+        store = asked or held or "sqlite"
+        self.remember(msgspec.structs.replace(identity, store=store))
+        return store
+
+    def install(self, firms: int, own: Sequence[Path], progress: Progress | None) -> None:
+        """Seat the `own` models in order, and stand-ins for the rest. What has served stays as it is."""
+        new = self.identity().roster is None
+        for index, folder in enumerate(own):
+            seat = self.model(index)
+            if new and seat.is_symlink():
+                seat.unlink()
+            if not seat.exists():
+                seat.parent.mkdir(parents=True, exist_ok=True)
+                seat.symlink_to(folder.resolve(), target_is_directory=True)
+            elif seat.resolve() != folder.resolve():
+                raise ClusterError(f"{seat} is another model than {folder}; choose another --dir")
+        if empty := [index for index in range(firms) if not os.path.lexists(self.model(index))]:
+            standins = build_standins(firms, progress)
+            for index in empty:
+                _copy_folder(standins.firms[index], self.model(index))
+            _copy_folder(standins.drafter, self.drafter)
+        if new:
+            tokenizer = load_tokenizer(self.model(0))
+            write_private(self.tokenizer, tokenizer.to_bytes())
+            with contextlib.suppress(ModelError):  # without the stand-ins' packages there is no drafter
+                if not self.drafter.exists() and tokenizer.fingerprint == standin_tokenizer().fingerprint:
+                    _copy_folder(build_standins(firms, progress).drafter, self.drafter)
 
     def roster(self, weights: Sequence[float]) -> Roster:
         """The cluster's roster at these weights. Its models are those of the first start."""
         if (known := self.identity().roster) is not None:
             seats = zip(known.members, weights, strict=True)
-            members = tuple(Member(member.firm, weight, member.model) for member, weight in seats)
-            return msgspec.structs.replace(known, members=members)
-        models = [load_model(self.model(index)) for index in range(len(weights))]
-        members = tuple(
-            Member(firm_name(index), weight, models[index].fingerprint)
-            for index, weight in enumerate(weights)
-        )
-        return Roster(members, models[0].vocabulary, min(model.context for model in models))
+            weighed = tuple(Member(member.firm, weight, member.model) for member, weight in seats)
+            return msgspec.structs.replace(known, members=weighed)
+        members, vocabularies, contexts = [], [], []
+        for index, weight in enumerate(weights):
+            model = load_model(self.model(index))
+            members.append(Member(firm_name(index), weight, model.fingerprint))
+            vocabularies.append(model.vocabulary)
+            contexts.append(model.context)
+            if model.vocabulary != vocabularies[0]:
+                first, other = self.model(0).resolve(), self.model(index).resolve()
+                raise ClusterError(f"{other} and {first} have different tokenizers, so they cannot blend")
+        return Roster(tuple(members), vocabularies[0], min(contexts))
 
-    async def seed_store(self, url: str, roster: Roster) -> None:
-        """Put the keys and the roster in the store. A roster that an admin chose since stays current."""
-        identity = self.identity()
-        tokenizer = Tokenizer.from_bytes(self.tokenizer.read_bytes())
-        async with await open_store(url) as store:
-            admin = await store.accounts.add_user("admin", "consortium", admin=True)
-            user = await store.accounts.add_user("lawyer", firm_name(0))
-            await store.accounts.add_key(admin.id, identity.admin_key)
-            await store.accounts.add_key(user.id, identity.user_key)
-            await store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
-            if roster != identity.roster or await store.rosters.current() is None:
-                write_json(self.root / "rosters" / f"{roster.id}.json", roster)
-                await store.rosters.add(roster)
-                write_json(self.root / "rosters" / "current.json", roster)
-                self.remember(msgspec.structs.replace(identity, roster=roster))
+    def write_roster(self, roster: Roster, *, current: bool) -> None:
+        for name in [roster.id, "current"] if current else [roster.id]:
+            write_json(self.root / "rosters" / f"{name}.json", roster)
+
+
+def _copy_folder(source: Path, target: Path) -> None:
+    if not target.exists():
+        draft = target.with_name(f".{target.name}")
+        shutil.rmtree(draft, ignore_errors=True)
+        shutil.copytree(source, draft, copy_function=_link_or_copy)
+        draft.rename(target)
 
 
 def _link_or_copy(source: str, target: str) -> None:
     """Large tables are linked, so that all firms map one copy of the public ones."""
-    try:
-        if os.path.getsize(source) >= _LINKED_FROM:
+    if os.path.getsize(source) >= _LINKED_FROM:
+        with contextlib.suppress(OSError):
             os.link(source, target)
-            return
-    except OSError:
-        pass
-    shutil.copy(source, target)
+    if not os.path.exists(target):
+        shutil.copy(source, target)
+    with open(target, "rb") as file:
+        os.fsync(file.fileno())

@@ -1,97 +1,146 @@
-"""Which processes make up a local cluster, and how each is configured."""
+"""How each process of a cluster is configured."""
 
 import sys
-from dataclasses import dataclass
-from pathlib import Path
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from enbanc.config import Config, CoordinatorConfig, GatewayConfig, WorkerConfig
 from enbanc.domain.roster import Roster
+from enbanc.files import write_private
 from enbanc.lab.conditions import Conditions, firm_name
 from enbanc.lab.home import Home
-from enbanc.lab.links.emulator import HOST, LinksConfig, Route
-from enbanc.lab.manifest import write_json, write_private
-from enbanc.lab.ports import Ports
+from enbanc.lab.links.emulator import HOST, LinksConfig
+from enbanc.lab.manifest import write_json
 from enbanc.lab.supervisor import Node
+from enbanc.lab.topology import of_role, role_of, seat_of
+from enbanc.wire.authority import Authority
+from enbanc.wire.credentials import Role
+
+PORTS = {"gateway": 1, "coordinator": 2, "store": 5, "worker": 0}
+"""How many consecutive ports a node of each role listens on."""
 
 
-@dataclass(frozen=True, kw_only=True)
-class Options:
-    """The choices of `enbanc up` that shape the cluster."""
+class Address(NamedTuple):
+    host: str
+    port: int
 
-    port: int = 8400
-    preferred_port: int = 0
-    """The first to try when `port` is 0."""
-    draft_tokens: int | None = None
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+    def listen(self, offset: int = 0) -> str:
+        return f"{HOST if self.host == HOST else '0.0.0.0'}:{self.port + offset}"
+
+
+class Drafting(msgspec.Struct, frozen=True):
+    tokens: int | None = None
     drafter: str | None = None
-    """A folder, or `none`. By default the stand-in drafter."""
+    """An absolute folder, or `none`. By default the directory's own drafter, if it has one."""
 
 
 class Layout:
-    """Workers dial the link emulator, which dials the coordinator, so every firm's bytes cross its link."""
+    """With `links`, workers dial the link emulator, which dials the coordinators for them."""
 
-    def __init__(self, home: Home, conditions: Conditions, options: Options, ports: Ports, port: int) -> None:
+    def __init__(
+        self,
+        home: Home,
+        conditions: Conditions,
+        roster: Roster,
+        addresses: Mapping[str, Address],
+        drafting: Drafting,
+        links: LinksConfig | None = None,
+    ) -> None:
         self._home = home
         self._conditions = conditions
-        self._options = options
-        self._gateway = port
-        self._coordinator = ports.reserve()
-        self._controls = ports.reserve()
-        self._routes = [
-            Route(firm, ports.reserve(), self._coordinator) for firm in range(len(conditions.firms))
-        ]
-        home.node("store").mkdir(parents=True, exist_ok=True)
-        self.store = f"sqlite://{home.node('store') / 'store.db'}"
-        self.urls = [f"http://{HOST}:{port}"]
-        self.links = f"http://{HOST}:{self._controls}"
+        self._roster = roster
+        self._addresses = addresses
+        self._drafting = drafting
+        self._links = links
+        self._authority = Authority.create(home.root / "authority")
+        self.urls = [f"http://{address}" for address in self._of("gateway")]
 
-    def nodes(self, roster: Roster) -> list[Node]:
-        """Write every node's configuration."""
-        gateway = GatewayConfig(
-            store=self.store, name="gateway-0", listen=f"{HOST}:{self._gateway}", max_k=roster.vocabulary.size
+    def store(self, client: str) -> str:
+        """The address by which a gateway or coordinator opens the store."""
+        self._home.node("store").mkdir(parents=True, exist_ok=True)
+        return f"sqlite://{self._home.node('store') / 'store.db'}"
+
+    def identity(self, name: str) -> str:
+        """The node's identity folder, issued if need be."""
+        role = Role.FIRM if role_of(name) == "worker" else Role(role_of(name))
+        folder = self._home.root / "identities" / name.replace("/", "-")
+        return str(self._authority.ensure(role, name.partition("/")[0], folder))
+
+    def nodes(self, names: Iterable[str]) -> list[Node]:
+        """Write these nodes' configurations."""
+        configure = {"gateway": self._gateway, "coordinator": self._coordinator, "worker": self._worker}
+        return [self._node(name, configure[role_of(name)](name)) for name in names]
+
+    def emulator(self) -> Node:
+        path = self._home.root / "config" / "links.json"
+        write_json(path, self._links)
+        command = [sys.executable, "-m", "enbanc.lab.links", str(path)]
+        folder, log = self._home.node("links"), self._home.log("links")
+        return Node(role="link", name="links", command=command, data_dir=folder, log=log)
+
+    def _of(self, role: str) -> list[Address]:
+        return [self._addresses[name] for name in of_role(role, self._addresses)]
+
+    def _gateway(self, name: str) -> Config:
+        address = self._addresses[name]
+        config = GatewayConfig(
+            name=name,
+            store=self.store(name),
+            identity=self.identity(name),
+            listen=address.listen(),
+            max_k=self._roster.vocabulary.size,
         )
-        return [
-            self._emulator(),
-            self._node("coordinator", "coordinator-0", self._coordinator_config()),
-            self._node("gateway", gateway.name, gateway),
-            *map(self._worker, range(len(self._conditions.firms))),
-        ]
+        return config if address.host == HOST else replace(config, behind_proxy=True)
 
-    def _emulator(self) -> Node:
-        folder = self._home.node("links")
-        key = self._home.identity().admin_key
-        write_json(folder / "links.json", LinksConfig(self._conditions, self._routes, self._controls, key))
-        command = [sys.executable, "-m", "enbanc.lab.links", str(folder / "links.json")]
-        return Node(role="link", name="links", command=command, data_dir=folder, log=self._home.log("links"))
-
-    def _coordinator_config(self) -> CoordinatorConfig:
-        drafter, depth = self._options.drafter, self._options.draft_tokens
+    def _coordinator(self, name: str) -> Config:
+        address, own = self._addresses[name], self._home.drafter
+        drafter = self._drafting.drafter or (str(own) if own.exists() else "none")
         config = CoordinatorConfig(
-            store=self.store,
-            listen=f"{HOST}:{self._coordinator}",
-            drafter=None if drafter == "none" else str(Path(drafter or self._home.drafter).resolve()),
+            name=name,
+            store=self.store(name),
+            identity=self.identity(name),
+            listen=address.listen(),
+            feed=address.listen(1),
+            advertise=address.host,
+            drafter=None if drafter == "none" else drafter,
         )
+        depth = self._drafting.tokens
         return config if depth is None else replace(config, draft_tokens=depth)
 
-    def _worker(self, index: int) -> Node:
-        firm = self._conditions.firms[index]
-        config = WorkerConfig(
+    def _worker(self, name: str) -> Config:
+        index, server = seat_of(name)
+        firm, targets = self._conditions.firms[index], self._of("coordinator")
+        if self._links is not None:
+            targets = [Address(HOST, route.port) for route in self._links.routes if route.firm == index]
+        return WorkerConfig(
             firm=firm_name(index),
-            models=[str(self._home.model(index))],
-            coordinators=[f"{HOST}:{route.port}" for route in self._routes if route.firm == index],
+            server=server,
+            identity=self.identity(name),
+            models=[str(folder) for folder in sorted(self._home.firm(index).glob("model*/"))],
+            coordinators=[str(target) for target in targets],
+            record=str(self._home.node(name) / "disclosed.jsonl"),
             pass_ms=firm.pass_ms,
             position_us=firm.position_us,
             stall_rate=firm.stall_rate,
             stalls_per_s=firm.stalls_per_s,
             stall_ms=firm.stall_ms,
         )
-        return self._node("worker", f"{config.firm}/{config.server}", config, index)
 
-    def _node(self, role: str, name: str, config: Config, firm: int | None = None) -> Node:
+    def _node(self, name: str, config: Config) -> Node:
         # The file is outside the node's folder, so that wiping the folder loses only what a disk would.
-        path = self._home.root / "config" / f"{name.replace('/', '-')}.toml"
+        path, role = self._home.root / "config" / f"{name.replace('/', '-')}.toml", role_of(name)
         write_private(path, config.toml().encode())
-        command = [sys.executable, "-m", "enbanc", role, "--config", str(path)]
-        folder, log = self._home.node(name), self._home.log(name)
-        return Node(role=role, name=name, command=command, data_dir=folder, log=log, firm=firm)
+        return Node(
+            role=role,
+            name=name,
+            command=[sys.executable, "-m", "enbanc", role, "--config", str(path)],
+            data_dir=self._home.node(name),
+            log=self._home.log(name),
+            firm=seat_of(name)[0] if role == "worker" else None,
+        )

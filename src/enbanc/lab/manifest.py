@@ -1,9 +1,10 @@
 """`cluster.json`: how outside programs find a running cluster."""
 
-import os
 from pathlib import Path
 
 import msgspec
+
+from enbanc.files import write_private
 
 
 class Process(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,17 +42,6 @@ def manifest_path(directory: Path) -> Path:
 
 def read_manifest(directory: Path) -> Manifest:
     return msgspec.json.decode(manifest_path(directory).read_bytes(), type=Manifest)
-
-
-def write_private(path: Path, content: bytes) -> None:
-    """Replace `path` atomically and durably with a file that only its owner can read."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
 
 
 def write_json(path: Path, value: object) -> None:

@@ -1,5 +1,6 @@
 """Loopback ports that stay a cluster's own while their nodes restart."""
 
+import contextlib
 import socket
 import sys
 
@@ -14,12 +15,14 @@ class Ports:
     def __init__(self) -> None:
         self._held: list[socket.socket] = []
 
-    def reserve(self, port: int = 0) -> int:
+    def reserve(self, port: int = 0, *, shared: bool = True) -> int:
+        """With `shared`, a port is taken even if closed connections linger on it."""
         holder = socket.socket()
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, shared)
         try:
             holder.bind(("127.0.0.1", port))
-        except OSError:
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        except (OSError, OverflowError):
             holder.close()
             raise
         port = int(holder.getsockname()[1])
@@ -27,6 +30,15 @@ class Ports:
         if sys.platform != "linux":
             holder.close()
         return port
+
+    def reserve_run(self, count: int) -> int:
+        """The first of `count` consecutive ports."""
+        while True:
+            first = self.reserve(shared=False)
+            with contextlib.suppress(OSError, OverflowError):
+                for port in range(first + 1, first + count):
+                    self.reserve(port, shared=False)
+                return first
 
     def close(self) -> None:
         while self._held:

@@ -5,16 +5,18 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
+from enbanc.lab.cluster import ClusterError
 from enbanc.lab.manifest import Process
 
+_POLL_S = 0.05
 _GRACE_S = 10.0
-_STEADY_S = 5.0
-_LONGEST_BACKOFF_S = 5.0
+_STEADY_S = 30.0
+_LONGEST_BACKOFF_S = 2.0
 # The guard leads the nodes' process group and reads a pipe that only the supervisor holds open.
 # However the supervisor ends, SIGKILL included, the pipe closes and the guard kills the group.
 _GUARD = ["/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0"]
@@ -42,9 +44,13 @@ class _Child:
 
 
 class Supervisor:
-    """`lock` is a file descriptor that stays open until the last node has been killed."""
+    """`lock` is a file descriptor that stays open until the last node has been killed.
 
-    def __init__(self, lock: int) -> None:
+    The end of the process `parent` counts as Ctrl-C.
+    """
+
+    def __init__(self, lock: int, parent: int | None = None) -> None:
+        self._parent = parent
         self._guard = subprocess.Popen(_GUARD, stdin=subprocess.PIPE, process_group=0, pass_fds=[lock])
         self._children: list[_Child] = []
 
@@ -60,8 +66,11 @@ class Supervisor:
     def start(self, nodes: Iterable[Node]) -> None:
         self._children += [_Child(node, self._spawn(node), time.monotonic()) for node in nodes]
 
-    def revive(self) -> list[Node]:
-        """Restart the dead, at once unless they keep dying, and return those restarted."""
+    def tend(self) -> list[Node]:
+        """Wait a moment. Then restart the dead, at once unless they keep dying, and return those."""
+        time.sleep(_POLL_S)
+        if self._parent is not None and os.getppid() != self._parent:
+            raise KeyboardInterrupt
         now, revived = time.monotonic(), []
         for child in self._children:
             if child.process.poll() is None:
@@ -75,9 +84,13 @@ class Supervisor:
                 revived.append(child.node)
         return revived
 
-    def failing(self) -> list[Node]:
-        """The nodes that have exited on their own soon after each of their last three starts."""
-        return [child.node for child in self._children if child.early_deaths >= 3]
+    def wait_for(self, reached: Callable[[], bool]) -> None:
+        """Tend the nodes until `reached`, but give up on a node that fails three starts in a row."""
+        while not reached():
+            self.tend()
+            for node in (child.node for child in self._children if child.early_deaths >= 3):
+                log = node.log.read_text(encoding="utf-8", errors="replace")
+                raise ClusterError(f"{node.name} does not start. The end of {node.log}:\n{log[-2000:]}")
 
     def processes(self) -> list[Process]:
         return [

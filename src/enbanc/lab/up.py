@@ -1,66 +1,62 @@
 """A whole cluster on loopback, each node in its own process."""
 
-import asyncio
 import contextlib
 import os
-import time
-from collections.abc import Iterator
-from dataclasses import dataclass
+import re
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
 
 import msgspec
 
 from enbanc.lab.cluster import ClusterError, fetch
-from enbanc.lab.conditions import Conditions, Firm, plain
+from enbanc.lab.conditions import Conditions
 from enbanc.lab.home import Home, Progress
-from enbanc.lab.layout import Layout, Options
+from enbanc.lab.keeper import Keeper
+from enbanc.lab.layout import PORTS, Address, Drafting, Layout
+from enbanc.lab.links.emulator import HOST, LinksConfig, Route
 from enbanc.lab.manifest import Manifest, manifest_path, write_json
 from enbanc.lab.ports import Ports
 from enbanc.lab.supervisor import Node, Supervisor
+from enbanc.lab.topology import StoreKind, node_names, of_role, role_of
 from enbanc.lab.warm import warming
 
-POLL_S = 0.05
+_SERVER_UP = re.compile(rb"^enbanc_server_up\{.*\} 1", re.MULTILINE)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options:
+    """The choices of `enbanc up` that shape the cluster."""
+
+    port: int = 8400
+    preferred_port: int = 0
+    """The first to try when `port` is 0."""
+    coordinators: int = 1
+    gateways: int = 1
+    servers_per_firm: int = 1
+    store: StoreKind | None = None
+    """By default the directory's own, or SQLite in a new one."""
+    models: Sequence[Path] = ()
+    drafting: Drafting = field(default_factory=Drafting)
 
 
 @dataclass
 class Running:
-    home: Home
-    layout: Layout
     supervisor: Supervisor
-    parent: int | None
+    manifest: Manifest
+    path: Path
 
-    def publish(self) -> Manifest:
-        identity = self.home.identity()
-        manifest = Manifest(
-            url=self.layout.urls[0],
-            urls=self.layout.urls,
-            admin_key=identity.admin_key,
-            user_key=identity.user_key,
-            processes=self.supervisor.processes(),
-            supervisor=os.getpid(),
-            links=self.layout.links,
-        )
-        write_json(manifest_path(self.home.root), manifest)
-        return manifest
+    def publish(self) -> None:
+        processes = self.supervisor.processes()
+        self.manifest = msgspec.structs.replace(self.manifest, processes=processes, supervisor=os.getpid())
+        write_json(self.path, self.manifest)
 
     def restarts(self) -> Iterator[Node]:
-        """Keep the cluster up for ever, and name each node that had to be restarted."""
+        """Keep the nodes up for ever, and name each that had to be restarted."""
         while True:
-            if revived := self._tend():
+            if revived := self.supervisor.tend():
                 self.publish()
                 yield from revived
-
-    def wait_until_serving(self) -> None:
-        while not all(map(_ready, self.layout.urls)):
-            self._tend()
-            for node in self.supervisor.failing():
-                log = node.log.read_text(encoding="utf-8", errors="replace")
-                raise ClusterError(f"{node.name} does not start. The end of {node.log}:\n{log[-2000:]}")
-
-    def _tend(self) -> list[Node]:
-        time.sleep(POLL_S)
-        if self.parent is not None and os.getppid() != self.parent:
-            raise KeyboardInterrupt
-        return self.supervisor.revive()
 
 
 @contextlib.contextmanager
@@ -73,54 +69,77 @@ def running(
 ) -> Iterator[Running]:
     """Enter once the cluster can serve, and stop every node on leaving."""
     with contextlib.ExitStack() as stack:
-        lock = home.lock()
-        stack.callback(os.close, lock)
+        lock = stack.enter_context(home.lock())
         manifest_path(home.root).unlink(missing_ok=True)
-        conditions = _settle(home, conditions)
+        conditions = home.settle_firms(conditions, len(options.models) or None)
+        names = node_names(
+            len(conditions.firms),
+            coordinators=options.coordinators,
+            gateways=options.gateways,
+            servers=options.servers_per_firm,
+            store=home.settle_store(options.store),
+        )
         ports = stack.enter_context(contextlib.closing(Ports()))
-        layout = Layout(home, conditions, options, ports, _front_port(home, ports, options))
+        addresses = _addresses(home, names, ports, options)
+        links = _links(home, conditions, addresses, ports)
         with warming() as warm_model:
-            home.install_standins(len(conditions.firms), progress)
+            home.install(len(conditions.firms), options.models, progress)
             warm_model(home.model(0))
             roster = home.roster([firm.weight for firm in conditions.firms])
-            asyncio.run(home.seed_store(layout.store, roster))
-        cluster = Running(home, layout, stack.enter_context(Supervisor(lock)), parent)
-        stack.callback(manifest_path(home.root).unlink, missing_ok=True)
-        cluster.supervisor.start(layout.nodes(roster))
-        cluster.wait_until_serving()
+            layout = Layout(home, conditions, roster, addresses, options.drafting, links)
+            supervisor = stack.enter_context(Supervisor(lock, parent))
+            stores = of_role("store", names)
+            supervisor.start([layout.emulator(), *layout.nodes(stores)])
+            keeper = stack.enter_context(Keeper(home, layout.store("gateway-0"), roster))
+            supervisor.wait_for(keeper.seeded.done)
+            keeper.seeded.result()
+        supervisor.start(layout.nodes(name for name in names if name not in stores))
+        manifest = home.manifest(layout.urls, f"http://{HOST}:{links.control_port}")
+        supervisor.wait_for(lambda: _serving(manifest, names))
+        cluster = Running(supervisor, manifest, manifest_path(home.root))
+        stack.callback(cluster.path.unlink, missing_ok=True)
+        cluster.publish()
         yield cluster
 
 
-def _settle(home: Home, conditions: Conditions | None) -> Conditions:
-    """A directory keeps its firms. Without conditions it also keeps their weights."""
-    roster = home.identity().roster
-    if roster is None:
-        return conditions or plain()
-    if conditions is None:
-        return Conditions(tuple(Firm(weight=member.weight) for member in roster.members))
-    if len(conditions.firms) != len(roster.members):
-        raise ClusterError(
-            f"{home.root} holds {len(roster.members)} firms but the conditions have "
-            f"{len(conditions.firms)}; choose another --dir"
+def _addresses(home: Home, names: Sequence[str], ports: Ports, options: Options) -> dict[str, Address]:
+    """Where it can, a gateway keeps its last port, so that clients find a restarted cluster."""
+    identity, gateways = home.identity(), of_role("gateway", names)
+    wanted = dict(identity.ports)
+    if first := options.port or options.preferred_port:
+        wanted["gateway-0"] = first
+    found = {}
+    for name in gateways:
+        try:
+            found[name] = ports.reserve(wanted.get(name, 0))
+        except OSError as error:
+            if name == "gateway-0" and options.port:
+                raise ClusterError(f"port {first}: {error.strerror}; --port 0 picks a free one") from None
+            found[name] = ports.reserve()
+    home.remember(msgspec.structs.replace(identity, ports=dict(found)))
+    for name in names:
+        if name not in found and (count := PORTS[role_of(name)]):
+            found[name] = ports.reserve_run(count)
+    return {name: Address(HOST, port) for name, port in found.items()}
+
+
+def _links(home: Home, conditions: Conditions, addresses: dict[str, Address], ports: Ports) -> LinksConfig:
+    routes = [
+        Route(firm, ports.reserve(), addresses[coordinator].port)
+        for firm in range(len(conditions.firms))
+        for coordinator in of_role("coordinator", addresses)
+    ]
+    return LinksConfig(conditions, routes, ports.reserve(), home.identity().admin_key)
+
+
+def _serving(manifest: Manifest, names: Sequence[str]) -> bool:
+    """Whether every gateway hears from every coordinator, and every coordinator from every server."""
+    coordinators = len(of_role("coordinator", names))
+    try:
+        links = len(_SERVER_UP.findall(fetch(f"{manifest.url}/metrics", manifest.admin_key)))
+        return links == coordinators * len(of_role("worker", names)) and all(
+            msgspec.json.decode(fetch(f"{url}/health"))["coordinators"] == coordinators
+            for url in manifest.urls
         )
-    return conditions
-
-
-def _front_port(home: Home, ports: Ports, options: Options) -> int:
-    """Port 0 means the last one if it is still free, so that clients find a restarted cluster."""
-    identity, asked = home.identity(), options.port
-    try:
-        port = ports.reserve(asked or options.preferred_port or identity.port)
-    except OSError as error:
-        if asked:
-            raise ClusterError(f"port {asked}: {error.strerror}; --port 0 picks a free one") from None
-        port = ports.reserve()
-    home.remember(msgspec.structs.replace(identity, port=port))
-    return port
-
-
-def _ready(url: str) -> bool:
-    try:
-        return bool(msgspec.json.decode(fetch(f"{url}/health"))["ready"])
     except OSError:
         return False

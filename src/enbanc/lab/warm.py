@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from enbanc.lab.cluster import ClusterError
+from enbanc.models.card import CARD
 
 _ROLES = ["enbanc.coordinator.engine", "enbanc.worker.scorer"]
 _PROBE = """
@@ -28,10 +29,14 @@ def warming() -> Iterator[Callable[[Path], None]]:
     def start(*arguments: str) -> None:
         compilers.append(subprocess.Popen([sys.executable, "-c", *arguments], stdin=subprocess.DEVNULL))
 
+    def add_model(folder: Path) -> None:
+        if (folder / CARD).exists():  # a plain Hugging Face folder has no kernels
+            start(_PROBE, str(folder))
+
     try:
         for role in _ROLES:
             start(f"from {role} import warm; warm()")
-        yield lambda folder: start(_PROBE, str(folder))
+        yield add_model
         if any(compiler.wait() for compiler in compilers):
             raise ClusterError("the kernels did not compile")
     finally:

@@ -5,7 +5,9 @@ import contextlib
 import os
 import platform
 import random
+import signal
 import tempfile
+import threading
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -39,6 +41,8 @@ class Plan:
     conditions: Conditions | None
     options: Sequence[str]
     """Flags for `enbanc up`."""
+    kill: str | None
+    """A node to SIGKILL a third of the way through the window."""
 
 
 def run(plan: Plan, say: Callable[[str], None]) -> Report:
@@ -56,7 +60,9 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         keys = asyncio.run(enrol(manifest.url, manifest.admin_key, workload.users))
         say(f"Playing {plan.workload} in {workload.lanes:,} lanes with seed {plan.seed}")
         load = Load(workload, plan.timing, manifest.urls or [manifest.url], keys, plan.overrides)
-        played, usage = play(load, partial(gauges.watch, cluster, plan.timing))
+        if plan.kill and plan.kill not in (node.name for node in manifest.processes):
+            raise WorkloadError(f"--kill: this cluster has no process named {plan.kill}")
+        played, usage = play(load, partial(_watch, plan, cluster))
         cluster.stop()
         if not played.records:
             raise WorkloadError("no session was alive in the window")
@@ -73,9 +79,21 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         "overrides": plan.overrides,
         "options": plan.options if own else None,
         "conditions": cluster.conditions if own else None,
+        "killed": plan.kill,
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",
     }
     return assemble(setup, len(roster.members), played, usage, size, wrong)
+
+
+def _watch(plan: Plan, cluster: Cluster, over: Callable[[], bool]) -> gauges.Usage:
+    delay = min(plan.timing.warm_up_s + plan.timing.window_s / 3, threading.TIMEOUT_MAX)
+    killer = threading.Timer(delay, cluster.signal, [plan.kill, signal.SIGKILL])
+    if plan.kill:
+        killer.start()
+    try:
+        return gauges.watch(cluster, plan.timing, over)
+    finally:
+        killer.cancel()
 
 
 def _is_running(cluster: Cluster) -> bool:

@@ -61,9 +61,20 @@ class Shape:
     prompt: Length = Length(300, 1.0, 1, 4000)
     output: Length = Length(300, 0.8, 100, 2700)
     temperature: float = 0.8
+    burst_every_s: float | None = None
+    """Lanes start each request together, at this interval, or when they are free."""
 
 
-SHAPES = {"peak": Shape(), "single": Shape(lanes=1), "all-hands": Shape(lanes=3000)}
+SHAPES = {
+    "peak": Shape(),
+    "single": Shape(lanes=1),
+    "all-hands": Shape(lanes=3000),
+    "bursts": Shape(burst_every_s=30),
+    "short-clauses": Shape(output=Length(40, 0.5, 20, 100)),
+    "long-precedents": Shape(prompt=Length(3000, 0.6, 1000, 12_000)),
+    "low-temperature": Shape(temperature=0.2),
+    "long-outputs": Shape(output=Length(4096, 0, 4096, 4096)),
+}
 
 
 class Precedents:
@@ -120,7 +131,9 @@ class Generated:
                 "temperature": self._shape.temperature,
                 "ignore_eos": True,
             }
-            yield Request(RAMP_S * lane / self.lanes, self.users[self._user_ranks.draw(rng)], body)
+            every = self._shape.burst_every_s
+            at_s = RAMP_S * lane / self.lanes if every is None else every * (number // self.lanes)
+            yield Request(at_s, self.users[self._user_ranks.draw(rng)], body)
 
 
 class _Placement(msgspec.Struct):

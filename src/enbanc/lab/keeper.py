@@ -1,0 +1,77 @@
+"""Seeds a cluster's store, then mirrors its rosters into the directory for `enbanc reference`."""
+
+import asyncio
+import contextlib
+import threading
+from concurrent.futures import Future
+from typing import Self
+
+from msgspec.structs import replace
+
+from enbanc.domain.roster import Roster
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.lab.conditions import firm_name
+from enbanc.lab.home import Home
+from enbanc.store import Store, Unavailable, open_store
+
+_POLL_S = 0.25
+
+
+class Keeper:
+    """Runs in its own thread, since a store that is away must not delay the restart of a node."""
+
+    def __init__(self, home: Home, address: str, roster: Roster) -> None:
+        self.seeded: Future[None] = Future()
+        self._home = home
+        self._roster = roster
+        self._loop = asyncio.new_event_loop()
+        self._task = self._loop.create_task(self._keep(address))
+        self._thread = threading.Thread(target=self._loop.run_until_complete, args=[self._task], daemon=True)
+
+    def __enter__(self) -> Self:
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._loop.call_soon_threadsafe(self._task.cancel)
+        self._thread.join(timeout=5)
+        if not self._thread.is_alive():
+            self._loop.close()
+
+    async def _keep(self, address: str) -> None:
+        with contextlib.suppress(asyncio.CancelledError):
+            while True:
+                try:
+                    async with await open_store(address) as store:
+                        if not self.seeded.done():
+                            await self._seed(store)
+                            self.seeded.set_result(None)
+                        await self._mirror(store)
+                except Exception as error:
+                    if not (self.seeded.done() or isinstance(error, Unavailable)):
+                        self.seeded.set_exception(error)
+                        return
+                await asyncio.sleep(_POLL_S)
+
+    async def _seed(self, store: Store) -> None:
+        """A roster that an admin chose stays current, unless the conditions now ask for other weights."""
+        identity, roster = self._home.identity(), self._roster
+        tokenizer = Tokenizer.from_bytes(self._home.tokenizer.read_bytes())
+        admin = await store.accounts.add_user("admin", "consortium", admin=True)
+        user = await store.accounts.add_user("lawyer", firm_name(0))
+        await store.accounts.add_key(admin.id, identity.admin_key)
+        await store.accounts.add_key(user.id, identity.user_key)
+        await store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
+        if roster != identity.roster or await store.rosters.get(roster.id) is None:
+            await store.rosters.add(roster)
+            self._home.write_roster(roster, current=True)
+            self._home.remember(replace(identity, roster=roster))
+
+    async def _mirror(self, store: Store) -> None:
+        written: dict[str, bool] = {}
+        while True:
+            for record in await store.rosters.all():
+                if written.get(record.id) != record.current:
+                    self._home.write_roster(record.roster, current=record.current)
+                    written[record.id] = record.current
+            await asyncio.sleep(_POLL_S)

@@ -1,0 +1,97 @@
+"""Which nodes a cluster has, and the machines that they run on."""
+
+import itertools
+import re
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from enbanc.lab.conditions import firm_name, read_json
+
+STORE_NODES = 3
+StoreKind = Literal["sqlite", "postgres"]
+_NAME = re.compile(r"(gateway|coordinator|store)-\d+|firm-\d+/\d+")
+
+
+class TopologyError(ValueError):
+    """Nodes that do not make a cluster."""
+
+
+def role_of(node: str) -> str:
+    return "worker" if "/" in node else node.partition("-")[0]
+
+
+def seat_of(worker: str) -> tuple[int, int]:
+    """The firm's index and the server's number."""
+    firm, _, server = worker.removeprefix("firm-").partition("/")
+    return int(firm), int(server)
+
+
+def node_names(
+    firms: int, *, coordinators: int = 1, gateways: int = 1, servers: int = 1, store: StoreKind = "sqlite"
+) -> list[str]:
+    counts = {"store": STORE_NODES * (store == "postgres"), "coordinator": coordinators, "gateway": gateways}
+    names = [f"{role}-{number}" for role, count in counts.items() for number in range(count)]
+    return names + [f"{firm_name(firm)}/{server}" for firm in range(firms) for server in range(servers)]
+
+
+def of_role(role: str, nodes: Iterable[str]) -> list[str]:
+    return sorted((node for node in nodes if role_of(node) == role), key=lambda node: (len(node), node))
+
+
+class Host(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, msgspec.Meta(pattern=r"^[\w.-]{1,64}\Z")]
+    address: Annotated[str, msgspec.Meta(pattern=r"^[\w.-]{1,253}\Z")]
+    """The IPv4 address or name by which the other hosts reach it."""
+    nodes: list[str]
+
+
+class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A hosts file. With `store-0` to `store-2` the store is PostgreSQL, and with none it is SQLite."""
+
+    hosts: list[Host]
+
+    def __post_init__(self) -> None:
+        for name in self.nodes:
+            if not _NAME.fullmatch(name):
+                raise TopologyError(f"{name!r} is not like gateway-0, coordinator-0, store-0 or firm-00/0")
+        for names in self.nodes, [host.name for host in self.hosts]:
+            if twice := next((a for a, b in itertools.pairwise(sorted(names)) if a == b), None):
+                raise TopologyError(f"{twice} is listed twice")
+        if not (of_role("gateway", self.nodes) and of_role("coordinator", self.nodes)):
+            raise TopologyError("a cluster needs a gateway and a coordinator")
+        stores = of_role("store", self.nodes)
+        if stores and stores != [f"store-{number}" for number in range(STORE_NODES)]:
+            raise TopologyError("the store's nodes are store-0, store-1 and store-2, or none for SQLite")
+        if not stores and sum(set(map(role_of, host.nodes)) - {"worker"} != set() for host in self.hosts) > 1:
+            raise TopologyError("with SQLite, all gateways and coordinators must share one host")
+
+    @property
+    def nodes(self) -> list[str]:
+        return [node for host in self.hosts for node in host.nodes]
+
+    @property
+    def firms(self) -> int:
+        """The number of firms, each of which has a server."""
+        named = {node.partition("/")[0] for node in of_role("worker", self.nodes)}
+        for firm in map(firm_name, range(max(len(named), 1))):
+            if firm not in named:
+                raise TopologyError(f"no host runs a server of {firm}")
+        return len(named)
+
+    def host(self, name: str) -> Host:
+        for host in self.hosts:
+            if host.name == name:
+                return host
+        raise TopologyError(f"no host is named {name}; there are {', '.join(h.name for h in self.hosts)}")
+
+
+def deal(nodes: Sequence[str], addresses: Sequence[str]) -> list[Host]:
+    """Hosts named after their addresses, which take the nodes in turn."""
+    return [Host(at, at, list(nodes[index :: len(addresses)])) for index, at in enumerate(addresses)]
+
+
+def load_hosts(path: Path) -> Hosts:
+    return read_json(path, Hosts)
