@@ -126,12 +126,12 @@ async def test_an_unknown_outcome_is_settled_and_never_doubled(
     going, ending, stale = [await create(store) for _ in range(3)]
     write, failures = store.database.write, iter([True, True])
 
-    async def flaky(sql, *arguments, batch=None):
+    async def flaky(sql, *arguments, **options):
         if next(failures, False):
             if took_effect:
-                await write(sql, *arguments, batch=batch)
+                await write(sql, *arguments, **options)
             raise Unavailable("connection lost")
-        return await write(sql, *arguments, batch=batch)
+        return await write(sql, *arguments, **options)
 
     monkeypatch.setattr(store.database, "write", flaky)
     batch = [

@@ -39,6 +39,9 @@ class Database(Protocol):
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]: ...
 
-    async def write(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]: ...
+    async def write(
+        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+    ) -> Sequence[Row]:
+        """Returns rows only if it changed some. A `repeatable` write may be sent again after a failover."""
 
     async def close(self) -> None: ...

@@ -91,7 +91,8 @@ class Ledger:
             raise ValueError("a batch holds at most one append for each session")
         batch = Batch(_APPEND_COLUMNS, [_row(append) for append in appends])
         try:
-            saved = {session for (session,) in await self._database.write(_APPEND, batch=batch)}
+            rows = await self._database.write(_APPEND, batch=batch, repeatable=False)
+            saved = {session for (session,) in rows}
         except Unavailable as error:
             structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
             saved = await self._settle(appends, batch)

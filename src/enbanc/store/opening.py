@@ -1,29 +1,45 @@
 """From a store's address to an open store."""
 
+import asyncio
+import time
 from pathlib import Path
 
 from enbanc.store.base import Store
 from enbanc.store.database import Database
-from enbanc.store.errors import StoreError
+from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.schema import migrate
 from enbanc.store.sqlite.database import SqliteDatabase
 
 
-async def open_store(address: str | Path) -> Store:
-    """Opens `sqlite:///path/to/file`, or a bare path, creating and migrating it as needed."""
-    database = connect(address)
+async def open_store(address: str | Path, *, patience_s: float = 0) -> Store:
+    """Opens a store, creating and migrating its tables as needed. It waits `patience_s` for it to come up."""
+    database, deadline = connect(address), time.monotonic() + patience_s
     try:
-        await migrate(database)
+        while True:
+            try:
+                await migrate(database)
+                return Store(database)
+            except Unavailable:
+                if time.monotonic() >= deadline:
+                    raise
+                await asyncio.sleep(0.2)
     except BaseException:
         await database.close()
         raise
-    return Store(database)
 
 
 def connect(address: str | Path) -> Database:
-    scheme, separator, rest = str(address).partition("://")
-    if not separator or isinstance(address, Path):
-        return SqliteDatabase(Path(address))
-    if scheme == "sqlite":
-        return SqliteDatabase(Path(rest))
-    raise StoreError(f"a store's address is a path or starts with sqlite://, not with {scheme}://")
+    if (path := sqlite_path(address)) is not None:
+        return SqliteDatabase(path)
+    if str(address).startswith("postgres://"):
+        from enbanc.store.postgres.database import PostgresDatabase
+        from enbanc.store.postgres.servers import Servers, parse_address
+
+        return PostgresDatabase(Servers(*parse_address(str(address))))
+    raise StoreError("a store's address is a path, or starts with sqlite:// or postgres://")
+
+
+def sqlite_path(address: str | Path) -> Path | None:
+    if isinstance(address, Path) or "://" not in address:
+        return Path(address)
+    return Path(address.removeprefix("sqlite://")) if address.startswith("sqlite://") else None

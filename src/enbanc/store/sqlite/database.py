@@ -42,7 +42,9 @@ class SqliteDatabase:
         reader = min(self._readers, key=lambda child: len(child.waiting))
         return await reader.ask(_statements(sql, arguments, batch))
 
-    async def write(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+    async def write(
+        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+    ) -> Sequence[Row]:
         return await self._writer.ask(_statements(sql, arguments, batch))
 
     async def close(self) -> None:

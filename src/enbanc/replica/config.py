@@ -1,0 +1,68 @@
+"""A store node's settings."""
+
+from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta
+
+from enbanc.config import Config, ConfigError
+from enbanc.wire import address
+
+NODES = 3
+
+
+class Port(IntEnum):
+    """A node's ports, as offsets from the one in its address."""
+
+    POSTGRES = 0
+    STATUS = 1
+    ETCD = 2
+    ETCD_PEERS = 3
+    PATRONI = 4
+
+
+PORTS = len(Port)
+
+
+def endpoint(node: str, port: Port, host: str | None = None) -> str:
+    own_host, first = address.split(node)
+    return address.join(host or own_host, first + port)
+
+
+def member_name(index: int) -> str:
+    return f"store-{index}"
+
+
+class StoreConfig(Config, frozen=True, kw_only=True):
+    nodes: Annotated[
+        list[str],
+        Meta(
+            description="A list of the three store nodes' host:port, in the same order on each.",
+            min_length=NODES,
+            max_length=NODES,
+            extra={"kind": "address"},
+        ),
+    ]
+    index: Annotated[int, Meta(description="Which of the nodes this is: 0, 1 or 2.", ge=0, lt=NODES)]
+    data_dir: Annotated[str, Meta(description="The folder for this node's data.", extra={"kind": "path"})]
+    identity: Annotated[str, Meta(description="The folder of its certificate.", extra={"kind": "path"})]
+    bind: Annotated[str | None, Meta(description="The IP address to listen on, if not its host's.")] = None
+    cache_mb: Annotated[int, Meta(description="Megabytes for PostgreSQL's shared buffers.", ge=16)] = 256
+    failover_after_s: Annotated[
+        float, Meta(description="Seconds of silence after which the primary is replaced.", ge=0.5)
+    ] = 1.5
+
+    def __post_init__(self) -> None:
+        places = [endpoint(node, port) for node in self.nodes for port in Port]
+        if len(set(places)) < len(places) or not all(
+            0 < address.split(node)[1] <= 65536 - PORTS for node in self.nodes
+        ):
+            raise ConfigError(f"nodes: each store node needs {PORTS} ports of its own, from the one given")
+
+    @property
+    def name(self) -> str:
+        return member_name(self.index)
+
+    @property
+    def node(self) -> str:
+        return self.nodes[self.index]

@@ -1,0 +1,162 @@
+"""A store node's folder, and getting the database in it into a state that can be trusted."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shlex
+import shutil
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from enbanc.replica.programs import Process, ProgramFailed, Programs
+from enbanc.wire import address
+
+LIMITS = {"max_connections": 400, "max_wal_senders": 10}
+"""A standby needs these at least as high as its primary had them."""
+
+_LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.data = folder / "postgres"
+        self.run = folder / "run"
+        self.etcd = self.run / "etcd"
+        self.identity = self.run / "identity"
+        self.careful_rewind = self.run / "pg_rewind"
+        self.permit = self.run / "permit"
+        """Patroni must remove this file to promote, and only winning an election creates it."""
+        self._incoming = folder / "postgres.new"
+        self._rewinding = folder / "rewinding"
+        self._rewind_failed = self.run / "rewind-failed"
+        self.run.mkdir(parents=True, exist_ok=True)
+        folder.chmod(0o700)
+        self.programs = Programs(self.run, self.data)
+
+    @property
+    def exists(self) -> bool:
+        return (self.data / "global" / "pg_control").exists()
+
+    @property
+    def rewinding(self) -> bool:
+        """A rewind that was interrupted, or failed, leaves files that are neither old nor new."""
+        return self._rewinding.exists()
+
+    @property
+    def rewind_failed(self) -> bool:
+        return self._rewind_failed.exists()
+
+    def prepare(self, identity: Path) -> None:
+        shutil.rmtree(self.run, ignore_errors=True)
+        shutil.rmtree(self._incoming, ignore_errors=True)
+        self.identity.mkdir(parents=True)
+        for name in "ca.pem", "cert.pem", "key.pem":
+            Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
+        rewind, marker, failed = (
+            shlex.quote(str(path))
+            for path in (self.programs.postgres / "pg_rewind", self._rewinding, self._rewind_failed)
+        )
+        script = f"""#!/bin/sh
+            [ "$1" = --help ] && exec {rewind} --help
+            touch {marker} && sync {marker} "$(dirname {marker})" || exit
+            {rewind} "$@" && exec rm {marker}
+            touch {failed}; exit 1
+        """
+        self.write(self.careful_rewind.name, script).chmod(0o700)
+        self.programs.hand_over(self.run.parent)
+
+    def write(self, name: str, text: str) -> Path:
+        path = self.run / name
+        path.write_text(text, encoding="utf-8")
+        self.programs.hand_over(path)
+        return path
+
+    def login(self, node: str) -> str:
+        """A libpq connection string for a node's PostgreSQL."""
+        host, port = address.split(node)
+        values = {
+            "host": host,
+            "port": port,
+            "user": "postgres",
+            "sslmode": "verify-full",
+            "connect_timeout": 3,
+        }
+        files = {"sslrootcert": "ca.pem", "sslcert": "cert.pem", "sslkey": "key.pem"}
+        values |= {key: self.identity / name for key, name in files.items()}
+        return " ".join(f"{key}={_quoted(value)}" for key, value in values.items())
+
+    async def settle(self, bind: str, port: int) -> None:
+        """Finishes a crashed primary's recovery as a standby, which adds nothing to its log.
+
+        Patroni would recover it as a primary. The checkpoint that this appends makes an old disk's log
+        longer than it ever really was, and different from everyone else's at the same position.
+        """
+        self.data.chmod(0o700)
+        (self.data / "postmaster.pid").unlink(missing_ok=True)
+        if not _LEFT_BY_A_PRIMARY.search(await self._postgres("pg_controldata", self.data)):
+            return
+        settings = LIMITS | {
+            "listen_addresses": bind,
+            "port": port,
+            "unix_socket_directories": "",
+            "dynamic_shared_memory_type": "mmap",
+            "hba_file": self.write("closed_hba.conf", "host all all all reject\n"),
+            "wal_keep_size": "1GB",
+            "log_min_messages": "fatal",
+        }
+        file = self.write("settling.conf", "".join(f"{k} = {_quoted(v)}\n" for k, v in settings.items()))
+        await self.programs.run("touch", self.data / "standby.signal")
+        options = shlex.join(["-c", f"config_file={file}"])
+        await self._postgres("pg_ctl", "start", "-D", self.data, "-t", "3600", "-o", options)
+        await self._postgres("pg_ctl", "stop", "-D", self.data, "-t", "3600")
+
+    async def shut_down(self, *, sparing: Process | None = None) -> None:
+        """Ends every program. Patroni goes first, or it would start PostgreSQL again."""
+        self.programs.kill_started(sparing=sparing)
+        for mode in "fast", "immediate":
+            with contextlib.suppress(ProgramFailed, OSError):
+                await self._postgres("pg_ctl", "stop", "-D", self.data, "-m", mode, "-t", "3")
+        await self.programs.kill_all(sparing=sparing)
+
+    async def create(self) -> None:
+        script = self.write("create.sql", "CREATE ROLE enbanc LOGIN\nCREATE DATABASE enbanc OWNER enbanc\n")
+        async with self._replacing() as folder:
+            options = (
+                "--username=postgres",
+                "--encoding=UTF8",
+                "--locale=C",
+                "--data-checksums",
+                "--auth=reject",
+            )
+            await self._postgres("initdb", "--no-sync", *options, folder)
+            single = '"$0" --single -c exit_on_error=on -D "$1" postgres < "$2"'
+            await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
+            await self._postgres("initdb", "--sync-only", folder)
+
+    async def copy(self, primary: str) -> None:
+        async with self._replacing() as folder:
+            options = "--checkpoint=fast", "--no-manifest", "--no-password"
+            await self._postgres("pg_basebackup", *options, "-d", self.login(primary), "-D", folder)
+
+    @contextlib.asynccontextmanager
+    async def _replacing(self) -> AsyncIterator[Path]:
+        """What was there stays until its replacement is complete."""
+        await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
+        yield self._incoming
+        if self.data.exists():
+            self.data.rename(self.run / "discarded")
+        self._incoming.rename(self.data)
+        self._rewinding.unlink(missing_ok=True)
+        self._rewind_failed.unlink(missing_ok=True)
+        folder = os.open(self.data.parent, os.O_RDONLY)
+        os.fsync(folder)
+        os.close(folder)
+        await asyncio.to_thread(shutil.rmtree, self.run / "discarded", ignore_errors=True)
+
+    async def _postgres(self, program: str, *arguments: str | Path) -> str:
+        return await self.programs.run(self.programs.postgres / program, *arguments)
+
+
+def _quoted(value: object) -> str:
+    return "'" + re.sub(r"['\\]", r"\\\g<0>", str(value)) + "'"

@@ -1,0 +1,133 @@
+"""The node's etcd member, and the terms that it records.
+
+etcd holds nothing that must outlive it. A member's disk is never read again: each start joins as a new
+member, or founds a new cluster with both other nodes. So an old disk cannot turn back etcd's votes.
+"""
+
+import base64
+import hashlib
+import json
+import secrets
+import shutil
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import aiohttp
+import msgspec
+
+from enbanc.replica import patroni
+from enbanc.replica.config import Port, StoreConfig, endpoint, member_name
+from enbanc.replica.disk import Disk
+from enbanc.replica.election import Term
+from enbanc.replica.programs import Process, Programs
+
+_LEADER = f"{patroni.KEYS}/leader"
+_TERM = "/enbanc/term"
+
+
+class EtcdError(Exception):
+    """etcd did not answer, or refused."""
+
+
+class Record(NamedTuple):
+    term: Term | None
+    revision: int
+    agreed: bool
+    """Whether Patroni's leader key says what the term does."""
+
+
+class Etcd:
+    def __init__(self, config: StoreConfig, bind: str, client: aiohttp.ClientSession) -> None:
+        self._config = config
+        self._bind = bind
+        self._client = client
+
+    async def take_seat(self, through: int) -> None:
+        """Replaces this node's old member with a new one. It needs both other members."""
+        url = f"https://{endpoint(self._config.node, Port.ETCD_PEERS)}"
+        await self._call("kv/range", {"key": _encode(_TERM)}, through)
+        for member in (await self._call("cluster/member/list", {}, through))["members"]:
+            if url in member["peerURLs"]:
+                await self._call("cluster/member/remove", {"ID": member["ID"]}, through)
+        await self._call("cluster/member/add", {"peerURLs": [url]}, through)
+
+    def start(self, programs: Programs, disk: Disk, founders: Sequence[str]) -> Process:
+        shutil.rmtree(disk.etcd, ignore_errors=True)
+        node, nodes = self._config.node, enumerate(self._config.nodes)
+        settings = {
+            "name": self._config.name,
+            "data_dir": str(disk.etcd),
+            "listen_client_urls": f"https://{endpoint(node, Port.ETCD, self._bind)}",
+            "advertise_client_urls": f"https://{endpoint(node, Port.ETCD)}",
+            "listen_peer_urls": f"https://{endpoint(node, Port.ETCD_PEERS, self._bind)}",
+            "initial_advertise_peer_urls": f"https://{endpoint(node, Port.ETCD_PEERS)}",
+            "initial_cluster": ",".join(
+                f"{member_name(index)}=https://{endpoint(each, Port.ETCD_PEERS)}" for index, each in nodes
+            ),
+            "initial_cluster_state": "new" if founders else "existing",
+            "initial_cluster_token": hashlib.sha256("".join(founders).encode()).hexdigest(),
+            "heartbeat_interval": str(round(self._config.failover_after_s * 1000 / 30)),
+            "election_timeout": str(round(self._config.failover_after_s * 1000 / 3)),
+            "pre_vote": "true",
+            "strict_reconfig_check": "false",
+            "unsafe_no_fsync": "true",
+            "auto_compaction_retention": "1",
+            "snapshot_count": "10000",
+            "logger": "zap",
+            "log_level": "error",
+        }
+        for side in "", "peer_":
+            settings |= {
+                f"{side}cert_file": str(disk.identity / "cert.pem"),
+                f"{side}key_file": str(disk.identity / "key.pem"),
+                f"{side}trusted_ca_file": str(disk.identity / "ca.pem"),
+                f"{side}client_cert_auth": "true",
+            }
+        environment = {f"ETCD_{key.upper()}": value for key, value in settings.items()}
+        return programs.start(programs.etcd, env=environment | {"GOMAXPROCS": "2"})
+
+    async def read(self) -> Record:
+        """The present term, confirmed by a majority."""
+        ranges = [{"request_range": {"key": _encode(key)}} for key in (_TERM, _LEADER)]
+        answer = await self._call("kv/txn", {"success": ranges})
+        terms, leaders = (each["response_range"].get("kvs", []) for each in answer["responses"])
+        if not terms:
+            return Record(None, 0, False)
+        term = msgspec.json.decode(base64.b64decode(terms[0]["value"]), type=Term)
+        agreed = [leader["value"] for leader in leaders] == [_encode(_holder(term))]
+        return Record(term, int(terms[0]["mod_revision"]), agreed)
+
+    async def call_recess(self, after: Record) -> None:
+        last = after.term or Term("", True)
+        recess = msgspec.structs.replace(last, id=secrets.token_hex(8), in_recess=True)
+        await self.begin(recess, after)
+
+    async def begin(self, term: Term, after: Record) -> None:
+        """Starts the term, and tells Patroni in the same write, unless another has started first."""
+        values = {_TERM: msgspec.json.encode(term).decode(), _LEADER: _holder(term)}
+        if term.in_recess:
+            values[f"{patroni.KEYS}/members/{patroni.RECESS}"] = json.dumps(patroni.recess_member(term.id))
+            values[f"{patroni.KEYS}/config"] = json.dumps(patroni.SHARED_SETTINGS)
+        unchanged = {"key": _encode(_TERM), "target": "MOD", "mod_revision": after.revision}
+        puts = [{"request_put": {"key": _encode(k), "value": _encode(v)}} for k, v in values.items()]
+        await self._call("kv/txn", {"compare": [unchanged], "success": puts})
+
+    async def _call(self, method: str, request: object, through: int | None = None) -> Any:
+        node = self._config.node if through is None else self._config.nodes[through]
+        try:
+            async with self._client.post(
+                f"https://{endpoint(node, Port.ETCD)}/v3/{method}", json=request
+            ) as reply:
+                if reply.status != 200:
+                    raise EtcdError(await reply.text())
+                return await reply.json()
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(str(error) or "no answer") from None
+
+
+def _holder(term: Term) -> str:
+    return patroni.RECESS if term.primary is None else member_name(term.primary)
+
+
+def _encode(text: str) -> str:
+    return base64.b64encode(text.encode()).decode()

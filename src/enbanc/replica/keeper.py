@@ -1,0 +1,110 @@
+"""Keeps a database running on this node, and replaces one that is missing or cannot catch up."""
+
+import asyncio
+import time
+
+import structlog
+
+from enbanc.replica import patroni
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.disk import Disk
+from enbanc.replica.member import Member
+from enbanc.replica.programs import Process, ProgramFailed
+from enbanc.replica.status import POLL_S
+from enbanc.wire import address
+
+_STUCK_S = 20.0
+_RECOVERY_S = 600.0
+
+log = structlog.get_logger()
+
+
+class Keeper:
+    def __init__(self, config: StoreConfig, bind: str, disk: Disk, member: Member, etcd: Process) -> None:
+        self.copying = False
+        self._config = config
+        self._bind = bind
+        self._disk = disk
+        self._member = member
+        self._etcd = etcd
+
+    async def run(self) -> None:
+        while True:
+            try:
+                if not self._disk.exists or self._disk.rewinding:
+                    await self._obtain()
+                elif not await self._serve():
+                    await self._copy()
+            except (ProgramFailed, OSError) as error:
+                log.error("the database is not running", reason=str(error))
+                await self._stop()
+                await asyncio.sleep(1)
+
+    async def _obtain(self) -> None:
+        """Only when all three nodes say they have no database is a new one created."""
+        self._member.empty = True
+        while self._member.working_primary() is None and not self._may_create():  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        create = self._may_create()
+        self._member.empty = False
+        self._member.distrust_disk()
+        if create:
+            log.info("creating the database")
+            await self._disk.create()
+        else:
+            await self._copy()
+
+    def _may_create(self) -> bool:
+        return self._config.index == 0 and not self._disk.data.exists() and self._member.all_empty()
+
+    async def _copy(self) -> None:
+        """Replaces the database with the primary's, and gives up if that one's term ends."""
+        term, primary = self._member.term, self._member.working_primary()
+        if primary is None:
+            await asyncio.sleep(1)
+            return
+        log.info("copying the database", source=self._config.nodes[primary])
+        copy, self.copying = asyncio.create_task(self._disk.copy(self._config.nodes[primary])), True
+        try:
+            while not copy.done() and self._member.term == term:
+                await asyncio.wait([copy], timeout=POLL_S)
+            if copy.done():
+                copy.result()
+        finally:
+            self.copying = False
+            copy.cancel()
+            await asyncio.wait([copy])
+
+    async def _serve(self) -> bool:
+        """Runs Patroni until it ends, or, returning False, until this copy proves useless."""
+        try:
+            await self._disk.settle(self._bind, address.split(self._config.node)[1])
+        except ProgramFailed as error:
+            log.error("the database does not recover", reason=str(error))
+            await self._stop()
+            return False
+        while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        process = patroni.start(self._config, self._bind, self._disk.programs, self._disk)
+        useful = await self._watch(process)
+        await self._stop()
+        return useful
+
+    async def _watch(self, process: Process) -> bool:
+        moved_at, lsn = time.monotonic(), 0
+        while process.poll() is None and self._disk.exists and not self._disk.rewind_failed:
+            reading = self._member.reading
+            following = reading and (reading.timeline or reading.lsn != lsn)
+            if following or self._disk.rewinding or self._member.working_primary() is None:
+                moved_at, lsn = time.monotonic(), reading.lsn if reading else lsn
+            recovering = not reading and (self._disk.data / "postmaster.pid").exists()
+            if time.monotonic() - moved_at > (_RECOVERY_S if recovering else _STUCK_S):
+                log.warning("the database cannot follow the primary")
+                return False
+            await asyncio.sleep(POLL_S)
+        log.warning("restarting Patroni")
+        return True
+
+    async def _stop(self) -> None:
+        self._member.distrust_disk()
+        await self._disk.shut_down(sparing=self._etcd)

@@ -1,0 +1,186 @@
+"""A node's part in elections: watching the primary, voting, and taking office."""
+
+import asyncio
+import contextlib
+import time
+
+import structlog
+
+from enbanc.replica import election
+from enbanc.replica.config import NODES, StoreConfig, member_name
+from enbanc.replica.disk import Disk
+from enbanc.replica.election import EMPTY, Position, Term, Vote
+from enbanc.replica.etcd import Etcd, EtcdError, Record
+from enbanc.replica.probe import Probe, Reading
+from enbanc.replica.status import POLL_S, Peers, Role, Status
+
+_PROMOTION_S = 30.0
+_ESTRANGED_S = 10.0
+
+log = structlog.get_logger()
+
+
+class Estranged(Exception):
+    """This node's etcd member cannot reach a majority, although both other nodes answer."""
+
+
+class Member:
+    """It lasts as long as one etcd member, and so never across a restart that might have swapped the disk."""
+
+    def __init__(self, config: StoreConfig, disk: Disk, etcd: Etcd, peers: Peers) -> None:
+        self.term: Term | None = None
+        self.reading: Reading | None = None
+        self.empty = False
+        """Set by the keeper of the database while there is none, and none is on its way."""
+        self._config = config
+        self._disk = disk
+        self._etcd = etcd
+        self._peers = peers
+        self._proven = False
+        self._target: Position | None = None
+        self._vote: Vote | None = None
+        self._won = ""
+        self._promoting_until = 0.0
+        self._primary_seen_at = time.monotonic()
+
+    def status(self) -> Status:
+        term, reading = self.term, self.reading
+        return Status(
+            name=self._config.name,
+            role=self._role(),
+            position=reading.position if reading else EMPTY,
+            leads=term.id if term and self._leads() else "",
+            suspects=term.id if term and self._suspects() else "",
+            vote=self._vote,
+        )
+
+    def working_primary(self) -> int | None:
+        """Another node that says it is primary in the present term."""
+        for index, peer in self._peers.current().items():
+            if self.term and (peer.role, peer.leads) == ("primary", self.term.id):
+                return index
+        return None
+
+    def all_empty(self) -> bool:
+        return bool(self.term and election.all_empty(self.term, self._ballots()))
+
+    def distrust_disk(self) -> None:
+        self._proven, self._target, self._vote, self._won = False, None, None, ""
+        self._disk.permit.unlink(missing_ok=True)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for job in self._observe, self._follow_terms, self._qualify:
+                tasks.create_task(job())
+
+    async def _observe(self) -> None:
+        with contextlib.closing(self._probe(self._config.index)) as probe:
+            while True:
+                self.reading = await probe.read()
+                if self.reading and self.reading.primary:
+                    self._promoting_until = 0.0
+                await asyncio.sleep(POLL_S)
+
+    async def _follow_terms(self) -> None:
+        excused_at = time.monotonic()
+        while True:
+            self._note_primary()
+            try:
+                await self._act(await self._etcd.read())
+                excused_at = time.monotonic()
+            except EtcdError:
+                if len(self._peers.current()) < NODES - 1:
+                    excused_at = time.monotonic()
+                if time.monotonic() - excused_at > _ESTRANGED_S:
+                    raise Estranged from None
+            await asyncio.sleep(POLL_S)
+
+    async def _act(self, record: Record) -> None:
+        term = record.term
+        if term and term != self.term:
+            log.info("term", primary="none" if term.primary is None else member_name(term.primary))
+            self.term, self._target, self._primary_seen_at = term, None, time.monotonic()
+        if not (term and term.primary == self._config.index):
+            self._disk.permit.unlink(missing_ok=True)
+        self._note_primary()
+        if term is None or not record.agreed or self._deposed(term):
+            await self._etcd.call_recess(record)
+        elif self._vote and self._config.index in election.winners(term, self._ballots()):
+            reign = Term(f"{term.id}+{self._config.index}", False, self._config.index, self._vote.position[0])
+            self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
+            self._disk.permit.touch()
+            await self._etcd.begin(reign, record)
+
+    async def _qualify(self) -> None:
+        """Casts this node's vote in a recess, and otherwise checks that it has caught up."""
+        with contextlib.closing(self._probe(self._config.index)) as probe:
+            while True:
+                term = self.term
+                if term and term.in_recess:
+                    await self._cast(term, probe)
+                elif not self._proven:
+                    await self._prove()
+                await asyncio.sleep(POLL_S / 2)
+
+    async def _cast(self, recess: Term, probe: Probe) -> None:
+        if self.empty:
+            self._vote = Vote(recess.id, EMPTY, proven=False)
+        elif self._vote is None or self._vote.recess != recess.id:
+            if found := await probe.final_position(recess.id):
+                self._vote = Vote(recess.id, found[1], self._proven, found[0])
+                log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=self._proven)
+        elif election.rival_databases(recess, self._ballots()):
+            log.error("the store nodes hold different databases; empty the data_dir of the one that is wrong")
+            await asyncio.sleep(5)
+
+    async def _prove(self) -> None:
+        """Whatever this node acknowledged before it restarted, the primary has by now."""
+        if self._target is None and (primary := self.working_primary()) is not None:
+            with contextlib.closing(self._probe(primary)) as probe:
+                term, theirs = self.term, await probe.read()
+            if theirs and theirs.primary and term == self.term:
+                self._target = theirs.position
+        ours, target = self.reading, self._target
+        if ours and ours.primary and self._leads():
+            self._proven = True
+        elif ours and target and ours.timeline == target.timeline and ours.lsn >= target.lsn:
+            self._proven = True
+            log.info("caught up")
+
+    def _note_primary(self) -> None:
+        if self._leads():
+            self._primary_seen_at = time.monotonic()
+        elif self.term and self.term.primary is not None:
+            heard_at = self._peers.led_at(self.term.primary, self.term.id)
+            self._primary_seen_at = max(self._primary_seen_at, heard_at)
+
+    def _leads(self) -> bool:
+        working = (self.reading and self.reading.primary) or time.monotonic() < self._promoting_until
+        return bool(self.term and self.term.id == self._won and working)
+
+    def _suspects(self) -> bool:
+        self._note_primary()
+        silent = time.monotonic() - self._primary_seen_at > self._config.failover_after_s
+        return bool(self.term and not self.term.in_recess and silent)
+
+    def _deposed(self, term: Term) -> bool:
+        """It takes two, so that one node's bad link does not end a healthy reign."""
+        return self._suspects() and any(peer.suspects == term.id for peer in self._peers.current().values())
+
+    def _ballots(self) -> dict[int, Vote | None]:
+        theirs = {index: peer.vote for index, peer in self._peers.current().items()}
+        return theirs | {self._config.index: self._vote}
+
+    def _role(self) -> Role:
+        if self._leads():
+            return "primary" if self.reading and self.reading.primary else "promoting"
+        if self.term and self.term.in_recess:
+            return "voting"
+        return (
+            "standby"
+            if self._proven and self.reading and self.reading.timeline and not self.reading.primary
+            else "catching up"
+        )
+
+    def _probe(self, index: int) -> Probe:
+        return Probe(self._config.nodes[index], self._disk, self._config.failover_after_s)

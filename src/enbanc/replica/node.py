@@ -1,0 +1,120 @@
+"""A store node from start to stop."""
+
+import asyncio
+import contextlib
+import fcntl
+import secrets
+import socket
+from collections.abc import Callable
+from pathlib import Path
+
+import structlog
+from msgspec.structs import replace
+
+from enbanc.replica.config import NODES, Port, StoreConfig
+from enbanc.replica.disk import Disk
+from enbanc.replica.etcd import Etcd, EtcdError
+from enbanc.replica.keeper import Keeper
+from enbanc.replica.member import Estranged, Member
+from enbanc.replica.programs import Process, ProgramFailed
+from enbanc.replica.status import POLL_S, Peers, Status, https, publishing
+from enbanc.store import StoreError
+from enbanc.wire import address
+
+log = structlog.get_logger()
+
+
+async def run(config: StoreConfig, stop: asyncio.Event) -> None:
+    folder, identity = Path(config.data_dir).absolute(), Path(config.identity).absolute()
+    host, port = address.split(config.node)
+    async with contextlib.AsyncExitStack() as stack:
+        client = await stack.enter_async_context(https(identity, config.failover_after_s / 2))
+        try:
+            bind = config.bind or str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0])
+            folder.mkdir(parents=True, exist_ok=True)
+            fcntl.flock(stack.enter_context((folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            others = {index: node for index, node in enumerate(config.nodes) if index != config.index}
+            peers = Peers(client, others, config.failover_after_s)
+            node = Node(config, bind, Disk(folder), Etcd(config, bind, client), peers)
+            await stack.enter_async_context(publishing(node.status, bind, port + Port.STATUS, identity))
+        except BlockingIOError:
+            raise StoreError(f"another store node is using {folder}") from None
+        except OSError as error:
+            raise StoreError(f"cannot start as {config.node} in {folder}: {error}") from None
+        async with asyncio.TaskGroup() as tasks:
+            running = [tasks.create_task(peers.poll()), tasks.create_task(node.run(identity))]
+            await stop.wait()
+            for task in running:
+                task.cancel()
+
+
+class Node:
+    def __init__(self, config: StoreConfig, bind: str, disk: Disk, etcd: Etcd, peers: Peers) -> None:
+        self._config = config
+        self._bind = bind
+        self._disk = disk
+        self._etcd = etcd
+        self._peers = peers
+        self._seat = Status(name=config.name)
+        self._serving: Callable[[], Status] | None = None
+
+    def status(self) -> Status:
+        return replace(self._serving(), founders=self._seat.founders) if self._serving else self._seat
+
+    async def run(self, identity: Path) -> None:
+        """Whatever goes wrong with etcd, the cure is to start afresh."""
+        reaping = asyncio.create_task(self._reap())
+        try:
+            while True:
+                try:
+                    self._disk.prepare(identity)
+                    await self._serve(await self._join())
+                except* (Estranged, ProgramFailed, OSError) as failure:
+                    log.warning("starting afresh", reason=repr(failure.exceptions[0]))
+                finally:
+                    self._seat, self._serving = Status(name=self._config.name), None
+                    await self._disk.shut_down()
+                await asyncio.sleep(1)
+        finally:
+            reaping.cancel()
+
+    async def _join(self) -> Process:
+        """Takes a seat in the running etcd cluster or, if all three nodes are waiting, founds a new one."""
+        log.info("waiting for both other store nodes")
+        self._seat = Status(name=self._config.name, role="waiting", ticket=secrets.token_hex(8))
+        while (founders := await self._find_seat()) is None:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        self._seat = Status(name=self._config.name, founders=founders)
+        return self._etcd.start(self._disk.programs, self._disk, founders)
+
+    async def _find_seat(self) -> tuple[str, ...] | None:
+        peers = self._peers.current()
+        for peer in peers.values():
+            if self._seat.ticket in peer.founders:
+                return peer.founders
+        tickets = [status.ticket for _, status in sorted((peers | {self._config.index: self._seat}).items())]
+        if len(tickets) == NODES and all(tickets):
+            return tuple(tickets)
+        if len(peers) == NODES - 1 and not any(peer.ticket for peer in peers.values()):
+            with contextlib.suppress(EtcdError):
+                await self._etcd.take_seat(through=min(peers))
+                return ()
+        return None
+
+    async def _serve(self, etcd: Process) -> None:
+        member = Member(self._config, self._disk, self._etcd, self._peers)
+        keeper = Keeper(self._config, self._bind, self._disk, member, etcd)
+        self._serving = lambda: (
+            replace(member.status(), role="copying") if keeper.copying else member.status()
+        )
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(member.run())
+            tasks.create_task(keeper.run())
+            while etcd.poll() is None:  # noqa: ASYNC110
+                await asyncio.sleep(POLL_S)
+            raise ProgramFailed(f"etcd ended with status {etcd.returncode}")
+
+    async def _reap(self) -> None:
+        while True:
+            self._disk.programs.reap()
+            await asyncio.sleep(POLL_S / 2)

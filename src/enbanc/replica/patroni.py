@@ -1,0 +1,119 @@
+"""Patroni's configuration. It starts, promotes, demotes and rewinds PostgreSQL, but never picks a primary."""
+
+import json
+import shlex
+import sys
+
+from enbanc.replica.config import NODES, Port, StoreConfig, endpoint, member_name
+from enbanc.replica.disk import LIMITS, Disk
+from enbanc.replica.programs import Process, Programs
+
+KEYS = "/enbanc/store"
+RECESS = "recess"
+"""The member that holds the leader key between primaries."""
+
+SHARED_SETTINGS = {
+    "loop_wait": 1,
+    "retry_timeout": 3,
+    "ttl": 3600,  # terms end by election, not by a lease
+    "primary_start_timeout": 0,
+    "postgresql": {
+        "use_pg_rewind": True,
+        "use_slots": False,
+        "parameters": LIMITS | {"wal_keep_size": "1GB"},
+    },
+}
+
+_ACCESS = [
+    "hostssl enbanc enbanc all cert clientname=DN map=enbanc",
+    "hostssl all,replication postgres all cert clientname=DN map=enbanc",
+]
+_ROLES = [
+    'enbanc "/(^|,)O=(coordinator|gateway|store)(,|$)" enbanc',
+    'enbanc "/(^|,)O=store(,|$)" postgres',
+]
+
+
+def recess_socket(recess: str) -> str:
+    return f"/enbanc-recess-{recess}"
+
+
+def recess_member(recess: str) -> dict[str, object]:
+    """A leader that does not exist. A standby that follows it shows which recess it has joined."""
+    return {"conn_url": "postgres://recess", "conn_kwargs": {"host": recess_socket(recess), "port": 1}}
+
+
+def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Process:
+    authority, certificate, key = (str(disk.identity / name) for name in ("ca.pem", "cert.pem", "key.pem"))
+    login = {
+        "username": "postgres",
+        "sslmode": "verify-ca",
+        "sslrootcert": authority,
+        "sslcert": certificate,
+        "sslkey": key,
+    }
+    settings = {
+        "namespace": KEYS.rpartition("/")[0],
+        "scope": KEYS.rpartition("/")[2],
+        "name": config.name,
+        "log": {"level": "WARNING", "traceback_level": "DEBUG"},
+        "tags": {"nofailover": True},
+        "watchdog": {"mode": "off"},
+        "restapi": {
+            "listen": endpoint(config.node, Port.PATRONI, "127.0.0.1"),
+            "connect_address": endpoint(config.node, Port.PATRONI, "127.0.0.1"),
+            "cafile": authority,
+            "certfile": certificate,
+            "keyfile": key,
+            "verify_client": "required",
+        },
+        "etcd3": {
+            "hosts": [endpoint(config.node, Port.ETCD)],
+            "use_proxies": True,  # only this node's member, whose view never goes backwards
+            "protocol": "https",
+            "cacert": authority,
+            "cert": certificate,
+            "key": key,
+        },
+        "postgresql": {
+            "listen": endpoint(config.node, Port.POSTGRES, bind),
+            "connect_address": config.node,
+            "data_dir": str(disk.data),
+            "bin_dir": str(programs.postgres),
+            "bin_name": {"pg_rewind": str(disk.careful_rewind)},
+            "pgpass": str(disk.run / "pgpass"),
+            "authentication": {"superuser": login, "replication": login},
+            "pre_promote": shlex.join(["rm", str(disk.permit)]),
+            "pg_hba": _ACCESS,
+            "pg_ident": _ROLES,
+            "parameters": _parameters(config)
+            | {"ssl": "on", "ssl_ca_file": authority, "ssl_cert_file": certificate, "ssl_key_file": key},
+        },
+    }
+    file = disk.write("patroni.yaml", json.dumps(settings, indent=2, ensure_ascii=False))
+    return programs.start(sys.executable, "-m", "patroni", file)
+
+
+def _parameters(config: StoreConfig) -> dict[str, str | int]:
+    names = ", ".join(f'"{member_name(index)}"' for index in range(NODES))
+    return {
+        # Never changed, so that no moment exists in which one disk is enough.
+        "synchronous_standby_names": f"ANY 1 ({names})",
+        "wal_retrieve_retry_interval": "100ms",
+        "wal_sender_timeout": "10s",
+        "wal_receiver_timeout": "5s",
+        "tcp_user_timeout": "3s",
+        "tcp_keepalives_idle": 5,
+        "tcp_keepalives_interval": 1,
+        "deadlock_timeout": "100ms",
+        "shared_buffers": f"{config.cache_mb}MB",
+        "max_wal_size": "1GB",
+        "autovacuum_naptime": "10s",
+        "unix_socket_directories": "",
+        "dynamic_shared_memory_type": "mmap",
+        "ssl_min_protocol_version": "TLSv1.3",
+        "log_checkpoints": "off",
+        # The detail of an error and the text of its statement can quote a prompt.
+        "log_error_verbosity": "terse",
+        "log_min_error_statement": "panic",
+    }

@@ -1,0 +1,86 @@
+"""Looking into a running PostgreSQL."""
+
+import asyncio
+from typing import NamedTuple
+
+from enbanc.replica.disk import Disk
+from enbanc.replica.election import Position
+from enbanc.replica.patroni import recess_socket
+from enbanc.replica.programs import ProgramFailed
+from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glance
+
+_REPLAY_RETRY_S = 0.15
+"""Longer than `wal_retrieve_retry_interval`."""
+_QUESTION = f"""
+    SELECT NOT standby,
+        CASE WHEN standby THEN coalesce((SELECT received_tli FROM pg_stat_wal_receiver
+                                         WHERE status = 'streaming'), 0) ELSE {TIMELINE} END,
+        ((CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END) - '0/0')::bigint,
+        coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint,
+        current_setting('primary_conninfo'),
+        EXISTS (SELECT FROM pg_stat_activity
+                WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval')
+    FROM pg_is_in_recovery() AS standby
+"""
+
+
+class Reading(NamedTuple):
+    primary: bool
+    timeline: int
+    """That it is writing or receiving, or else 0."""
+    lsn: int
+    """How far it has written or replayed."""
+    received: int
+    source: str
+    idle: bool
+    """Whether replay is waiting for a source to come back."""
+
+    @property
+    def position(self) -> Position:
+        return Position(self.timeline, self.lsn)
+
+    def at_rest_in(self, recess: str) -> bool:
+        return not (self.primary or self.timeline) and self.idle and recess_socket(recess) in self.source
+
+
+class Probe:
+    def __init__(self, node: str, disk: Disk, timeout_s: float) -> None:
+        self._node = node
+        self._disk = disk
+        self._timeout_s = timeout_s
+        self._connection: Connection = None
+
+    async def read(self) -> Reading | None:
+        try:
+            self._connection = self._connection or await dial(self._node, self._disk.identity, "postgres")
+            return Reading(*await glance(self._connection, _QUESTION, self._timeout_s))
+        except LOST:
+            self.close()
+            return None
+
+    async def final_position(self, recess: str) -> tuple[str, Position] | None:
+        """The database's identifier and the end of its log, if that can no longer grow in this recess.
+
+        Replay also pauses once when its source goes, before it turns to what is left on the disk.
+        So it must be seen at the same place on both sides of one such pause.
+        """
+        before = await self.read()
+        if not (before and before.at_rest_in(recess)):
+            return None
+        await asyncio.sleep(_REPLAY_RETRY_S)
+        programs, login = self._disk.programs, f"{self._disk.login(self._node)} replication=true"
+        try:
+            answer = await programs.run(programs.postgres / "psql", "-XAtw", "-c", "IDENTIFY_SYSTEM", login)
+        except ProgramFailed:
+            return None
+        system, timeline, end, _ = answer.splitlines()[-1].split("|")
+        high, low = (int(half, 16) for half in end.split("/"))
+        position, after = Position(int(timeline), high << 32 | low), await self.read()
+        if after and after.at_rest_in(recess) and after.lsn == before.lsn and after.received <= position.lsn:
+            return system, position
+        return None
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.terminate()
+            self._connection = None

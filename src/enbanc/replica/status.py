@@ -1,0 +1,101 @@
+"""What each store node tells the others, and anyone else with a certificate."""
+
+import asyncio
+import contextlib
+import ssl
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from enbanc.replica.config import Port, endpoint
+from enbanc.replica.election import EMPTY, Position, Vote
+from enbanc.store.postgres.servers import tls
+
+POLL_S = 0.1
+
+Role = Literal["starting", "waiting", "copying", "catching up", "standby", "voting", "promoting", "primary"]
+
+
+class Status(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    role: Role = "starting"
+    position: Position = EMPTY
+    ticket: str = ""
+    """New each time the node starts to wait for a place in etcd."""
+    founders: tuple[str, ...] = ()
+    """All three tickets, if the node has helped to found an etcd cluster with this one."""
+    leads: str = ""
+    """The term in which it is a working primary."""
+    suspects: str = ""
+    """The term whose primary it has stopped hearing from."""
+    vote: Vote | None = None
+
+
+def https(identity: Path, timeout_s: float) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(ssl=tls(identity))
+    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(timeout_s))
+
+
+async def survey(nodes: Sequence[str], identity: Path) -> list[Status | None]:
+    """Each node's status, or None if it does not answer."""
+    async with https(identity, 2) as client:
+        return await asyncio.gather(*(_ask(client, node) for node in nodes))
+
+
+class Peers:
+    """The latest word from each of the other nodes."""
+
+    def __init__(self, client: aiohttp.ClientSession, nodes: dict[int, str], stale_after_s: float) -> None:
+        self._client = client
+        self._nodes = nodes
+        self._stale_after_s = stale_after_s
+        self._heard: dict[int, tuple[float, Status]] = {}
+
+    def current(self) -> dict[int, Status]:
+        oldest = time.monotonic() - self._stale_after_s
+        return {index: status for index, (at, status) in self._heard.items() if at > oldest}
+
+    def led_at(self, index: int, term: str) -> float:
+        """When the node was last heard, if it then led the term."""
+        at, status = self._heard.get(index, (0.0, None))
+        return at if status and status.leads == term else 0.0
+
+    async def poll(self) -> None:
+        await asyncio.gather(*map(self._poll, self._nodes))
+
+    async def _poll(self, index: int) -> None:
+        while True:
+            if status := await _ask(self._client, self._nodes[index]):
+                self._heard[index] = time.monotonic(), status
+            else:
+                self._heard.pop(index, None)
+            await asyncio.sleep(POLL_S)
+
+
+@contextlib.asynccontextmanager
+async def publishing(
+    status: Callable[[], Status], host: str, port: int, identity: Path
+) -> AsyncIterator[None]:
+    async def answer(_: web.BaseRequest) -> web.Response:
+        return web.Response(body=msgspec.json.encode(status()), content_type="application/json")
+
+    runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host, port, ssl_context=tls(identity, ssl.Purpose.CLIENT_AUTH)).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+async def _ask(client: aiohttp.ClientSession, node: str) -> Status | None:
+    try:
+        async with client.get(f"https://{endpoint(node, Port.STATUS)}/") as response:
+            return msgspec.json.decode(await response.read(), type=Status)
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+        return None

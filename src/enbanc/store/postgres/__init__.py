@@ -1,0 +1,1 @@
+"""The store on three machines, as its clients see it."""

@@ -1,0 +1,138 @@
+"""The address of a replicated store, and finding its primary."""
+
+import asyncio
+import socket
+import ssl
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import parse_qs, quote
+
+import asyncpg
+
+from enbanc.store.errors import StoreError
+from enbanc.wire import address
+
+Connection = Any
+"""asyncpg has no type annotations."""
+
+LOST = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
+"""Everything that talking to a server can raise."""
+TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
+"""SQL for a primary's timeline, which every promotion raises."""
+
+_POLL_S = 0.1
+_CONNECT_S = 3.0
+_SILENCE_S = 3
+_SETTINGS = {
+    "application_name": "enbanc",
+    "synchronous_commit": "on",
+    "statement_timeout": "0",
+    # Every statement is a look-up by key. Plans must stay so when a table grows after being analysed.
+    "enable_seqscan": "off",
+    "jit": "off",
+}
+
+
+def postgres_address(nodes: Sequence[str], identity: Path) -> str:
+    return f"postgres://{','.join(nodes)}?identity={quote(str(identity))}"
+
+
+def parse_address(text: str) -> tuple[list[str], Path]:
+    """The nodes, and the folder of the caller's own certificate."""
+    nodes, _, query = text.partition("://")[2].partition("?")
+    try:
+        for node in nodes.split(","):
+            address.split(node)
+        [identity] = parse_qs(query.replace("+", "%2B"))["identity"]
+    except (ValueError, KeyError):
+        raise StoreError(
+            "write a replicated store's address as postgres://host:port,host:port,host:port?identity=FOLDER"
+        ) from None
+    return nodes.split(","), Path(identity)
+
+
+def tls(identity: Path, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
+    """Both ends must hold a certificate from the consortium's authority."""
+    try:
+        context = ssl.create_default_context(purpose, cafile=identity / "ca.pem")
+        context.load_cert_chain(identity / "cert.pem", identity / "key.pem")
+    except OSError as error:
+        raise StoreError(f"{identity} must hold key.pem, cert.pem and ca.pem: {error}") from None
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+async def dial(node: str, identity: Path, user: str = "enbanc") -> Connection:
+    host, port = address.split(node)
+    connection = await asyncpg.connect(
+        host=host,
+        port=port,
+        user=user,
+        password="",
+        database=user,
+        ssl=tls(identity),
+        timeout=_CONNECT_S,
+        server_settings=_SETTINGS,
+    )
+    if sys.platform == "linux":
+        link = connection._transport.get_extra_info("socket")
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SILENCE_S * 1000)
+    return connection
+
+
+async def glance(connection: Connection, sql: str, seconds: float) -> Any:
+    """One row, or a dropped connection if it takes too long."""
+    deadline = asyncio.get_running_loop().call_later(seconds, connection.terminate)
+    try:
+        return await connection.fetchrow(sql)
+    finally:
+        deadline.cancel()
+
+
+class Primary(NamedTuple):
+    node: str
+    timeline: int
+
+
+class Servers:
+    def __init__(self, nodes: Sequence[str], identity: Path) -> None:
+        tls(identity)
+        self.identity = identity
+        self._troubles = dict.fromkeys(nodes, "no answer yet")
+
+    def report(self) -> str:
+        return "; ".join(f"{node}: {trouble}" for node, trouble in self._troubles.items())
+
+    async def find_primary(self, newer_than: int = 0) -> Primary:
+        """Asks all nodes at once, for as long as it takes, so that a frozen one delays nothing."""
+        searches = [asyncio.create_task(self._await_primary(node, newer_than)) for node in self._troubles]
+        try:
+            found, _ = await asyncio.wait(searches, return_when=asyncio.FIRST_COMPLETED)
+            return found.pop().result()
+        finally:
+            for search in searches:
+                search.cancel()
+
+    async def _await_primary(self, node: str, newer_than: int) -> Primary:
+        question = f"SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE {TIMELINE} END"
+        while True:
+            connection = None
+            try:
+                connection = await dial(node, self.identity)
+                while True:
+                    [timeline] = await glance(connection, question, _CONNECT_S)
+                    self._troubles[node] = "the primary" if timeline else "a standby"
+                    if timeline > newer_than:
+                        return Primary(node, timeline)
+                    await asyncio.sleep(_POLL_S)
+            except (*LOST, StoreError) as error:
+                self._troubles[node] = str(error) or "no answer"
+            finally:
+                if connection:
+                    connection.terminate()
+            await asyncio.sleep(2 * _POLL_S)
