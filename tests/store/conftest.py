@@ -1,15 +1,35 @@
-from collections.abc import AsyncIterator
+import asyncio
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
 
+from enbanc.replica.programs import require_programs
 from enbanc.store import Store, open_store
+from tests.replica.trio import Trio
 from tests.store.samples import ROSTER
 
 
-@pytest.fixture
-def address(tmp_path: Path) -> str:
-    return f"sqlite://{tmp_path}/store.db"
+@pytest.fixture(scope="package")
+def replicated(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trio]:
+    require_programs()
+    trio = Trio(tmp_path_factory.mktemp("store"))
+    try:
+        trio.start()
+        asyncio.run(trio.healthy())
+        yield trio
+    finally:
+        trio.close()
+
+
+@pytest.fixture(params=["sqlite", pytest.param("postgres", marks=pytest.mark.heavy)])
+def address(request: pytest.FixtureRequest, tmp_path: Path) -> str:
+    """An empty store of each kind."""
+    if request.param == "sqlite":
+        return f"sqlite://{tmp_path}/store.db"
+    trio: Trio = request.getfixturevalue("replicated")
+    asyncio.run(trio.drop_tables())
+    return trio.address
 
 
 @pytest.fixture

@@ -21,7 +21,7 @@ async def test_a_session_reads_back_as_it_was_given(store: Store, address: str) 
 
 
 async def test_an_unknown_session_is_none_everywhere(store: Store) -> None:
-    assert await store.sessions.get("nope") is None
+    assert await store.sessions.get("no\0pe") is None
     assert await store.sessions.read("nope") is None
     assert await store.sessions.cancel("nope") is None
     assert await store.sessions.provenance("nope") == []
@@ -76,6 +76,12 @@ async def test_search_takes_every_word_literally_in_any_case(store: Store) -> No
         assert [session.id for session in found] == [session.id for session in expected], search
     assert [session.id for session in await store.sessions.history("ann", matter="Bank")] == [loan.id]
     assert await store.sessions.matters("ann") == ["Bank", "Énergie"]
+
+
+async def test_open_sessions_are_counted_by_user(store: Store) -> None:
+    sessions = [await create(store, user=user) for user in ("ann", "ann", "bob", "cy")]
+    await store.sessions.cancel(sessions[-1].id)
+    assert await store.sessions.open_by_user() == {"ann": 2, "bob": 1}
 
 
 async def test_cancelling_keeps_the_committed_tokens(store: Store) -> None:

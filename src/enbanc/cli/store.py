@@ -31,7 +31,7 @@ def _reporting() -> Iterator[None]:
         raise typer.Exit(1) from None
 
 
-@app.command()
+@app.command("node")
 @configured(StoreConfig)
 def node(config: StoreConfig) -> None:
     """Run one of the three nodes of the replicated store: PostgreSQL, Patroni and etcd."""

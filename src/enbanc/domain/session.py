@@ -23,6 +23,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """The user's own label."""
     parent: str | None = None
     """The session that this one continues or retries."""
+    clause_start: int = 0
+    """How many characters of the prompt are precedent. The clause's own words follow them."""
 
 
 class Session(NewSession, frozen=True, kw_only=True):

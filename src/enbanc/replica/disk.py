@@ -51,7 +51,7 @@ class Disk:
         shutil.rmtree(self.run, ignore_errors=True)
         shutil.rmtree(self._incoming, ignore_errors=True)
         self.identity.mkdir(parents=True)
-        for name in "ca.pem", "cert.pem", "key.pem":
+        for name in "ca.pem", "cert.pem", "key.pem", "crl.pem":
             Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
         rewind, marker, failed = (
             shlex.quote(str(path))

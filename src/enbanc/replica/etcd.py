@@ -83,8 +83,9 @@ class Etcd:
                 f"{side}trusted_ca_file": str(disk.identity / "ca.pem"),
                 f"{side}client_cert_auth": "true",
             }
-        environment = {f"ETCD_{key.upper()}": value for key, value in settings.items()}
-        return programs.start(programs.etcd, env=environment | {"GOMAXPROCS": "2"})
+        settings["client_crl_file"] = settings["peer_crl_file"] = str(disk.identity / "crl.pem")
+        flags = (f"--{key.replace('_', '-')}={value}" for key, value in settings.items())
+        return programs.start(programs.etcd, *flags, env={"GOMAXPROCS": "2"})
 
     async def read(self) -> Record:
         """The present term, confirmed by a majority."""

@@ -25,7 +25,7 @@ log = structlog.get_logger()
 
 
 async def run(config: StoreConfig, stop: asyncio.Event) -> None:
-    folder, identity = Path(config.data_dir).absolute(), Path(config.identity).absolute()
+    folder, identity = Path.cwd() / config.data_dir, Path.cwd() / config.identity
     host, port = address.split(config.node)
     async with contextlib.AsyncExitStack() as stack:
         client = await stack.enter_async_context(https(identity, config.failover_after_s / 2))

@@ -87,7 +87,8 @@ def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Pro
             "pg_hba": _ACCESS,
             "pg_ident": _ROLES,
             "parameters": _parameters(config)
-            | {"ssl": "on", "ssl_ca_file": authority, "ssl_cert_file": certificate, "ssl_key_file": key},
+            | {"ssl": "on", "ssl_ca_file": authority, "ssl_cert_file": certificate, "ssl_key_file": key}
+            | {"ssl_crl_file": str(disk.identity / "crl.pem")},
         },
     }
     file = disk.write("patroni.yaml", json.dumps(settings, indent=2, ensure_ascii=False))

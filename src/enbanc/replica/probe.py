@@ -15,7 +15,8 @@ _QUESTION = f"""
     SELECT NOT standby,
         CASE WHEN standby THEN coalesce((SELECT received_tli FROM pg_stat_wal_receiver
                                          WHERE status = 'streaming'), 0) ELSE {TIMELINE} END,
-        ((CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END) - '0/0')::bigint,
+        (CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END
+            - '0/0')::bigint,
         coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint,
         current_setting('primary_conninfo'),
         EXISTS (SELECT FROM pg_stat_activity

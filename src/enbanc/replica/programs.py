@@ -103,7 +103,7 @@ class Programs:
 
     async def run(self, *command: str | Path) -> str:
         """The program's output. Cancelling this kills it."""
-        with open(os.memfd_create("output"), "rb") as output:
+        with os.fdopen(os.memfd_create("output"), "rb") as output:
             process = self.start(*command, output=output.fileno())
             try:
                 while process.poll() is None:  # noqa: ASYNC110
@@ -148,11 +148,12 @@ class Programs:
             [*plain, f"--inh-caps=+{cap}", f"--ambient-caps=+{cap}", "--securebits=+no_setuid_fixup"]
             for cap in ("dac_read_search", "dac_override")
         ]
-        needed = [self._folder, self.postgres, self.etcd]
+        needed = map(str, [self._folder.parent, self.postgres, self.etcd])
         trial = [sys.executable, "-c", "import os, sys, patroni; [*map(os.stat, sys.argv[1:])]", *needed]
         for prefix in choices:
             with contextlib.suppress(OSError, subprocess.CalledProcessError):
-                subprocess.run([*prefix, *trial], capture_output=True, check=True)
+                # Through env, because setpriv itself can still execute whatever root can.
+                subprocess.run([*prefix, "env", *trial], capture_output=True, check=True)
                 return prefix
         raise StoreError(
             f"cannot run PostgreSQL as {user.pw_name}: start this node as a user other than root"

@@ -75,6 +75,14 @@ class Sessions:
         )
         return {session: (count, finish_reason) for session, count, finish_reason in rows}
 
+    async def open_by_user(self) -> dict[str, int]:
+        """How many open sessions each user has."""
+        rows = await self._database.read(
+            """SELECT (SELECT user_id FROM sessions WHERE number = live.number), count(*)
+               FROM live GROUP BY 1"""
+        )
+        return {row[0]: row[1] for row in rows}
+
     async def read(self, session: str, after: int = 0) -> Transcript | None:
         """The session and its committed tokens from position `after` on."""
         return next(iter(await self.read_many([session], after)), None)

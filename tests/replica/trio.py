@@ -1,0 +1,126 @@
+"""Three real store nodes on loopback, and the things that can happen to them."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+
+from enbanc.lab.ports import Ports
+from enbanc.replica.config import NODES, PORTS, StoreConfig, member_name
+from enbanc.replica.status import survey
+from enbanc.store import Store
+from enbanc.store.opening import connect
+from enbanc.store.postgres.servers import postgres_address
+from enbanc.wire.authority import Authority
+from enbanc.wire.credentials import Role
+
+HOST = "127.0.0.1"
+
+
+class Trio:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self._ports = Ports()
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.nodes = [f"{HOST}:{self._reserve()}" for _ in range(NODES)]
+        self.authority = Authority.create(root / "authority")
+        self.identity = self.issue(Role.COORDINATOR, "coordinator-0")
+        self.address = postgres_address(self.nodes, self.identity)
+        for index in range(NODES):
+            identity = self.issue(Role.STORE, member_name(index))
+            config = StoreConfig(
+                nodes=self.nodes,
+                index=index,
+                data_dir=str(self.folder(index)),
+                identity=str(identity),
+                cache_mb=64,
+            )
+            (root / f"{index}.toml").write_text(config.toml())
+
+    def issue(self, role: Role, name: str) -> Path:
+        return self.authority.issue(role, name, self.root / "identities" / name, hosts=[HOST])
+
+    def folder(self, index: int) -> Path:
+        return self.root / f"node {index}"
+
+    def logs(self) -> str:
+        return "".join(log.read_text(errors="replace") for log in sorted(self.root.glob("*.log")))
+
+    def start(self, *indexes: int) -> None:
+        for index in indexes or range(NODES):
+            command = sys.executable, "-m", "enbanc", "store", "node", "--config", self.root / f"{index}.toml"
+            with (self.root / f"{index}.log").open("ab") as log:
+                self._processes[index] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def tree(self, index: int) -> list[psutil.Process]:
+        node = psutil.Process(self._processes[index].pid)
+        return [node, *node.children(recursive=True)]
+
+    def signal(self, index: int, number: int) -> None:
+        for _ in range(2):  # the second pass catches what was forked during the first
+            for process in self.tree(index):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+
+    def kill(self, *indexes: int) -> None:
+        indexes = indexes or tuple(self._processes)
+        for index in indexes:
+            self.signal(index, signal.SIGSTOP)
+        for index in indexes:
+            tree = self.tree(index)
+            for process in reversed(tree):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+            self._processes.pop(index).wait()
+            psutil.wait_procs(tree[1:], timeout=5)
+
+    def stop(self) -> None:
+        for index, process in self._processes.items():
+            self.signal(index, signal.SIGCONT)
+            process.terminate()
+        while self._processes:
+            self._processes.popitem()[1].wait(60)
+
+    def close(self) -> None:
+        self.stop()
+        self._ports.close()
+        for folder in [*self.root.glob("node *"), *self.root.glob("old *")]:
+            shutil.rmtree(folder)
+
+    def snapshot(self, index: int) -> None:
+        """Copies the node's disk as a power cut would leave it."""
+        self.signal(index, signal.SIGSTOP)
+        shutil.copytree(self.folder(index), self.root / f"old {index}", ignore=shutil.ignore_patterns("etcd"))
+        self.signal(index, signal.SIGCONT)
+
+    def swap_disk(self, index: int, disk: str) -> None:
+        if disk != "same":
+            shutil.rmtree(self.folder(index))
+        if disk == "old":
+            (self.root / f"old {index}").rename(self.folder(index))
+
+    async def drop_tables(self) -> None:
+        async with Store(connect(self.address)) as store:
+            await store.database.define(["DROP SCHEMA enbanc CASCADE"])
+
+    async def roles(self) -> list[str | None]:
+        return [status and status.role for status in await survey(self.nodes, self.identity)]
+
+    async def healthy(self) -> tuple[int, int, int]:
+        """Waits for a primary and two standbys that have caught up, and returns them in that order."""
+        async with asyncio.timeout(120):
+            while sorted(map(str, roles := await self.roles())) != ["primary", "standby", "standby"]:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+        return tuple(sorted(range(NODES), key=roles.__getitem__))
+
+    def _reserve(self) -> int:
+        while True:
+            first = random.SystemRandom().randrange(17000, 32000)
+            with contextlib.suppress(OSError):
+                return min(self._ports.reserve(first + offset) for offset in range(PORTS))
