@@ -1,0 +1,1 @@
+"""What compression costs and what it changes, measured on the real engine and scorers."""
