@@ -1,0 +1,189 @@
+"""The compatible routes, through the real `openai` package."""
+
+import asyncio
+from collections.abc import AsyncIterator
+
+import openai
+import pytest
+
+from enbanc.wire.feed import Cancel
+from tests.gateway.rig import Rig, until
+
+CHAT = {"model": "enbanc", "messages": [{"role": "user", "content": "The Licensee"}]}
+COMPLETION = {"model": "enbanc", "prompt": "The Licensee"}
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+
+
+@pytest.fixture
+async def client(rig: Rig) -> AsyncIterator[openai.AsyncOpenAI]:
+    async with openai.AsyncOpenAI(base_url=f"{rig.url}/v1", api_key=rig.user.key) as client:
+        yield client
+
+
+async def test_a_completion_is_a_session(rig: Rig, client: openai.AsyncOpenAI) -> None:
+    asking = asyncio.create_task(client.completions.create(**COMPLETION, stop=["."], seed=5))
+    session = await rig.puppet.next_session()
+    await rig.puppet.commit(session, rig.spell("shall pay. More"))
+    answer = await asking
+    assert (answer.id, answer.object, answer.seed) == (session, "text_completion", 5)
+    assert [(choice.text, choice.finish_reason) for choice in answer.choices] == [(" shall pay", "stop")]
+    shown = await rig.user.get(f"/v1/sessions/{session}")
+    assert (answer.usage.prompt_tokens, answer.usage.completion_tokens) == (shown["prompt_tokens"], 3)
+
+
+async def test_chat_messages_become_one_text_and_replies_can_be_sent_back(
+    rig: Rig, client: openai.AsyncOpenAI
+) -> None:
+    parts = [{"type": "text", "text": "The "}, {"type": "text", "text": "Licensee"}]
+    messages = [{"role": "system", "content": "A precedent."}, {"role": "user", "content": parts}]
+    for prompt in ("A precedent.\n\nThe Licensee", "A precedent.\n\nThe Licensee shall\n\nMoreover"):
+        asking = asyncio.create_task(
+            client.chat.completions.create(model="enbanc", messages=messages, max_completion_tokens=1)
+        )
+        session = await rig.puppet.next_session()
+        await rig.puppet.commit(session, rig.spell("shall pay"))
+        (choice,) = (await asking).choices
+        assert (choice.message.role, choice.message.content, choice.finish_reason) == (
+            "assistant",
+            " shall",
+            "length",
+        )
+        assert (await rig.user.get(f"/v1/sessions/{session}"))["prompt"] == prompt
+        messages += [choice.message.model_dump(), {"role": "user", "content": "Moreover"}]
+
+
+async def test_a_stream_survives_a_pause_and_a_coordinator_crash(
+    rig: Rig, client: openai.AsyncOpenAI
+) -> None:
+    tokens = rig.spell("§ 4.2 “Énergie” 株式会社 🙂 🧬")
+    async with client.chat.completions.stream(**CHAT, max_tokens=len(tokens)) as stream:
+        session = await rig.puppet.next_session()
+        await rig.puppet.commit(session, tokens[:3])
+        rig.puppet.report(["firm-01"])
+        await asyncio.sleep(1.2)  # for heartbeats
+        await rig.puppet.commit(session, tokens[3:-2], announce=False)
+        rig.puppet.crash()
+        await rig.puppet.start()
+        await rig.puppet.commit(session, tokens[-2:])
+        with pytest.raises(openai.LengthFinishReasonError) as caught:
+            await stream.get_final_completion()
+    assert caught.value.completion.choices[0].message.content == " § 4.2 “Énergie” 株式会社 🙂 🧬"
+
+
+async def test_a_paused_stream_has_heartbeats_but_no_ids_or_named_events(rig: Rig) -> None:
+    async with rig.user.request(
+        "POST", "/v1/completions", json={**COMPLETION, "stream": True, "max_tokens": 2}
+    ) as response:
+        assert response.headers["X-Accel-Buffering"] == "no"
+        session = await rig.puppet.next_session()
+        await rig.puppet.commit(session, [500])
+        rig.puppet.report(["firm-01"])
+        text = await response.content.readuntil(b": waiting\n\n")
+        await rig.puppet.commit(session, [501])
+        text += await response.read()
+    assert {line.partition(b":")[0] for line in text.splitlines()} == {b"data", b""}
+    assert text.endswith(b"data: [DONE]\n\n")
+
+
+@pytest.mark.parametrize(
+    ("options", "counts"),
+    [
+        (None, [None, None]),
+        ({"include_usage": True}, [None, None, 2]),
+        ({"include_usage": True, "continuous_usage_stats": True}, [2, 2, 2]),
+    ],
+)
+async def test_usage_comes_only_when_asked_and_counts_committed_tokens(
+    rig: Rig, client: openai.AsyncOpenAI, options: dict | None, counts: list
+) -> None:
+    stream = await client.completions.create(**COMPLETION, stream=True, max_tokens=2, stream_options=options)
+    await rig.puppet.commit(await rig.puppet.next_session(), [500, 501, 502, 503])
+    chunks = [chunk async for chunk in stream]
+    assert [chunk.usage and chunk.usage.completion_tokens for chunk in chunks] == counts
+    assert [len(chunk.choices) for chunk in chunks] == [1, 1, 0][: len(counts)]
+    assert {chunk.object for chunk in chunks} == {"text_completion"}
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_hanging_up_cancels(rig: Rig, client: openai.AsyncOpenAI, stream: bool) -> None:
+    asking = asyncio.create_task(client.chat.completions.create(**CHAT, stream=stream))
+    session = await rig.puppet.next_session()
+    if stream:
+        await (await asking).close()
+    asking.cancel()
+    await until(lambda: Cancel(session) in rig.puppet.heard)
+    assert await rig.store.ledger.leases() == []
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_a_session_that_ends_early_never_looks_complete(
+    rig: Rig, client: openai.AsyncOpenAI, stream: bool
+) -> None:
+    async def ask() -> None:
+        async for _ in await client.chat.completions.create(**CHAT, stream=stream):
+            pass
+
+    asking = asyncio.create_task(ask())
+    await rig.user.call("POST", f"/v1/sessions/{await rig.puppet.next_session()}/cancel")
+    with pytest.raises(openai.APIError, match="ended early: cancelled"):
+        await asking
+    assert len((await rig.user.get("/v1/sessions"))["data"]) == 1
+
+
+async def test_the_clients_own_retries_leave_no_session_behind(rig: Rig, client: openai.AsyncOpenAI) -> None:
+    rig.puppet.report(["firm-02"])
+    with pytest.raises(openai.InternalServerError, match="firm-02"):
+        await client.with_options(max_retries=1).chat.completions.create(**CHAT)
+    assert (
+        await rig.user.metric('enbanc_http_requests_total{route="POST /v1/chat/completions",status="503"}')
+        == 2
+    )
+    assert (await rig.user.get("/v1/sessions"))["data"] == []
+
+
+async def test_what_load_tools_send_is_understood(rig: Rig, client: openai.AsyncOpenAI) -> None:
+    assert [model.id async for model in client.models.list()] == [(await client.models.retrieve("enbanc")).id]
+    ids = rig.puppet.tokenizer.encode("The Licensee")
+    usual = {"n": 1, "stop": None, "ignore_eos": True, "frequency_penalty": 0.0, "echo": False, "user": "me"}
+    for prompt in (["The Licensee"], ids, [ids], ids[1:]):
+        stream = await client.completions.create(model="enbanc", prompt=prompt, stream=True, extra_body=usual)
+        session = await rig.store.sessions.get(await rig.puppet.next_session())
+        assert (session.prompt, session.settings.ignore_eos) == (ids, True)
+        await stream.close()
+
+
+async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
+    anywhere = {
+        "n": 2,
+        "logit_bias": {"5": 1},
+        "logprobs": 0,
+        "presence_penalty": 0.5,
+        "top_k": 5,
+        "store": False,
+    }
+    anywhere |= {"tools": [{"type": "function"}], "response_format": {"type": "json_object"}, "seed": -1}
+    anywhere |= {"stream_options": {"other": 1}, "max_tokens": 10**6, "stream": "yes"}
+    image = [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]
+    cases = [
+        ("completions", COMPLETION, *case)
+        for case in [*anywhere.items(), ("prompt", ["a", "b"]), ("echo", True)]
+    ]
+    cases += [
+        ("chat/completions", CHAT, *case)
+        for case in [*anywhere.items(), ("max_completion_tokens", 0), ("prompt", "a")]
+    ]
+    for messages in (
+        [],
+        image,
+        [{"role": "tool", "content": "a"}],
+        [{"role": "user", "content": "\ud800"}],
+        None,
+    ):
+        cases.append(("chat/completions", CHAT, "messages", messages))
+    for route, body, name, value in cases:
+        error = (await rig.user.call("POST", f"/v1/{route}", 400, json={**body, name: value}))["error"]
+        assert (error["param"], name in error["message"]) == (name, True), error
+    assert (await rig.user.call("POST", "/v1/completions", 404, json={**COMPLETION, "model": "gpt"}))[
+        "error"
+    ]["param"] == "model"
+    assert (await rig.user.get("/v1/sessions"))["data"] == []
