@@ -17,7 +17,8 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.node import serving
 from enbanc.store import Append, Store
 from enbanc.wire.channel import Channel
-from enbanc.wire.feed import Commit, Commits, Status, ToCoordinator
+from enbanc.wire.feed import Commit, Commits, Nudge, ServerStatus, Status, ToCoordinator
+from enbanc.wire.link import Offer
 
 DEADLINE_S = 30
 
@@ -38,6 +39,8 @@ class Puppet:
         self.store, self.roster, self.tokenizer = store, roster, tokenizer
         self.silent: list[str] = []
         self.heard: list[ToCoordinator] = []
+        self.servers: list[ServerStatus] = []
+        self._met: set[str] = set()
         self.channels: list[Channel] = []
 
     async def start(self) -> None:
@@ -66,7 +69,37 @@ class Puppet:
     def report(self, silent: list[str]) -> None:
         self.silent = silent
         lacking = {self.roster.id: silent}
-        self.broadcast(Status(self.name, 0, lacking, lacking, {}, [], {"tokens": 7}))
+        self.broadcast(Status(self.name, 0, lacking, lacking, {}, self.servers, {"tokens": 7}))
+
+    def offer(self, models: dict[str, list[str]], **traits: Any) -> None:
+        """Report one connected server for each of these firms."""
+        traits = {
+            "vocabulary": self.roster.vocabulary,
+            "context": self.roster.context,
+            "probe": "p",
+            **traits,
+        }
+        self.servers = [
+            ServerStatus(
+                firm, 0, "serving", "", names, 0, 0, 0, 0, offers=[Offer(name, **traits) for name in names]
+            )
+            for firm, names in models.items()
+        ]
+        self.report(self.silent)
+
+    async def next_session(self) -> str:
+        """The next session that a gateway announces."""
+
+        def unmet() -> list[str]:
+            return [
+                said.session
+                for said in self.heard
+                if isinstance(said, Nudge) and said.session not in self._met
+            ]
+
+        await until(unmet)
+        self._met.add(session := unmet()[0])
+        return session
 
     def broadcast(self, message: msgspec.Struct) -> None:
         for channel in self.channels:

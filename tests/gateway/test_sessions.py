@@ -157,3 +157,52 @@ async def test_bad_input_is_refused_by_name_and_creates_nothing(rig: Rig) -> Non
 async def test_the_stated_limits_are_allowed(rig: Rig) -> None:
     body = {"prompt": "the " * 16_382 + "the", "max_tokens": 8192}
     assert (await rig.user.call("POST", "/v1/sessions", 201, json=body))["prompt_tokens"] == 16_384
+
+
+async def test_a_write_that_is_given_up_on_is_undone_when_the_store_is_back(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    user, create = await rig.client("Ada", await rig.gateway(store_wait_s=0)), rig.store.sessions.create
+
+    async def lose_the_answer(*arguments, **options):
+        await create(*arguments, **options)
+        raise Unavailable("the connection broke")
+
+    async def gone() -> bool:
+        return (await user.get("/v1/sessions"))["data"] == []
+
+    monkeypatch.setattr(rig.store.sessions, "create", lose_the_answer)
+    assert (await user.call("POST", "/v1/sessions", 503, json={"prompt": "The"}))["error"][
+        "code"
+    ] == "store_unavailable"
+    await until(gone)
+
+
+async def test_history_is_labelled_linked_searched_and_deleted(rig: Rig) -> None:
+    async def found(**query: str) -> list[str]:
+        return [session["id"] for session in (await rig.user.get("/v1/sessions", **query))["data"]]
+
+    first = await rig.user.create("A precedent. The Licensor", matter=" Acme ", clause_start=13, stop=".")
+    await rig.puppet.commit(first, rig.spell("indemnifies."))
+    second = await rig.user.create(parent=first)
+    assert (await rig.user.get(f"/v1/sessions/{second}"))["parent"] == first
+    assert await found(matter="Acme") == await found(q="INDEMNIFIES precedent") == [first]
+    assert (await rig.user.get("/v1/sessions"))["data"][1]["preview"] == "The Licensor"
+    grace = await rig.client("Grace")
+    await grace.call("POST", "/v1/sessions", 400, json={"prompt": "The", "parent": first})
+    await grace.call("DELETE", f"/v1/sessions/{first}", 404)
+    assert (await grace.get("/v1/matters"), await rig.user.get("/v1/matters")) == (
+        {"data": []},
+        {"data": ["Acme"]},
+    )
+    await rig.user.call("DELETE", f"/v1/sessions/{first}")
+    assert await found() == [second]
+
+
+@pytest.mark.parametrize(("reconstruction", "dropped"), [("uniform", 0.25), ("exact", None)])
+async def test_a_plain_reconstruction_shows_its_dropped_mass(
+    rig: Rig, reconstruction: str, dropped: float | None
+) -> None:
+    session = await rig.user.create(reconstruction=reconstruction)
+    await rig.puppet.commit(session, [500, 501, 502])
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["dropped_mass"] == dropped

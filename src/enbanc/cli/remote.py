@@ -44,6 +44,7 @@ def connect(
     *,
     admin: bool = False,
     patience_s: float = 120,
+    timeout_s: float = 45,
 ) -> Client:
     """A client that says on stderr why it is waiting, once for each reason in a row."""
     if directory is not None:
@@ -62,7 +63,7 @@ def connect(
             note(f"{error}; trying again")
 
     urls = [part.strip() for part in url.split(",")]
-    return Client(urls, key, ca_file=ca_file, patience_s=patience_s, on_retry=on_retry)
+    return Client(urls, key, ca_file=ca_file, patience_s=patience_s, timeout_s=timeout_s, on_retry=on_retry)
 
 
 def note(message: str) -> None:

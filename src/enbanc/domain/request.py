@@ -24,10 +24,11 @@ Body = TypeVar("Body", bound=msgspec.Struct)
 Encode = Callable[[str], Sequence[int]]
 """`Tokenizer.encode`."""
 Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_LENGTH)]
+Id = Annotated[str, Meta(max_length=64, pattern=r"^[0-9A-Za-z_-]+$")]
+ONE_LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
 
 _DEFAULTS = Settings(seed=0)
-_FIELD = re.compile(r"- at `\$\.(\w+)[^`]*`$|field `(.*)`$", re.DOTALL)
-_SURROGATE = re.compile("[\ud800-\udfff]")
+_PLACE = re.compile(r" - at `\$\.(?P<path>(?P<name>\w{1,64})[^`]{0,100})`$")
 
 
 class RequestError(ValueError):
@@ -47,10 +48,9 @@ class Limits(msgspec.Struct, frozen=True, kw_only=True):
     k: int
 
 
-class SessionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """What to write. A field that is absent or null takes its default."""
+class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What every route that starts a session takes besides the prompt."""
 
-    prompt: Annotated[str, Meta(min_length=1)] | Annotated[list[int], Meta(min_length=1)]
     max_tokens: Annotated[int, Meta(ge=1)] | None = None
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] = _DEFAULTS.temperature
@@ -59,7 +59,17 @@ class SessionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     reconstruction: Reconstruction = _DEFAULTS.reconstruction
     stop: Stop | Annotated[tuple[Stop, ...], Meta(max_length=MAX_STOPS)] = ()
     ignore_eos: bool = False
-    roster: Annotated[str, Meta(max_length=64)] | None = None
+    matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
+
+
+class SessionRequest(Sampling, frozen=True, kw_only=True):
+    """What to write. A field that is absent or null takes its default."""
+
+    prompt: Annotated[str, Meta(min_length=1)] | Annotated[list[int], Meta(min_length=1)]
+    roster: Id | None = None
+    parent: Id | None = None
+    clause_start: Annotated[int, Meta(ge=0)] = 0
+    """How many characters of the prompt are pasted precedent, and no part of the clause."""
 
 
 def parse_request(body: bytes) -> SessionRequest:
@@ -114,35 +124,40 @@ def parse_object(body: bytes) -> dict[str, object]:
 def convert(fields: dict[str, object], kind: type[Body]) -> Body:
     """Check `fields` against a struct, and name the field at fault if they do not fit."""
     for name, value in fields.items():
-        if _has_surrogate(name):
+        if not _is_text(name):
             raise RequestError("a field's name holds half of a surrogate pair", code="invalid_json")
-        if any(map(_has_surrogate, value if isinstance(value, list) else [value])):
-            raise RequestError(f"{name} holds half of a surrogate pair, which is not text", name[:64])
+        if not _is_text(value):
+            raise RequestError(f"{name[:64]} holds half of a surrogate pair, which is not text", name[:64])
     try:
         return msgspec.convert(fields, kind)
-    except UnicodeEncodeError:
-        raise RequestError("the body holds half of a surrogate pair, which is not text") from None
     except msgspec.ValidationError as error:
         raise _explain(str(error)) from None
 
 
 def _explain(problem: str) -> RequestError:
-    found = _FIELD.search(problem)
-    if found is None:
-        return RequestError(problem[:200])
-    if found[1]:
-        detail = problem[: found.start()].strip()[:200]
-        if found[1] == "reconstruction":
+    """Reword msgspec's message, and find the top-level field in it."""
+    if place := _PLACE.search(problem):
+        name, detail = place["name"], problem[: place.start()][:200]
+        if repr(ONE_LINE) in detail:
+            detail = "expected one line of text, with no control characters"
+        elif name == "reconstruction":
             detail = f"expected one of {', '.join(Reconstruction)}"
-        return RequestError(f"{found[1]}: {detail[:1].lower()}{detail[1:]}", found[1])
-    name = found[2][:64]
+        return RequestError(f"{place['path']}: {detail[:1].lower()}{detail[1:]}", name)
+    name = problem.partition("`")[2].removesuffix("`")[:64]
     if problem.startswith("Object missing"):
         return RequestError(f"{name} is required", name, "missing_parameter")
     return RequestError(f"{name} is not a supported parameter", name, "unsupported_parameter")
 
 
-def _has_surrogate(value: object) -> bool:
-    return isinstance(value, str) and not value.isascii() and _SURROGATE.search(value) is not None
+def _is_text(value: object) -> bool:
+    """JSON can spell strings that are not Unicode, and they would fail wherever they were next encoded."""
+    try:
+        msgspec.json.encode(value)
+    except UnicodeEncodeError:
+        return False
+    except RecursionError:
+        raise RequestError("the body is nested too deeply", code="invalid_json") from None
+    return True
 
 
 def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Encode) -> list[int]:

@@ -1,29 +1,149 @@
-"""The routes under /v1/admin."""
+"""The routes under /v1/admin. None of them shows a session's text."""
 
+import asyncio
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 from msgspec import Meta
 
-from enbanc.gateway.context import GATEWAY, body, require_admin
-from enbanc.gateway.replies import reply
+from enbanc.domain.request import ONE_LINE
+from enbanc.gateway import retention, views
+from enbanc.gateway.context import ID, body, require_admin
+from enbanc.gateway.outage import outwait
+from enbanc.gateway.replies import ApiError, no_such_session, reply
+from enbanc.store import Store
+from enbanc.store.accounts import key_id, new_key
 
 routes = web.RouteTableDef()
 
-_Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=r"\A[^\x00-\x1f\x7f]+\Z")]
+Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=ONE_LINE)]
 
 
-class NewUser(msgspec.Struct, forbid_unknown_fields=True):
-    name: _Name
-    firm: _Name
+class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A name and a firm identify a user. Sending them again gives that user another key."""
+
+    name: Name
+    firm: Name
+
+
+class NewUsers(msgspec.Struct, forbid_unknown_fields=True):
+    users: Annotated[list[NewUser], Meta(min_length=1, max_length=10_000)]
+
+
+class Issued(msgspec.Struct):
+    """A user and a new key, which is never shown again."""
+
+    id: str
+    name: str
+    firm: str
+    key: str
+    key_id: str
+
+
+class IssuedKeys(msgspec.Struct):
+    data: list[Issued]
+
+
+class KeyView(msgspec.Struct):
+    id: str
+    created_at: float
+    revoked_at: float | None
+
+
+class Account(msgspec.Struct):
+    id: str
+    name: str
+    firm: str
+    admin: bool
+    keys: list[KeyView]
+
+
+class Accounts(msgspec.Struct):
+    data: list[Account]
+
+
+class Revoked(msgspec.Struct):
+    keys: int
 
 
 @routes.post("/v1/admin/users")
 async def add_user(request: web.Request) -> web.Response:
-    await require_admin(request)
-    new = await body(request, NewUser)
-    accounts = request.app[GATEWAY].store.accounts
-    user = await accounts.add_user(new.name, new.firm)
-    key = await accounts.add_key(user.id)
-    return reply({"id": user.id, "name": user.name, "firm": user.firm, "key": key}, 201)
+    gateway = await require_admin(request)
+    return reply(await _issue(gateway.store, await body(request, NewUser), gateway.config.store_wait_s), 201)
+
+
+@routes.post("/v1/admin/users/batch")
+async def add_users(request: web.Request) -> web.Response:
+    gateway = await require_admin(request)
+    users, issued = (await body(request, NewUsers)).users, []
+    for first in range(0, len(users), 100):  # Each hundred shares a write to the disk.
+        some = users[first : first + 100]
+        issued += await asyncio.gather(
+            *(_issue(gateway.store, new, gateway.config.store_wait_s) for new in some)
+        )
+    return reply(IssuedKeys(issued), 201)
+
+
+@routes.get("/v1/admin/users")
+async def list_users(request: web.Request) -> web.Response:
+    store = (await require_admin(request)).store
+    keys = await store.accounts.keys()
+    accounts = {
+        user.id: Account(user.id, user.name, user.firm, user.admin, [])
+        for user in await store.accounts.users()
+    }
+    for key in keys:
+        accounts[key.user.id].keys.append(KeyView(key.id, key.created_at, key.revoked_at))
+    return reply(Accounts(list(accounts.values())))
+
+
+@routes.post(f"/v1/admin/users/{ID}/revoke")
+@routes.post(f"/v1/admin/keys/{ID}/revoke")
+async def revoke(request: web.Request) -> web.Response:
+    store, named = (await require_admin(request)).store, request.match_info["id"]
+    admin_keys = [key for key in await store.accounts.keys() if key.user.admin and key.revoked_at is None]
+    if all(named in (key.id, key.user.id) for key in admin_keys):
+        message = "this would leave no admin key; make another first with `enbanc users admin`"
+        raise ApiError(409, "last_admin_key", message, "id")
+    if not (keys := await store.accounts.revoke(named)):
+        raise ApiError(404, "key_not_found", "no user or key has this id", "id")
+    return reply(Revoked(keys))
+
+
+@routes.delete(f"/v1/admin/sessions/{ID}")
+async def delete_session(request: web.Request) -> web.Response:
+    await (await require_admin(request)).sessions.delete(request.match_info["id"])
+    return reply(views.Deleted(request.match_info["id"]))
+
+
+@routes.post(f"/v1/admin/sessions/{ID}/audit")
+async def audit(request: web.Request) -> web.Response:
+    gateway, session_id = await require_admin(request), request.match_info["id"]
+    session = await gateway.store.sessions.get(session_id)
+    if session is None:
+        if await gateway.store.sessions.deleted_at(session_id) is not None:
+            raise ApiError(
+                410, "session_deleted", "this session was deleted; only its tombstone is left", "id"
+            )
+        raise no_such_session()
+    return reply(await gateway.coordinators.feeds.audit(session.id, session.roster))
+
+
+@routes.get("/v1/admin/retention")
+async def show_retention(request: web.Request) -> web.Response:
+    return reply(await retention.load((await require_admin(request)).store))
+
+
+@routes.put("/v1/admin/retention")
+async def set_retention(request: web.Request) -> web.Response:
+    store, period = (await require_admin(request)).store, await body(request, retention.Retention)
+    await retention.save(store, period)
+    return reply(period)
+
+
+async def _issue(store: Store, new: NewUser, patience_s: float) -> Issued:
+    key = new_key()  # Made first, so that a repeated write leaves no key that nobody was shown.
+    user = await outwait(lambda: store.accounts.add_user(new.name, new.firm), patience_s)
+    await outwait(lambda: store.accounts.add_key(user.id, key), patience_s)
+    return Issued(user.id, user.name, user.firm, key, key_id(key))

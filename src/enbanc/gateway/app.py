@@ -1,26 +1,24 @@
 """The HTTP application: its routes, and what every request passes through."""
 
-import asyncio
-import time
-
 import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway import admin, monitoring, native
-from enbanc.gateway.context import GATEWAY, MAX_BODY, Gateway
-from enbanc.gateway.replies import ApiError
-from enbanc.store import Unavailable
-
-_RETRY_S = 0.2
+from enbanc.gateway import admin, monitoring, native, page, rosters
+from enbanc.gateway.context import GATEWAY, Gateway
+from enbanc.gateway.openai import routes as openai
+from enbanc.gateway.openapi import routes as openapi
+from enbanc.gateway.outage import outwait
+from enbanc.gateway.replies import ApiError, draining
 
 
 def build(gateway: Gateway) -> web.Application:
-    app = web.Application(middlewares=[_count, _explain, _outwait_store], client_max_size=MAX_BODY)
+    app = web.Application(middlewares=[_count, _explain, _turn_away, _outwait_store])
     app[GATEWAY] = gateway
-    for module in (native, admin, monitoring):
+    for module in (native, openai, admin, rosters, monitoring, openapi):
         app.add_routes(module.routes)
+    page.mount(app)
     app.on_response_prepare.append(_protect)
     return app
 
@@ -54,23 +52,27 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
 
 
 @web.middleware
+async def _turn_away(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A draining gateway has stopped listening, but a client may still hold a connection."""
+    if not request.app[GATEWAY].hub.draining.is_set():
+        return await handler(request)
+    response = draining().response()
+    response.force_close()
+    return response
+
+
+@web.middleware
 async def _outwait_store(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Turn a short outage of the store into a delay. Every handler is safe to run again."""
-    deadline = time.monotonic() + request.app[GATEWAY].config.store_wait_s
-    while True:
-        try:
-            return await handler(request)
-        except Unavailable as error:
-            if time.monotonic() > deadline:
-                structlog.get_logger().warning("the store is unavailable", reason=str(error))
-                raise ApiError(503, "store_unavailable", "the store is unavailable", retry_after=5) from None
-        await asyncio.sleep(_RETRY_S)
+    """A handler is run again if the store fails it, so it must be safe to repeat."""
+    return await outwait(lambda: handler(request), request.app[GATEWAY].config.store_wait_s)
 
 
-async def _protect(_request: web.Request, response: web.StreamResponse) -> None:
+async def _protect(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.setdefault("Cache-Control", "no-store")
     response.headers["X-Content-Type-Options"] = "nosniff"
     response.headers["Server"] = "enbanc"
+    if request.secure:
+        response.headers["Strict-Transport-Security"] = "max-age=31536000"
 
 
 def _route(request: web.Request) -> str:

@@ -9,17 +9,24 @@ from aiohttp import web
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import RequestError, convert, parse_object
+from enbanc.gateway.admission import Admission
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.hub import Hub
+from enbanc.gateway.intake import Intake
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sessions import Sessions
 from enbanc.store import Store, User
 
-MAX_BODY = 1 << 20
+_MAX_BODY = 1 << 20
+ID = "{id:[0-9A-Za-z_-]+}"
+"""An id in a route's path."""
+_BODY = web.RequestKey("body", bytes)
 _UPLOAD_S = 60.0
 _WHOLE_NUMBER = re.compile(r"[0-9]{1,15}")
+_PLAIN = re.compile("[^\0\r\n\ud800-\udfff]*")
+_LONGEST_QUERY = 1000
 _Body = TypeVar("_Body", bound=msgspec.Struct)
 
 
@@ -31,9 +38,13 @@ class Gateway:
         self.store = store
         self.catalog = Catalog(store)
         self.hub = Hub(store)
-        self.coordinators = Coordinators(store, self.catalog, self.hub)
-        self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
-        self.metrics = Metrics(self.hub, self.coordinators.feeds)
+        self.coordinators = Coordinators(store, self.catalog, self.hub, config.identity)
+        self.admission = Admission(config, store)
+        self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators.feeds)
+        self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission)
+        self.intake = Intake(
+            config, store, self.catalog, self.coordinators, self.admission, self.sessions, self.metrics
+        )
 
 
 GATEWAY = web.AppKey("gateway", Gateway)
@@ -50,31 +61,48 @@ async def caller(request: web.Request) -> User:
     return user
 
 
-async def require_admin(request: web.Request) -> None:
+async def require_admin(request: web.Request) -> Gateway:
     if not (await caller(request)).admin:
         raise ApiError(403, "admin_key_required", "this needs the admin key")
+    return request.app[GATEWAY]
 
 
-async def fields(request: web.Request) -> dict[str, object]:
-    """The body's JSON object."""
-    too_large = ApiError(413, "body_too_large", f"the body is over {MAX_BODY:,} bytes; shorten it", "prompt")
-    if (request.content_length or 0) > MAX_BODY:
-        raise too_large
+async def _upload(request: web.Request, limit: int) -> bytes:
+    """The body's bytes. They are kept, since the handler may run again."""
+    kept: bytes | None = request.get(_BODY)
+    if kept is not None:
+        return kept
     if request.headers.get("Content-Encoding", "identity").lower() != "identity":
         raise ApiError(415, "unsupported_encoding", "send the body uncompressed", "Content-Encoding")
+    received = bytearray()
     try:
         async with asyncio.timeout(_UPLOAD_S):
-            return parse_object(await request.read())
-    except web.HTTPRequestEntityTooLarge:
-        raise too_large from None
+            while max(request.content_length or 0, len(received)) <= limit:
+                if not (chunk := await request.content.readany()):
+                    request[_BODY] = whole = bytes(received)
+                    return whole
+                received += chunk
     except TimeoutError:
         raise ApiError(408, "upload_too_slow", f"the body took over {_UPLOAD_S:.0f} s to arrive") from None
     except web.RequestPayloadError:
         raise RequestError("the body's HTTP framing is broken", code="invalid_json") from None
+    raise ApiError(413, "body_too_large", f"the body is over {limit:,} bytes; shorten the prompt", "prompt")
 
 
-async def body(request: web.Request, kind: type[_Body]) -> _Body:
-    return convert(await fields(request), kind)
+async def fields(request: web.Request, limit: int = _MAX_BODY) -> dict[str, object]:
+    """The body's JSON object."""
+    return parse_object(await _upload(request, limit))
+
+
+async def body(request: web.Request, kind: type[_Body], limit: int = _MAX_BODY) -> _Body:
+    return convert(await fields(request, limit), kind)
+
+
+def query_text(request: web.Request, name: str) -> str | None:
+    value = request.query.get(name)
+    if value is not None and not (len(value) <= _LONGEST_QUERY and _PLAIN.fullmatch(value)):
+        raise RequestError(f"{name} must be one line of at most {_LONGEST_QUERY} characters", name)
+    return value
 
 
 def whole_number(name: str, value: str, least: int = 0, most: int | None = None) -> int:

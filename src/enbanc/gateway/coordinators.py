@@ -10,6 +10,7 @@ from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.hub import Hub
 from enbanc.gateway.replies import ApiError
 from enbanc.store import Store, StoreError
+from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feeds import Feeds
 
 _POLL_S = 0.25
@@ -18,8 +19,9 @@ _RESTART_S = 10.0
 
 
 class Coordinators:
-    def __init__(self, store: Store, catalog: Catalog, hub: Hub) -> None:
-        self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all)
+    def __init__(self, store: Store, catalog: Catalog, hub: Hub, identity: str | None) -> None:
+        credentials = Credentials(identity, Role.GATEWAY) if identity else None
+        self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all, credentials)
         self._store = store
         self._catalog = catalog
         self._hub = hub

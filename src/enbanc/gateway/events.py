@@ -1,5 +1,6 @@
 """What one reader of a session is told, whichever protocol carries it."""
 
+import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator
@@ -49,15 +50,21 @@ Event = Commit | Paused | Resumed | Done | Heartbeat
 
 
 async def events(
-    session: Session, tail: Tail, text: TextStream, feeds: Feeds, after: int, heartbeat_s: float
+    session: Session,
+    tail: Tail,
+    text: TextStream,
+    feeds: Feeds,
+    after: int,
+    heartbeat_s: float,
+    leave: asyncio.Event,
 ) -> AsyncGenerator[Event, None]:
-    """The session from output token `after` to its end.
+    """The session from output token `after` to its end, or until `leave` is set.
 
     Nothing is queued for the reader: whatever was committed while it was busy is one event.
     """
     said: list[str] = []
     spoke_at, resumed_at = time.monotonic(), -math.inf
-    while True:
+    while not leave.is_set():
         if text.count < after:
             text.feed(tail.tokens[text.count : after])
         start = text.count

@@ -65,6 +65,10 @@ class Hub:
     def __init__(self, store: Store) -> None:
         self.store_reads = 0
         """How often the store had something for a reader that no feed had brought."""
+        self.draining = asyncio.Event()
+        """Once set, readers that can resume on another gateway leave."""
+        self.closing = asyncio.Event()
+        """Once set, all readers leave."""
         self._store = store
         self._tails: dict[str, Tail] = {}
         self._doubtful: set[str] = set()

@@ -2,10 +2,11 @@
 
 from collections.abc import Iterator
 
-from prometheus_client import CollectorRegistry, Counter, Metric, ProcessCollector
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from enbanc.gateway.admission import Admission
 from enbanc.gateway.hub import Hub
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
@@ -18,12 +19,25 @@ _SERVER_TOTALS = {
 
 
 class Metrics(Collector):
-    def __init__(self, hub: Hub, feeds: Feeds) -> None:
+    def __init__(self, hub: Hub, feeds: Feeds, admission: Admission) -> None:
+        self._admission = admission
         self._hub = hub
         self._feeds = feeds
         self.registry = CollectorRegistry()
         self.requests = Counter(
             "enbanc_http_requests", "Requests answered.", ["route", "status"], registry=self.registry
+        )
+        self.start_seconds = Histogram(
+            "enbanc_start_seconds",
+            "From a request to its durable session, queueing included.",
+            buckets=(0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30),
+            registry=self.registry,
+        )
+        self.https_expiry = Gauge(
+            "enbanc_https_certificate_expiry_seconds",
+            "When the HTTPS certificate expires, in Unix time.",
+            ["gateway"],
+            registry=self.registry,
         )
         ProcessCollector(registry=self.registry)
         self.registry.register(self)
@@ -36,6 +50,7 @@ class Metrics(Collector):
             "Times that a stream was caught up from the store.",
             self._hub.store_reads,
         )
+        yield GaugeMetricFamily("enbanc_queued", "Requests waiting for a turn here.", self._admission.waiting)
         yield GaugeMetricFamily("enbanc_coordinators", "Coordinators that this gateway hears.", len(statuses))
         yield from _coordinators(statuses)
         yield from _servers(statuses)

@@ -1,5 +1,6 @@
 """The routes that monitors ask."""
 
+import msgspec
 from aiohttp import web
 from prometheus_client import generate_latest
 
@@ -9,18 +10,26 @@ from enbanc.gateway.replies import ApiError, reply
 routes = web.RouteTableDef()
 
 
+class Health(msgspec.Struct):
+    """`coordinators` counts those that hear from every firm."""
+
+    ready: bool
+    coordinators: int
+    status: str = "ok"
+
+
 @routes.get("/health")
 async def health(request: web.Request) -> web.Response:
     """Answers from memory, so that it tells of this process alone. `ready` tells of the rest."""
     able = request.app[GATEWAY].coordinators.able
-    return reply({"status": "ok", "ready": able > 0, "coordinators": able})
+    return reply(Health(able > 0, able))
 
 
 @routes.get("/ready")
 async def ready(request: web.Request) -> web.Response:
-    if not request.app[GATEWAY].coordinators.able:
+    if not (able := request.app[GATEWAY].coordinators.able):
         raise ApiError(503, "not_ready", "no coordinator hears from every firm")
-    return reply({"status": "ok"})
+    return reply(Health(True, able))
 
 
 @routes.get("/metrics")

@@ -1,21 +1,19 @@
-"""The routes under /v1/sessions."""
-
-import secrets
+"""The routes that a user's own sessions are started, read and ended by."""
 
 import msgspec
 from aiohttp import web
 
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import Transcript
-from enbanc.gateway import sse, views
-from enbanc.gateway.context import GATEWAY, Gateway, body, caller, whole_number
+from enbanc.gateway import retention, sse, views
+from enbanc.gateway.context import GATEWAY, ID, Gateway, body, caller, query_text, whole_number
 from enbanc.gateway.events import Commit, Event, Heartbeat
+from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import reply
 
 routes = web.RouteTableDef()
 
-_SESSION = "/v1/sessions/{id:[0-9A-Za-z_-]+}"
-_ONCE = web.RequestKey("once", str)
+_SESSION = f"/v1/sessions/{ID}"
 _MAX_KEY_LENGTH = 255
 _encode = msgspec.json.Encoder().encode
 
@@ -26,13 +24,11 @@ async def create(request: web.Request) -> web.Response:
     key = request.headers.get("Idempotency-Key")
     if key is not None and not 1 <= len(key) <= _MAX_KEY_LENGTH:
         raise RequestError(f"Idempotency-Key must have 1 to {_MAX_KEY_LENGTH} characters", "Idempotency-Key")
-    # The handler runs again if the store's answer is lost, so even a request with no key needs one.
-    once = request.setdefault(_ONCE, key or secrets.token_hex(16))
-    session, created = await gateway.sessions.start(user, await body(request, SessionRequest), once)
+    session, created = await gateway.intake.start(user, await body(request, SessionRequest), key)
     transcript = Transcript(session, 0, []) if created else await gateway.sessions.read(user, session.id)
     response = reply(await _view(gateway, transcript), 201)
     response.headers["Location"] = f"/v1/sessions/{session.id}"
-    if key and not created:
+    if not created:
         response.headers["Idempotent-Replayed"] = "true"
     return response
 
@@ -41,7 +37,13 @@ async def create(request: web.Request) -> web.Response:
 async def history(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     limit = whole_number("limit", request.query.get("limit", "50"), 1, 200)
-    found = await gateway.store.sessions.history(user.id, limit=limit + 1, before=request.query.get("before"))
+    found = await gateway.store.sessions.history(
+        user.id,
+        limit=limit + 1,
+        before=query_text(request, "before"),
+        search=query_text(request, "q") or "",
+        matter=query_text(request, "matter"),
+    )
     page = [views.summary(session, gateway.coordinators.waiting_for(session)) for session in found[:limit]]
     return reply(views.Page(page, page[-1].id if len(found) > limit else None))
 
@@ -60,7 +62,7 @@ async def stream(request: web.Request) -> web.StreamResponse:
     if last_event := request.headers.get("Last-Event-ID"):
         after = whole_number("Last-Event-ID", last_event)
     async with gateway.sessions.follow(user, request.match_info["id"], after) as events:
-        return await sse.send(request, events, _frame, gateway.config.slow_reader_s)
+        return await sse.send(request, events, _frame)
 
 
 @routes.get(f"{_SESSION}/provenance")
@@ -76,6 +78,29 @@ async def cancel(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     await gateway.sessions.cancel(user, request.match_info["id"])
     return reply(await _view(gateway, await gateway.sessions.read(user, request.match_info["id"])))
+
+
+@routes.delete(_SESSION)
+async def delete(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    session = await gateway.sessions.get(user, request.match_info["id"])
+    await outwait(lambda: gateway.sessions.delete(session.id), gateway.config.store_wait_s)
+    return reply(views.Deleted(session.id))
+
+
+@routes.get("/v1/matters")
+async def matters(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    return reply(views.Matters(await gateway.store.sessions.matters(user.id)))
+
+
+@routes.get("/v1/me")
+async def me(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    roster = await gateway.store.rosters.current()
+    panel = None if roster is None else views.Panel(roster.id, roster.firms, roster.context)
+    days = (await retention.load(gateway.store)).days
+    return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, gateway.intake.limits))
 
 
 async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:

@@ -5,18 +5,21 @@ import contextlib
 import gc
 import logging
 import resource
+import time
 from collections.abc import AsyncIterator
 
 import structlog
 from aiohttp import web
 
 from enbanc.config import ConfigError, GatewayConfig
+from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
 from enbanc.store import Store, open_store
 from enbanc.wire import address
 
 _BACKLOG = 4096
+_LAST_REPLIES_S = 2.0
 _MOST_FILES = 65536
 _ALLOCATIONS_PER_COLLECTION = 50_000
 """At the default of 700, one burst of commits has the collector walk every stream many times."""
@@ -34,7 +37,29 @@ async def run(config: GatewayConfig, stop: asyncio.Event) -> None:
 @contextlib.asynccontextmanager
 async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     """Serve until the block ends. Gives the address that clients can use."""
+    secure = https.configure(config)
     gateway = Gateway(config, store)
+    runner = await _listen(gateway, secure)
+    chores = [
+        gateway.coordinators.discover(),
+        gateway.hub.sweep(),
+        gateway.hub.repair(),
+        gateway.admission.count(),
+        retention.enforce(store),
+    ]
+    if secure:
+        chores.append(secure.watch(gateway.metrics.https_expiry.labels(config.name).set))
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(chore) for chore in chores]
+        try:
+            yield f"{'https' if secure else 'http'}://{address.join(*runner.addresses[0][:2])}"
+        finally:
+            await _drain(gateway, runner)
+            for task in tasks:
+                task.cancel()
+
+
+async def _listen(gateway: Gateway, secure: https.Https | None) -> web.AppRunner:
     # aiohttp logs a malformed request with the line at fault, which may hold a key.
     logging.getLogger("aiohttp.server").disabled = True
     runner = web.AppRunner(
@@ -42,24 +67,33 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         access_log=None,
         handler_cancellation=True,
         auto_decompress=False,
-        shutdown_timeout=0.5,
+        shutdown_timeout=_LAST_REPLIES_S,
     )
     await runner.setup()
-    host, port = address.split(config.listen)
+    listen, context = gateway.config.listen, secure.context if secure else None
     try:
-        await web.TCPSite(runner, host, port, backlog=_BACKLOG).start()
+        await web.TCPSite(runner, *address.split(listen), backlog=_BACKLOG, ssl_context=context).start()
     except OSError as error:
         await runner.cleanup()
-        raise ConfigError(f"listen: cannot serve on {config.listen}: {error.strerror}") from None
-    async with asyncio.TaskGroup() as group:
-        chores = (gateway.coordinators.discover(), gateway.hub.sweep(), gateway.hub.repair())
-        tasks = [group.create_task(chore) for chore in chores]
-        try:
-            yield f"http://{address.join(host, runner.addresses[0][1])}"
-        finally:
-            await runner.cleanup()
-            for task in tasks:
-                task.cancel()
+        raise ConfigError(f"listen: cannot serve on {listen}: {error.strerror}") from None
+    return runner
+
+
+async def _drain(gateway: Gateway, runner: web.AppRunner) -> None:
+    """Free the port, send away the readers that can resume, and let those that cannot finish."""
+    hub = gateway.hub
+    for site in runner.sites:
+        await site.stop()
+    gateway.admission.close()
+    hub.draining.set()
+    hub.wake_all()
+    deadline = time.monotonic() + gateway.config.drain_s
+    while hub.readers and gateway.coordinators.feeds.statuses and time.monotonic() < deadline:  # noqa: ASYNC110
+        await asyncio.sleep(0.05)
+    hub.closing.set()
+    hub.wake_all()
+    await runner.cleanup()
+    await gateway.intake.close()
 
 
 def _allow_many_connections() -> None:

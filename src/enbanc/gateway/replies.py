@@ -50,4 +50,8 @@ def reply(body: object, status: int = 200) -> web.Response:
 
 def no_such_session() -> ApiError:
     """The same answer whether the session is missing or is someone else's."""
-    return ApiError(404, "session_not_found", "you have no session with this id", "id")
+    return ApiError(404, "session_not_found", "there is no such session", "id")
+
+
+def draining() -> ApiError:
+    return ApiError(503, "draining", "this gateway is shutting down; send the request again", retry_after=1)

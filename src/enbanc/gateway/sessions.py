@@ -1,54 +1,30 @@
-"""What a user can do with sessions, apart from how any route spells it."""
+"""What can be done with a session that exists, apart from how any route spells it."""
 
-import asyncio
+from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, asynccontextmanager
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve
-from enbanc.domain.session import NewSession, Session, Transcript
+from enbanc.domain.request import RequestError
+from enbanc.domain.session import Session, Transcript
 from enbanc.gateway.catalog import Catalog
-from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.events import Event, events
-from enbanc.gateway.hub import Hub
+from enbanc.gateway.hub import Hub, Tail
 from enbanc.gateway.replies import ApiError, no_such_session
-from enbanc.store import RosterRetired, Store, User
+from enbanc.store import Store, User
+from enbanc.wire.feeds import Feeds
 
-_SHORT_PROMPT = 2000
-"""Characters. Tokenizing fewer is quicker than a trip to a thread and back."""
+Events = AsyncGenerator[Event, None]
 
 
 class Sessions:
-    def __init__(
-        self, config: GatewayConfig, store: Store, catalog: Catalog, hub: Hub, coordinators: Coordinators
-    ) -> None:
+    def __init__(self, config: GatewayConfig, store: Store, catalog: Catalog, hub: Hub, feeds: Feeds) -> None:
         self._config = config
-        self._limits = Limits(
-            prompt_tokens=config.max_prompt_tokens, output_tokens=config.max_output_tokens, k=config.max_k
-        )
         self._store = store
         self._catalog = catalog
         self._hub = hub
-        self._coordinators = coordinators
-        self._tokenizing = ThreadPoolExecutor(2, "tokenize")
-
-    async def start(self, user: User, request: SessionRequest, once: str) -> tuple[Session, bool]:
-        """The durable session, and whether it is new. The same `once` never makes a second one."""
-        if user.admin:
-            raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
-        new = await self._draw_up(user, request)
-        if self._coordinators.feeds.absent(new.roster) != [] and (
-            earlier := await self._store.sessions.by_idempotency_key(user.id, once)
-        ):
-            return earlier, False
-        owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s)
-        try:
-            session, created = await self._store.sessions.create(new, idempotency_key=once, owner=owner)
-        except RosterRetired:
-            raise ApiError(503, "roster_retired", "the roster has just changed", retry_after=1) from None
-        self._coordinators.feeds.nudge(session.id, session.owner)
-        return session, created
+        self._feeds = feeds
+        self._streams: Counter[str] = Counter()
 
     async def get(self, user: User, session_id: str) -> Session:
         session = await self._store.sessions.get(session_id)
@@ -71,38 +47,45 @@ class Sessions:
         transcript = await self.read(user, session_id)
         if transcript.session.open:
             await self._store.sessions.cancel(session_id, text=await self.text(transcript))
-            self._coordinators.feeds.cancel(session_id)
-            self._hub.check([session_id])
+            self._closed(session_id)
+
+    async def delete(self, session_id: str) -> None:
+        """Erase a session, whoever owns it."""
+        if not await self._store.sessions.delete(session_id):
+            raise no_such_session()
+        self._closed(session_id)
 
     @asynccontextmanager
-    async def follow(
-        self, user: User, session_id: str, after: int = 0
-    ) -> AsyncIterator[AsyncGenerator[Event, None]]:
-        """The session's events. Every refusal comes on entering, before the first of them."""
+    async def follow(self, user: User, session_id: str, after: int) -> AsyncIterator[Events]:
+        """The session's events, for a client that can resume. Every refusal comes on entering."""
+        if self._streams[user.id] >= self._config.max_sessions:
+            raise ApiError(429, "too_many_streams", "close some of your streams first", retry_after=5)
         with self._hub.follow(session_id) as tail:
-            transcript = await self.read(user, session_id)
-            session = transcript.session
-            last = session.settings.max_tokens if session.open else session.count
-            if after > last:
-                raise RequestError(f"after can be at most {last} for this session", "after")
-            tail.absorb(transcript)
-            text = await self._catalog.text_stream(session)
-            feeds, heartbeat_s = self._coordinators.feeds, self._config.heartbeat_s
-            async with aclosing(events(session, tail, text, feeds, after, heartbeat_s)) as stream:
+            self._streams[user.id] += 1
+            try:
+                transcript = await self.read(user, session_id)
+                session = transcript.session
+                last = session.settings.max_tokens if session.open else session.count
+                if after > last:
+                    raise RequestError(f"after can be at most {last} for this session", "after")
+                tail.absorb(transcript)
+                async with aclosing(await self._events(session, tail, after, resumable=True)) as stream:
+                    yield stream
+            finally:
+                self._streams[user.id] -= 1
+
+    @asynccontextmanager
+    async def follow_new(self, session: Session) -> AsyncIterator[Events]:
+        """The events of a session that this request started. The hub fetches any that it missed."""
+        with self._hub.follow(session.id) as tail:
+            async with aclosing(await self._events(session, tail, 0, resumable=False)) as stream:
                 yield stream
 
-    async def _draw_up(self, user: User, request: SessionRequest) -> NewSession:
-        entry = await self._catalog.current()
-        if request.roster not in (None, entry.id):
-            raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
+    async def _events(self, session: Session, tail: Tail, after: int, *, resumable: bool) -> Events:
+        text = await self._catalog.text_stream(session)
+        leave = self._hub.draining if resumable else self._hub.closing
+        return events(session, tail, text, self._feeds, after, self._config.heartbeat_s, leave)
 
-        def draw_up() -> NewSession:
-            prompt, settings = resolve(request, entry.roster, entry.tokenizer.encode, self._limits)
-            text = request.prompt if isinstance(request.prompt, str) else entry.tokenizer.decode(prompt)
-            return NewSession(
-                user=user.id, roster=entry.id, prompt=prompt, settings=settings, prompt_text=text
-            )
-
-        if len(request.prompt) < _SHORT_PROMPT:
-            return draw_up()
-        return await asyncio.get_running_loop().run_in_executor(self._tokenizing, draw_up)
+    def _closed(self, session_id: str) -> None:
+        self._feeds.cancel(session_id)
+        self._hub.check([session_id])

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable
 
 from aiohttp import web
 
+from enbanc.gateway.context import GATEWAY
 from enbanc.gateway.events import Event
 
 HEARTBEAT = b": waiting\n\n"
@@ -17,9 +18,13 @@ _HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Bufferi
 
 
 async def send(
-    request: web.Request, events: AsyncIterator[Event], render: Callable[[Event], bytes], patience_s: float
+    request: web.Request,
+    events: AsyncIterator[Event],
+    render: Callable[[Event], bytes],
+    farewell: Callable[[], bytes] = bytes,
 ) -> web.StreamResponse:
-    """Write the events as they come. A client that takes nothing for `patience_s` is cut off."""
+    """Write the events as they come, then the farewell. A client that stops reading is cut off."""
+    patience_s = request.app[GATEWAY].config.slow_reader_s
     response = web.StreamResponse(headers=_HEADERS)
     transport = request.transport
     if transport is None or transport.is_closing():
@@ -37,7 +42,7 @@ async def send(
                     async with asyncio.timeout(patience_s):
                         await response.write(frame)
             async with asyncio.timeout(patience_s):
-                await response.write_eof()
+                await response.write_eof(farewell())
         except TimeoutError:
             transport.abort()
         except Exception:

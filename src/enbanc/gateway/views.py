@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import FinishReason, Session, Span, State
 from enbanc.domain.settings import Reconstruction
@@ -21,6 +22,10 @@ class Overview(msgspec.Struct, kw_only=True):
     count: int
     created_at: float
     roster: str
+    matter: str
+    parent: str | None
+    clause_start: int
+    dropped_mass: float | None
     prompt_tokens: int
     seed: int
     max_tokens: int
@@ -42,7 +47,7 @@ class SessionView(Overview, kw_only=True):
 
 
 class Summary(Overview, kw_only=True):
-    """A session in a list. `preview` is the end of its prompt, where the clause begins."""
+    """A session in a list. `preview` is its prompt from `clause_start` on, cut short."""
 
     preview: str
 
@@ -52,6 +57,35 @@ class Page(msgspec.Struct):
 
     data: list[Summary]
     next: str | None
+
+
+class Matters(msgspec.Struct):
+    data: list[str]
+
+
+class Deleted(msgspec.Struct):
+    id: str
+    deleted: bool = True
+
+
+class Panel(msgspec.Struct):
+    """The roster that a new session gets. Its prompt reaches the servers of all these firms."""
+
+    id: str
+    firms: list[str]
+    context: int
+
+
+class Me(msgspec.Struct):
+    """The caller, and the terms on which they write."""
+
+    id: str
+    name: str
+    firm: str
+    admin: bool
+    retention_days: int | None
+    roster: Panel | None
+    limits: Limits
 
 
 class Scorer(msgspec.Struct):
@@ -78,7 +112,9 @@ def session_view(session: Session, waiting_for: list[str], tokens: list[int], te
 
 
 def summary(session: Session, waiting_for: list[str]) -> Summary:
-    return Summary(**_overview(session, waiting_for), preview=session.prompt_text[-_PREVIEW:])
+    return Summary(
+        **_overview(session, waiting_for), preview=session.prompt_text[session.clause_start :][:_PREVIEW]
+    )
 
 
 def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
@@ -98,6 +134,7 @@ def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
 
 
 def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
+    skewed = session.settings.reconstruction is not Reconstruction.EXACT
     return {
         "id": session.id,
         "state": "paused" if waiting_for else session.state,
@@ -107,6 +144,10 @@ def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
         "count": session.count,
         "created_at": session.created_at,
         "roster": session.roster,
+        "matter": session.matter,
+        "parent": session.parent,
+        "clause_start": session.clause_start,
+        "dropped_mass": session.dropped / session.count if skewed and session.count else None,
         "prompt_tokens": len(session.prompt),
         **msgspec.structs.asdict(session.settings),
     }

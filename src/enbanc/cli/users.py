@@ -1,0 +1,112 @@
+"""`enbanc users`."""
+
+import asyncio
+import csv
+import sys
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import quote
+
+import typer
+from typer import Argument, Option
+
+from enbanc.cli import remote
+from enbanc.cli.administration import as_admin, day, table
+from enbanc.cli.sheets import SheetError, inert, read_people
+from enbanc.client import Client, ClientError
+from enbanc.gateway.admin import Account, Accounts, Issued, IssuedKeys, NewUser, NewUsers, Revoked
+from enbanc.store import StoreError, open_store
+
+app = typer.Typer(help="Create, list and revoke users and their keys.", no_args_is_help=True)
+
+_USERS = "/v1/admin/users"
+_BATCH = 500
+
+
+@app.command()
+@as_admin
+def add(client: Client, name: str, firm: Annotated[str, Option(help="The user's firm.")]) -> None:
+    """Print a new key for a user, who is created if new. The key is never shown again."""
+    typer.echo(client.call("POST", _USERS, Issued, NewUser(name, firm)).key)
+
+
+@app.command("import")
+@as_admin
+def import_(
+    client: Client, file: Annotated[Path, Argument(help="A CSV file with name and firm columns.")]
+) -> None:
+    """Create the users of a spreadsheet, and print their keys as CSV. Known users are left as they are."""
+    try:
+        people = read_people(file)
+    except SheetError as error:
+        raise ClientError(str(error)) from None
+    known = {(user.name, user.firm) for user in _accounts(client) if user.keys and not user.admin}
+    new = [NewUser(*person) for person in people if person not in known]
+    sys.stdout.reconfigure(encoding="utf-8" if sys.stdout.isatty() else "utf-8-sig")  # type: ignore[union-attr]
+    sheet = csv.writer(sys.stdout)
+    sheet.writerow(["name", "firm", "id", "key"])
+    for first in range(0, len(new), _BATCH):
+        issued = client.call("POST", f"{_USERS}/batch", IssuedKeys, NewUsers(new[first : first + _BATCH]))
+        sheet.writerows([inert(user.name), inert(user.firm), user.id, user.key] for user in issued.data)
+        sys.stdout.flush()
+    remote.note(f"created {len(new):,} users; {len(people) - len(new):,} existed already")
+
+
+@app.command("list")
+@as_admin
+def list_(client: Client, firm: Annotated[str | None, Option(help="Only this firm's users.")] = None) -> None:
+    """Show every key's id, owner and state."""
+    table(
+        ["Name", "Firm", "User id", "Key id", "Created", "State"],
+        (
+            [user.name, user.firm, user.id, key.id, day(key.created_at), _state(user, key.revoked_at)]
+            for user in _accounts(client)
+            if firm in (None, user.firm)
+            for key in user.keys
+        ),
+    )
+
+
+@app.command()
+@as_admin
+def revoke(
+    client: Client, who: Annotated[str, Argument(help="A user's name or id, or one key's id.")]
+) -> None:
+    """Revoke all of a user's keys, or one. The user's sessions stay."""
+    users = [user for user in _accounts(client) if who in (user.id, user.name)]
+    if len(users) > 1:
+        choices = ", ".join(f"{user.id} ({user.firm})" for user in users)
+        raise ClientError(f"several users are called {who}; give one of these ids: {choices}")
+    if not users and not who.isalnum():
+        raise ClientError("no user or key has this name or id; `enbanc users list` shows them")
+    path = f"{_USERS}/{users[0].id}" if users else f"/v1/admin/keys/{quote(who)}"
+    typer.echo(f"Keys revoked: {client.call('POST', f'{path}/revoke', Revoked).keys}")
+
+
+@app.command()
+def admin(
+    store: Annotated[str, Option(envvar="ENBANC_STORE", help="The store's URL, as the gateway has it.")],
+    name: Annotated[str, Option(help="Who holds the key.")] = "admin",
+) -> None:
+    """Print a new admin key. It goes straight to the store, so it needs no gateway and no earlier key."""
+
+    async def issue() -> str:
+        async with await open_store(store) as opened:
+            user = await opened.accounts.add_user(name, "consortium", admin=True)
+            return await opened.accounts.add_key(user.id)
+
+    with remote.explained():
+        try:
+            typer.echo(asyncio.run(issue()))
+        except StoreError as error:
+            raise ClientError(str(error)) from None
+
+
+def _accounts(client: Client) -> list[Account]:
+    return client.call("GET", _USERS, Accounts).data
+
+
+def _state(user: Account, revoked_at: float | None) -> str:
+    if revoked_at is not None:
+        return f"revoked {day(revoked_at)}"
+    return "active, admin" if user.admin else "active"

@@ -1,0 +1,149 @@
+"""From a request to a durable session that a coordinator is working on."""
+
+import asyncio
+import contextlib
+import math
+import secrets
+import time
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+from weakref import WeakValueDictionary
+
+from enbanc.config import GatewayConfig
+from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve
+from enbanc.domain.session import NewSession, Session
+from enbanc.gateway.admission import Admission
+from enbanc.gateway.catalog import Catalog, Entry
+from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.metrics import Metrics
+from enbanc.gateway.outage import outwait
+from enbanc.gateway.replies import ApiError
+from enbanc.gateway.sessions import Sessions
+from enbanc.store import RosterRetired, Store, User
+
+_SHORT_PROMPT = 2000
+"""Characters. Tokenizing fewer takes about a millisecond, and is not worth a trip to a thread."""
+_LAST_WRITES_S = 2.0
+_Result = TypeVar("_Result")
+
+
+class Intake:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        store: Store,
+        catalog: Catalog,
+        coordinators: Coordinators,
+        admission: Admission,
+        sessions: Sessions,
+        metrics: Metrics,
+    ) -> None:
+        self.limits = Limits(
+            prompt_tokens=config.max_prompt_tokens, output_tokens=config.max_output_tokens, k=config.max_k
+        )
+        self._config = config
+        self._store = store
+        self._catalog = catalog
+        self._coordinators = coordinators
+        self._admission = admission
+        self._sessions = sessions
+        self._metrics = metrics
+        self._threads = ThreadPoolExecutor(2, "tokenize")
+        self._tokenizing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._errands: set[asyncio.Task[Any]] = set()
+
+    async def start(
+        self, user: User, request: SessionRequest, key: str | None = None
+    ) -> tuple[Session, bool]:
+        """The durable session, and whether it is new rather than an earlier one with this key."""
+        if user.admin:
+            raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
+        if key and (earlier := await self._store.sessions.by_idempotency_key(user.id, key)):
+            return earlier, False
+        began = time.monotonic()
+        new = await self._draw_up(user, request)
+        async with self._admission.place(user.id):
+            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s)
+            # The store's answer may be lost, so even a request with no key is written under one.
+            once = key or secrets.token_hex(16)
+            writing = self._errand(self._create(new, once, owner))
+            try:
+                session, created = await asyncio.shield(writing)
+            except (ApiError, asyncio.CancelledError):
+                if not key:  # Nobody will ever ask for this session.
+                    self._errand(self._undo(writing, user, once))
+                raise
+        self._metrics.start_seconds.observe(time.monotonic() - began)
+        return session, created or not key
+
+    def abandon(self, user: User, session_id: str) -> None:
+        """Cancel a session soon, whatever becomes of the request that asks."""
+        self._errand(outwait(lambda: self._sessions.cancel(user, session_id), math.inf))
+
+    async def close(self) -> None:
+        if self._errands:
+            await asyncio.wait(self._errands, timeout=_LAST_WRITES_S)
+        for errand in self._errands:
+            errand.cancel()
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    async def _draw_up(self, user: User, request: SessionRequest) -> NewSession:
+        entry = await self._catalog.current()
+        if request.roster not in (None, entry.id):
+            raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
+        if request.parent is not None:
+            parent = await self._store.sessions.get(request.parent)
+            if parent is None or parent.user != user.id:
+                raise RequestError("parent must be the id of one of your sessions", "parent")
+        if len(request.prompt) < _SHORT_PROMPT:
+            return self._tokenize(user, request, entry)
+        # One at a time for each user, or a bulk job's long prompts would queue before everyone's.
+        async with self._tokenizing.setdefault(user.id, asyncio.Lock()):
+            loop = asyncio.get_running_loop()
+            return await loop.run_in_executor(self._threads, self._tokenize, user, request, entry)
+
+    def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
+        prompt, settings = resolve(request, entry.roster, entry.tokenizer.encode, self.limits)
+        text = request.prompt if isinstance(request.prompt, str) else entry.tokenizer.decode(prompt)
+        if request.clause_start > len(text):
+            raise RequestError("clause_start lies past the end of the prompt", "clause_start")
+        return NewSession(
+            user=user.id,
+            roster=entry.id,
+            prompt=prompt,
+            settings=settings,
+            prompt_text=text,
+            matter=request.matter.strip(),
+            parent=request.parent,
+            clause_start=request.clause_start,
+        )
+
+    async def _create(self, new: NewSession, once: str, owner: str) -> tuple[Session, bool]:
+        try:
+            session, created = await outwait(
+                lambda: self._store.sessions.create(new, idempotency_key=once, owner=owner),
+                self._config.store_wait_s,
+            )
+        except RosterRetired:
+            raise ApiError(503, "roster_retired", "the roster has just changed", retry_after=1) from None
+        self._coordinators.feeds.nudge(session.id, session.owner)
+        return session, created
+
+    async def _undo(self, writing: asyncio.Task[Any], user: User, once: str) -> None:
+        await asyncio.wait([writing])
+        if session := await outwait(lambda: self._store.sessions.by_idempotency_key(user.id, once), math.inf):
+            await outwait(lambda: self._sessions.delete(session.id), math.inf)
+
+    def _errand(self, work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+        """Work that must outlive its request."""
+
+        def forget(task: asyncio.Task[_Result]) -> None:
+            self._errands.discard(task)
+            with contextlib.suppress(ApiError, asyncio.CancelledError):
+                task.result()
+
+        task = asyncio.create_task(work)
+        self._errands.add(task)
+        task.add_done_callback(forget)
+        return task

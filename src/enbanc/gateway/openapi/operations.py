@@ -1,0 +1,122 @@
+"""Every operation of the API. The schemas come from the very types that the handlers use."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from enbanc.domain.health import Report
+from enbanc.domain.request import SessionRequest
+from enbanc.gateway import admin, rosters, views
+from enbanc.gateway.monitoring import Health
+from enbanc.gateway.openai import shapes
+from enbanc.gateway.page.passages import Passages
+from enbanc.gateway.retention import Retention
+from enbanc.store import RosterRecord
+from enbanc.wire.feed import Finding
+
+_EVENTS = "text/event-stream"
+_WORD = "application/vnd.openxmlformats-officedocument.wordprocessingml.document"
+
+
+@dataclass(frozen=True)
+class Operation:
+    route: str
+    summary: str
+    gives: type | None = None
+    takes: type | None = None
+    status: int = 200
+    media: str | None = None
+    """The type of an answer that is not JSON."""
+    query: Mapping[str, tuple[str, str]] = field(default_factory=dict)
+    """Each parameter's JSON type and meaning."""
+    headers: Mapping[str, tuple[str, str]] = field(default_factory=dict)
+    public: bool = False
+
+
+_SESSION = "/v1/sessions/{id}"
+
+GROUPS: dict[str, list[Operation]] = {
+    "Sessions": [
+        Operation(
+            "POST /v1/sessions",
+            "Start a session. The answer comes once it is durable.",
+            views.SessionView,
+            SessionRequest,
+            201,
+            headers={"Idempotency-Key": ("string", "The same key gives the same session.")},
+        ),
+        Operation(
+            "GET /v1/sessions",
+            "List your sessions, newest first.",
+            views.Page,
+            query={
+                "limit": ("integer", "1 to 200. By default 50."),
+                "before": ("string", "The previous page's `next`."),
+                "q": ("string", "Words that must all occur in the matter, the prompt or the finished text."),
+                "matter": ("string", "Only sessions with this label."),
+            },
+        ),
+        Operation(f"GET {_SESSION}", "Read a session.", views.SessionView),
+        Operation(
+            f"GET {_SESSION}/stream",
+            "Follow a session. The events are commit {start, tokens, text}, paused {waiting_for}, "
+            "resumed, and done {finish_reason, count, text}.",
+            media=_EVENTS,
+            query={"after": ("integer", "The output token to start from. By default 0.")},
+            headers={"Last-Event-ID": ("integer", "The same as `after`, which it overrules.")},
+        ),
+        Operation(f"GET {_SESSION}/provenance", "See which servers produced each token.", views.Provenance),
+        Operation(f"GET {_SESSION}/passages", "Read the text, cut where its servers change.", Passages),
+        Operation(f"GET {_SESSION}/export.docx", "Export the clause to Word.", media=_WORD),
+        Operation(f"POST {_SESSION}/cancel", "Stop a session. Its committed tokens stay.", views.SessionView),
+        Operation(f"DELETE {_SESSION}", "Erase a session for good.", views.Deleted),
+        Operation("GET /v1/matters", "List the labels that you have used.", views.Matters),
+        Operation("GET /v1/me", "See who you are, who receives your prompts, and the limits.", views.Me),
+    ],
+    "OpenAI-compatible": [
+        Operation(
+            "POST /v1/completions",
+            "Continue a prompt. Hanging up cancels the session.",
+            shapes.Completion,
+            shapes.CompletionRequest,
+            media=_EVENTS,
+        ),
+        Operation(
+            "POST /v1/chat/completions",
+            "Continue the text of the messages. Hanging up cancels the session.",
+            shapes.Completion,
+            shapes.ChatRequest,
+            media=_EVENTS,
+        ),
+        Operation("GET /v1/models", "List the one model.", shapes.ModelList),
+        Operation("GET /v1/models/{model}", "Describe the model `enbanc`.", shapes.ModelCard),
+    ],
+    "Administration": [
+        Operation("POST /v1/admin/users", "Give a user a key.", admin.Issued, admin.NewUser, 201),
+        Operation(
+            "POST /v1/admin/users/batch", "Give many users a key.", admin.IssuedKeys, admin.NewUsers, 201
+        ),
+        Operation("GET /v1/admin/users", "List users and the ids of their keys.", admin.Accounts),
+        Operation("POST /v1/admin/users/{id}/revoke", "Revoke all of a user's keys.", admin.Revoked),
+        Operation("POST /v1/admin/keys/{id}/revoke", "Revoke one key.", admin.Revoked),
+        Operation("GET /v1/admin/rosters", "List rosters and the models on offer.", rosters.RosterList),
+        Operation("POST /v1/admin/rosters", "Make a roster current.", RosterRecord, rosters.NewRoster, 201),
+        Operation("POST /v1/admin/rosters/{id}/retire", "End an earlier roster's sessions.", RosterRecord),
+        Operation(
+            "POST /v1/admin/tokenizers",
+            "Store a tokenizer.",
+            rosters.StoredTokenizer,
+            rosters.NewTokenizer,
+            201,
+        ),
+        Operation("POST /v1/admin/sessions/{id}/audit", "Replay a session through the live firms.", Finding),
+        Operation("DELETE /v1/admin/sessions/{id}", "Erase anybody's session for good.", views.Deleted),
+        Operation("GET /v1/admin/retention", "See how long sessions are kept.", Retention),
+        Operation("PUT /v1/admin/retention", "Set how long sessions are kept.", Retention, Retention),
+        Operation("GET /v1/admin/status", "See each firm's health, and the load.", Report),
+    ],
+    "Monitoring": [
+        Operation("GET /health", "Answers while the process runs.", Health, public=True),
+        Operation("GET /ready", "Answers 503 unless a session could start now.", Health, public=True),
+        Operation("GET /metrics", "Prometheus metrics.", media="text/plain"),
+    ],
+}

@@ -1,0 +1,162 @@
+"""The routes under /v1/admin/rosters.
+
+One absent firm stops everyone, so a model joins a roster only while a server is offering it.
+"""
+
+import asyncio
+from collections import defaultdict
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from enbanc.domain.request import Id, RequestError
+from enbanc.domain.roster import MAX_FIRMS, Member, Roster
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.gateway.admin import Name
+from enbanc.gateway.context import ID, Gateway, body, require_admin
+from enbanc.gateway.replies import ApiError, reply
+from enbanc.store import RosterRecord, RosterRetired
+from enbanc.wire.link import Offer
+
+routes = web.RouteTableDef()
+
+_MAX_TOKENIZER = 1 << 26
+_Offers = dict[str, dict[str, Offer]]
+
+
+class Seat(msgspec.Struct, forbid_unknown_fields=True):
+    """Without `model`, a firm keeps its model, and a new firm gets the one that it offers."""
+
+    firm: Name
+    weight: Annotated[float, Meta(gt=0, le=1e12)] = 1.0
+    model: Name | None = None
+
+
+class NewRoster(msgspec.Struct, forbid_unknown_fields=True):
+    """With `replaces`, the change is refused if another roster has become current meanwhile."""
+
+    members: Annotated[list[Seat], Meta(min_length=1, max_length=MAX_FIRMS)]
+    replaces: Id | None = None
+
+
+class RosterList(msgspec.Struct):
+    """Every roster, oldest first, and the models that each firm's connected servers offer."""
+
+    data: list[RosterRecord]
+    offers: dict[str, list[str]]
+
+
+class NewTokenizer(msgspec.Struct, forbid_unknown_fields=True):
+    """A model folder's `tokenizer` file, in Base64."""
+
+    content: bytes
+
+
+class StoredTokenizer(msgspec.Struct):
+    fingerprint: str
+    size: int
+
+
+@routes.get("/v1/admin/rosters")
+async def list_rosters(request: web.Request) -> web.Response:
+    gateway = await require_admin(request)
+    offers = {firm: sorted(models) for firm, models in sorted(_offers(gateway).items())}
+    return reply(RosterList(await gateway.store.rosters.all(), offers))
+
+
+@routes.post("/v1/admin/rosters")
+async def adopt(request: web.Request) -> web.Response:
+    gateway = await require_admin(request)
+    new, rosters = await body(request, NewRoster), gateway.store.rosters
+    current = await rosters.current()
+    roster = _compose(new.members, current, _offers(gateway))
+    if new.replaces and current and current.id not in (new.replaces, roster.id):
+        raise ApiError(409, "roster_changed", f"the current roster is now {current.id}", "replaces")
+    if await rosters.tokenizer(roster.vocabulary.tokenizer) is None:
+        message = f"the store lacks these models' tokenizer, {roster.vocabulary.tokenizer}"
+        raise ApiError(
+            409, "tokenizer_missing", f"{message}; add it with `enbanc rosters tokenizer`", "members"
+        )
+    try:
+        await rosters.add(roster)
+    except RosterRetired:
+        message = f"this is roster {roster.id}, which is retired; double every weight to get the same blend"
+        raise ApiError(409, "roster_retired", message, "members") from None
+    return reply(await _record(gateway, roster.id), 201)
+
+
+@routes.post(f"/v1/admin/rosters/{ID}/retire")
+async def retire(request: web.Request) -> web.Response:
+    gateway, roster = await require_admin(request), request.match_info["id"]
+    if (await _record(gateway, roster)).current:
+        raise ApiError(409, "roster_is_current", "this is the current roster; replace it first", "id")
+    await gateway.store.rosters.retire(roster)
+    gateway.hub.check_all()
+    return reply(await _record(gateway, roster))
+
+
+@routes.post("/v1/admin/tokenizers")
+async def add_tokenizer(request: web.Request) -> web.Response:
+    gateway = await require_admin(request)
+    blob = (await body(request, NewTokenizer, _MAX_TOKENIZER)).content
+    try:
+        tokenizer = await asyncio.to_thread(Tokenizer.from_bytes, blob)
+    except ValueError as error:
+        raise RequestError(f"content must be a model folder's tokenizer file: {error}", "content") from None
+    await gateway.store.rosters.add_tokenizer(tokenizer.fingerprint, blob)
+    return reply(StoredTokenizer(tokenizer.fingerprint, tokenizer.vocabulary.size), 201)
+
+
+async def _record(gateway: Gateway, roster: str) -> RosterRecord:
+    for record in await gateway.store.rosters.all():
+        if record.id == roster:
+            return record
+    raise ApiError(404, "roster_not_found", "no roster has this id", "id")
+
+
+def _offers(gateway: Gateway) -> _Offers:
+    offers: _Offers = defaultdict(dict)
+    for status in gateway.coordinators.feeds.statuses:
+        for server in status.servers:
+            offers[server.firm].update({offer.model: offer for offer in server.offers})
+    return dict(offers)
+
+
+def _compose(seats: list[Seat], current: Roster | None, offers: _Offers) -> Roster:
+    # A firm that is away keeps its seat, or two absent firms could not be removed one after the other.
+    sitting = (
+        {
+            member.firm: Offer(member.model, current.vocabulary, current.context, "")
+            for member in current.members
+        }
+        if current
+        else {}
+    )
+    chosen = [_choose(seat, sitting.get(seat.firm), offers.get(seat.firm, {})) for seat in seats]
+    for seat, offer in zip(seats, chosen, strict=True):
+        if offer.vocabulary != chosen[0].vocabulary:
+            message = f"the models of {seats[0].firm} and {seat.firm} have different tokenizers"
+            raise ApiError(409, "tokenizers_differ", message, "members")
+    members = tuple(
+        Member(seat.firm, seat.weight, offer.model) for seat, offer in zip(seats, chosen, strict=True)
+    )
+    try:
+        return Roster(members, chosen[0].vocabulary, min(offer.context for offer in chosen))
+    except ValueError as error:
+        raise RequestError(f"members: {error}", "members") from None
+
+
+def _choose(seat: Seat, sitting: Offer | None, offered: dict[str, Offer]) -> Offer:
+    if sitting and seat.model in (None, sitting.model):
+        return offered.get(sitting.model, sitting)
+    if seat.model in offered:
+        return offered[seat.model]
+    if seat.model is None and len(offered) == 1:
+        return next(iter(offered.values()))
+    if offered:
+        message = f"{seat.firm} offers {', '.join(sorted(offered))}; name one of those models"
+    else:
+        message = f"no server of {seat.firm} is connected; start its worker first"
+    raise ApiError(409, "model_not_offered", message, "members")

@@ -1,0 +1,144 @@
+"""The operator's commands, against a running gateway."""
+
+import asyncio
+import csv
+import io
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from enbanc.cli.main import build
+from enbanc.gateway import retention
+from enbanc.wire.feed import Audit, Finding
+from tests.gateway.rig import Client, Rig, until
+
+
+async def enbanc(rig: Rig, *arguments: str, status: int = 0, answer: str | None = None) -> str:
+    """What the command printed: its output, or its errors if it fails."""
+    connection = {"ENBANC_URL": rig.url, "ENBANC_KEY": rig.admin.key}
+    result = await asyncio.to_thread(
+        CliRunner().invoke, build(arguments[0]), arguments, answer, connection, False
+    )
+    assert result.exit_code == status, result.output
+    return result.output if status else result.stdout
+
+
+async def test_users_are_created_listed_and_revoked(rig: Rig) -> None:
+    first, second = [
+        Client(rig.http, rig.url, (await enbanc(rig, "users", "add", "Zoë [b]", "--firm", "firm-01")).strip())
+        for _ in range(2)
+    ]
+    session = await first.create()
+    listing = await enbanc(rig, "users", "list", "--firm", "firm-01")
+    rows = listing.splitlines()[1:]
+    assert len(rows) == listing.count("Zoë [b]") == 2
+    assert first.key not in listing
+    await enbanc(rig, "users", "revoke", rows[0].split()[4])
+    await first.get("/v1/me", 401)
+    await second.get(f"/v1/sessions/{session}")
+    await enbanc(rig, "users", "revoke", "Zoë [b]")
+    await second.get("/v1/me", 401)
+    assert "no user or key" in await enbanc(rig, "users", "revoke", "Nobody", status=1)
+
+
+async def test_the_last_admin_key_stays_until_there_is_another(rig: Rig, tmp_path: Path) -> None:
+    assert "no admin key" in await enbanc(rig, "users", "revoke", "operator", status=1)
+    key = await enbanc(rig, "users", "admin", "--store", str(tmp_path / "store.db"))
+    await enbanc(rig, "users", "revoke", "operator")
+    assert (await Client(rig.http, rig.url, key.strip()).get("/v1/me"))["admin"]
+
+
+async def test_a_spreadsheet_is_imported_once_and_only_if_all_of_it_is_right(
+    rig: Rig, tmp_path: Path
+) -> None:
+    sheet = tmp_path / "people.csv"
+    sheet.write_text("name,firm\nZoë,firm-01\n=1+1,\n", encoding="utf-8")
+    assert "line 3" in await enbanc(rig, "users", "import", str(sheet), status=1)
+    assert "Zoë" not in await enbanc(rig, "users", "list")
+    sheet.write_text("name,firm\nZoë,firm-01\n=1+1,firm-02\n", encoding="utf-8")
+    zoe, formula = csv.DictReader(
+        io.StringIO((await enbanc(rig, "users", "import", str(sheet))).lstrip("\ufeff"))
+    )
+    assert (await Client(rig.http, rig.url, zoe["key"]).get("/v1/me"))["name"] == "Zoë"
+    assert formula["name"] == "'=1+1"
+    await enbanc(rig, "users", "revoke", "Zoë")
+    assert len((await enbanc(rig, "users", "import", str(sheet))).splitlines()) == 1
+
+
+async def test_a_roster_changes_only_to_models_that_are_offered(rig: Rig) -> None:
+    async def seats() -> list[tuple]:
+        return [(each.firm, each.weight, each.model) for each in (await rig.store.rosters.current()).members]
+
+    assert "start its worker" in await enbanc(rig, "rosters", "add", "firm-09", status=1)
+    assert "start its worker" in await enbanc(rig, "rosters", "roll-out", "firm-01", "typo", status=1)
+    assert "above 0" in await enbanc(rig, "rosters", "weigh", "firm-01=nan", status=1)
+    rig.puppet.offer({"firm-09": ["model-9"], "firm-01": ["model-1", "newer"]}, context=2048)
+    await enbanc(rig, "rosters", "add", "firm-09", "--weight", "0.5")
+    await enbanc(rig, "rosters", "roll-out", "firm-01")
+    await enbanc(rig, "rosters", "weigh", "firm-02=7")
+    await enbanc(rig, "rosters", "remove", "firm-00")
+    assert await seats() == [("firm-01", 2, "newer"), ("firm-02", 7, "model-2"), ("firm-09", 0.5, "model-9")]
+    assert (await rig.user.get("/v1/me"))["roster"]["context"] == 2048
+    assert "not connected" in (await enbanc(rig, "rosters", "show")).splitlines()[2]
+    stale = {"members": [{"firm": "firm-01"}], "replaces": rig.puppet.roster.id}
+    await rig.admin.call("POST", "/v1/admin/rosters", 409, json=stale)
+    await rig.admin.call("POST", "/v1/admin/rosters", 400, json={"members": [{"firm": "firm-01"}] * 2})
+    rig.puppet.offer(
+        {"firm-10": ["foreign"]}, vocabulary=replace(rig.puppet.roster.vocabulary, tokenizer="other")
+    )
+    assert "different tokenizers" in await enbanc(rig, "rosters", "add", "firm-10", status=1)
+
+
+async def test_a_running_session_keeps_its_roster_until_that_is_retired(rig: Rig) -> None:
+    old, session = rig.puppet.roster.id, await rig.user.create()
+    assert "replace it first" in await enbanc(rig, "rosters", "retire", old, status=1)
+    async with rig.user.stream(session) as stream:
+        await enbanc(rig, "rosters", "remove", "firm-02")
+        assert "draining" in await enbanc(rig, "rosters", "list")
+        await rig.puppet.commit(session, [500])
+        await enbanc(rig, "rosters", "retire", old)
+        done = (await stream.rest())[-1].data
+    assert (done["finish_reason"], done["count"]) == ("roster_retired", 1)
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["roster"] == old
+
+
+async def test_a_tokenizer_is_checked_before_it_is_stored(rig: Rig, tmp_path: Path) -> None:
+    file = tmp_path / "tokenizer"
+    file.write_bytes(rig.puppet.tokenizer.to_bytes())
+    assert rig.puppet.tokenizer.fingerprint in await enbanc(rig, "rosters", "tokenizer", str(file))
+    file.write_bytes(b"something else")
+    assert "tokenizer file" in await enbanc(rig, "rosters", "tokenizer", str(file), status=1)
+
+
+async def test_an_audit_reports_the_coordinators_finding(rig: Rig) -> None:
+    session = await rig.user.create()
+    auditing = asyncio.create_task(enbanc(rig, "audit", session, status=3))
+    await until(lambda: Audit(session) in rig.puppet.heard)
+    rig.puppet.broadcast(Finding(session, "altered", "token 4 differs", 4))
+    assert await auditing == "altered: token 4 differs\n"
+
+
+async def test_deleting_ends_streams_and_leaves_only_a_tombstone(rig: Rig) -> None:
+    session = await rig.user.create(matter="Acme")
+    await enbanc(rig, "sessions", "delete", session, answer="n\n", status=1)
+    async with rig.user.stream(session) as stream:
+        await enbanc(rig, "sessions", "delete", session, "--yes")
+        assert (await stream.rest())[-1].data["finish_reason"] == "cancelled"
+    await rig.user.get(f"/v1/sessions/{session}", 404)
+    assert (await rig.user.get("/v1/matters"))["data"] == []
+    assert "tombstone" in await enbanc(rig, "audit", session, status=1)
+
+
+async def test_retention_is_for_ever_until_set_and_spares_open_sessions(rig: Rig) -> None:
+    ended, running = await rig.user.create(max_tokens=1), await rig.user.create()
+    await rig.puppet.commit(ended, [500])
+    next_year = time.time() + 365 * 86_400
+    assert await retention.expire(rig.store, next_year) == 0
+    await enbanc(rig, "sessions", "retention", "30", "--yes")
+    assert (await rig.user.get("/v1/me"))["retention_days"] == 30
+    assert await retention.expire(rig.store, time.time() + 29 * 86_400) == 0
+    assert await retention.expire(rig.store, next_year) == 1
+    assert [session["id"] for session in (await rig.user.get("/v1/sessions"))["data"]] == [running]
+    assert "for ever" in await enbanc(rig, "sessions", "retention", "forever")

@@ -1,0 +1,90 @@
+"""HTTPS and draining."""
+
+import asyncio
+import ssl
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from enbanc.config import ConfigError, GatewayConfig
+from enbanc.gateway import https
+from enbanc.gateway.node import serving
+from enbanc.wire.certificates import Root, key_pem, new_key
+from tests.gateway.rig import Client, Rig, Stream, until
+
+
+def issue(folder: Path) -> ssl.SSLContext:
+    """Write a certificate for loopback from a new authority, and trust only that."""
+    root, key = Root.create("test"), new_key()
+    (folder / "key.pem").write_bytes(key_pem(key))
+    (folder / "cert.pem").write_bytes(
+        root.sign(key.public_key(), "gateway", role="gateway", days=30, hosts=["127.0.0.1"])
+    )
+    return ssl.create_default_context(cadata=root.pem().decode())
+
+
+@pytest.mark.parametrize("listen", ["0.0.0.0:8400", "[::]:8400", "enbanc.example.org:80"])
+def test_plain_http_stays_on_loopback_unless_a_proxy_is_in_front(listen: str) -> None:
+    with pytest.raises(ConfigError, match="behind_proxy"):
+        https.configure(GatewayConfig(store="unused", listen=listen))
+    assert https.configure(GatewayConfig(store="unused", listen=listen, behind_proxy=True)) is None
+
+
+def test_a_bad_certificate_names_its_key_and_file(tmp_path: Path) -> None:
+    issue(tmp_path)
+    cert = str(tmp_path / "cert.pem")
+    for key, cause in (
+        (None, "both"),
+        (cert, "private key"),
+        (str(tmp_path / "lost.pem"), "tls_key: .*lost.pem"),
+    ):
+        with pytest.raises(ConfigError, match=cause):
+            https.configure(GatewayConfig(store="unused", tls_cert=cert, tls_key=key))
+
+
+async def test_https_streams_and_picks_up_a_renewed_certificate(rig: Rig, tmp_path: Path) -> None:
+    trust = issue(tmp_path)
+    files = {"tls_cert": str(tmp_path / "cert.pem"), "tls_key": str(tmp_path / "key.pem")}
+    url = await rig.stack.enter_async_context(
+        serving(GatewayConfig(store="given", listen="127.0.0.1:0", **files), rig.store)
+    )
+    user, session = Client(rig.http, url, rig.user.key), await rig.user.create(max_tokens=1)
+
+    async def renewed() -> bool:
+        try:
+            return bool(await user.call("GET", "/health", ssl=trust))
+        except aiohttp.ClientConnectorCertificateError:
+            return False
+
+    async with user.stream(session, ssl=trust) as stream:
+        assert "Strict-Transport-Security" in stream.response.headers
+        trust = issue(tmp_path)
+        await until(renewed)
+        await rig.puppet.commit(session, [500])
+        assert [event.name for event in await stream.rest()] == ["commit", "done"]
+
+
+@pytest.mark.parametrize("finishes", [True, False])
+async def test_a_drain_sends_resumable_streams_away_and_waits_for_the_others(
+    rig: Rig, finishes: bool
+) -> None:
+    gateway = serving(
+        GatewayConfig(store="given", listen="127.0.0.1:0", drain_s=30 if finishes else 0.5), rig.store
+    )
+    user = Client(rig.http, await gateway.__aenter__(), rig.user.key)
+    body = {"model": "enbanc", "prompt": "The", "stream": True, "max_tokens": 1}
+    async with user.request("POST", "/v1/completions", json=body) as compatible:
+        session = await rig.puppet.next_session()
+        async with user.stream(session) as native:
+            draining = asyncio.create_task(gateway.__aexit__(None, None, None))
+            assert await native.rest() == []
+        if finishes:
+            assert (await user.get("/ready", 503))["error"]["code"] == "draining"
+            await rig.puppet.commit(session, [500])
+        last = (await Stream(compatible).rest())[-1].data
+    await draining
+    assert last == "[DONE]" if finishes else last["error"]["code"] == "draining"
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["state"] == (
+        "finished" if finishes else "cancelled"
+    )
