@@ -1,4 +1,4 @@
-"""Each function here breaks one thing, in nodes of the role that its name begins with."""
+"""Faults that a sound cluster must survive. Each is for nodes of the role that its name begins with."""
 
 import asyncio
 import os
@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import psutil
+
+from tests.sabotage.builds import Patch
 
 _ENDLESS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n"
 
@@ -29,7 +31,7 @@ def _die(*, with_children: bool = False) -> None:
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def coordinator_dies_around_a_commit() -> None:
+def coordinator_dies_around_a_commit(patch: Patch) -> None:
     from enbanc.store.ledger import Ledger
     from enbanc.store.sqlite import database
 
@@ -53,10 +55,10 @@ def coordinator_dies_around_a_commit() -> None:
             _die()
         return receipt
 
-    Ledger.append = dying
+    patch(Ledger, "append", dying)
 
 
-def _rewrite_answers(rewrite: Callable[[bytes, list[bytes]], list[bytes]]) -> None:
+def _rewrite_answers(patch: Patch, rewrite: Callable[[bytes, list[bytes]], list[bytes]]) -> None:
     """Send `rewrite(answer, earlier answers)` in place of each answer of firm-01."""
     from enbanc.wire.frames import CONTROL, PREAMBLE, frame
     from enbanc.worker.node import Uplink
@@ -73,7 +75,7 @@ def _rewrite_answers(rewrite: Callable[[bytes, list[bytes]], list[bytes]]) -> No
             write(self, frame(frames[0], payload))
         earlier.append(frames[header:])
 
-    Uplink.write = rewriting
+    patch(Uplink, "write", rewriting)
 
 
 BAD_ANSWERS: dict[str, Callable[[bytes, list[bytes]], list[bytes]]] = {
@@ -88,9 +90,9 @@ BAD_ANSWERS: dict[str, Callable[[bytes, list[bytes]], list[bytes]]] = {
 }
 
 
-def worker_answers_badly() -> None:
+def worker_answers_badly(patch: Patch) -> None:
     def rewrite(answer: bytes, earlier: list[bytes]) -> list[bytes]:
         fault = next(filter(_take, BAD_ANSWERS), None)
         return BAD_ANSWERS[fault](answer, earlier) if fault else [answer]
 
-    _rewrite_answers(rewrite)
+    _rewrite_answers(patch, rewrite)

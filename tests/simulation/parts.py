@@ -42,7 +42,9 @@ class Memory:
         for statement in statements:
             self.connection.execute(_translate(_definition(statement)))
 
-    async def write(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+    async def write(
+        self, sql: str, *arguments: Value, batch: Batch | None = None, **_: bool
+    ) -> Sequence[Row]:
         for statement, values, many in _statements(sql, arguments, batch):
             run = self.connection.executemany if many else self.connection.execute
             rows = run(statement, values).fetchall()

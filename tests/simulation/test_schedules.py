@@ -1,10 +1,12 @@
 """The session logic without sockets, under thousands of seeded schedules."""
 
 import itertools
+import re
 from collections import Counter
 
 import pytest
 
+from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
 
 SHARD = 250
@@ -38,3 +40,23 @@ def test_a_crash_at_every_step(crash: Fault) -> None:
     for seed in (1, 2):
         steps += next(step for step in itertools.count() if not crash_at(seed, step, crash))
     assert steps > 200
+
+
+@pytest.mark.parametrize(
+    ("build", "complaint"),
+    [
+        ("acknowledges_before_the_write", "told of unsaved tokens"),
+        ("blends_one_firm_too_few", "without a firm|differs from the reference"),
+        ("is_not_fenced", "former owner has committed"),
+        ("accepts_stale_answers", "without a firm|differs from the reference|honest firm was blamed"),
+    ],
+)
+def test_a_broken_build_is_caught(monkeypatch: pytest.MonkeyPatch, build: str, complaint: str) -> None:
+    getattr(builds, f"coordinator_{build}")(monkeypatch.setattr)
+    for seed in range(300):
+        try:
+            storm(seed)
+        except AssertionError as error:
+            if re.search(complaint, str(error)):
+                return
+    pytest.fail("no schedule caught it")

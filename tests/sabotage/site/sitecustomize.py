@@ -4,8 +4,8 @@ import os
 import sys
 
 if sys.orig_argv[1:3] == ["-m", "enbanc"] and sys.orig_argv[3] in ("coordinator", "worker"):
-    from tests.sabotage import patches
+    from tests.sabotage import builds, patches
 
     for name in os.environ["SABOTAGE_PATCHES"].split():
         if name.startswith(sys.orig_argv[3]):
-            getattr(patches, name)()
+            (vars(patches) | vars(builds))[name](setattr)

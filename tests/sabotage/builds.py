@@ -1,0 +1,87 @@
+"""Deliberately broken builds of the coordinator. The checks prove their worth by catching each one."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+Patch = Callable[[Any, str, Any], None]
+"""`setattr`, or one that can be undone."""
+
+
+def coordinator_acknowledges_before_the_write(patch: Patch) -> None:
+    from enbanc.store.ledger import Committed, Ledger, Receipt
+
+    append = Ledger.append
+
+    async def behind(self: Ledger, appends: Sequence[Any]) -> Receipt:
+        earlier, self.unwritten = getattr(self, "unwritten", []), appends
+        refused = (await append(self, earlier)).refused if earlier else []
+        return Receipt([Committed(*astuple(each)) for each in appends], refused)
+
+    patch(Ledger, "append", behind)
+
+
+def coordinator_blends_one_firm_too_few(patch: Patch) -> None:
+    """The engine never hears of the last firm, and the record credits its first server all the same."""
+    from enbanc.coordinator.engine import Engine
+
+    sound = dict(vars(Engine))
+
+    def create(self: Engine, roster: Any, *arguments: Any, **options: Any) -> None:
+        self.kept, self.ignored = max(len(roster.members) - 1, 1), set()
+        self.padding = bytes(len(roster.members) - self.kept)
+        sound["__init__"](self, replace(roster, members=roster.members[: self.kept]), *arguments, **options)
+
+    def attach(self: Engine, link: int, firm: int, *arguments: Any, **options: Any) -> None:
+        if firm < self.kept:
+            sound["attach"](self, link, firm, *arguments, **options)
+        else:
+            self.ignored.add(link)
+
+    def owed_since(self: Engine, link: int) -> float | None:
+        return None if link in self.ignored else sound["owed_since"](self, link)
+
+    def step(self: Engine, now: float) -> Any:
+        result = sound["step"](self, now)
+        for index, run in enumerate(result.decided):
+            rows = (run.servers[at : at + self.kept] for at in range(0, len(run.servers), self.kept))
+            result.decided[index] = run._replace(servers=b"".join(row + self.padding for row in rows))
+        return result
+
+    for name, method in {
+        "__init__": create,
+        "attach": attach,
+        "owed_since": owed_since,
+        "step": step,
+    }.items():
+        patch(Engine, name, method)
+
+
+def coordinator_is_not_fenced(patch: Patch) -> None:
+    from enbanc.store import ledger
+
+    fence = " AND live.epoch = batch.epoch AND live.count = batch.start"
+    assert fence in ledger._APPEND
+    patch(ledger, "_APPEND", ledger._APPEND.replace(fence, ""))
+
+
+def coordinator_accepts_stale_answers(patch: Patch) -> None:
+    """A list counts for whichever node now has its number, whatever prefix it was scored for."""
+    from enbanc.coordinator.engine import answers
+    from enbanc.wire.scores import DIGEST_MASK
+
+    take, decode, tables = answers.Answers.take, answers.decode, []
+
+    def taking(self: answers.Answers, *arguments: Any) -> Any:
+        tables[:] = [self._editor]
+        return take(self, *arguments)
+
+    def renewing(payload: bytes) -> Any:
+        (head, scores), (editor,) = decode(payload), tables
+        digests = np.take(editor.forest.nodes["digest"], scores.nodes, mode="clip") & DIGEST_MASK
+        return head._replace(serial=editor.serial - 1), scores._replace(digests=digests)
+
+    patch(answers.Answers, "take", taking)
+    patch(answers, "decode", renewing)
