@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -16,10 +17,13 @@ from enbanc.lab.links.emulator import HOST, LinksConfig
 from enbanc.lab.manifest import write_json
 from enbanc.lab.supervisor import Node
 from enbanc.lab.topology import of_role, role_of, seat_of
+from enbanc.replica import config as replica
+from enbanc.replica.programs import require_programs
+from enbanc.store.postgres.servers import postgres_address
 from enbanc.wire.authority import Authority
 from enbanc.wire.credentials import Role
 
-PORTS = {"gateway": 1, "coordinator": 2, "store": 5, "worker": 0}
+PORTS = {"gateway": 1, "coordinator": 2, "store": replica.PORTS, "worker": 0}
 """How many consecutive ports a node of each role listens on."""
 
 
@@ -63,6 +67,8 @@ class Layout:
 
     def store(self, client: str) -> str:
         """The address by which a gateway or coordinator opens the store."""
+        if nodes := self._of("store"):
+            return postgres_address([str(node) for node in nodes], Path(self.identity(client)))
         self._home.node("store").mkdir(parents=True, exist_ok=True)
         return f"sqlite://{self._home.node('store') / 'store.db'}"
 
@@ -70,11 +76,17 @@ class Layout:
         """The node's identity folder, issued if need be."""
         role = Role.FIRM if role_of(name) == "worker" else Role(role_of(name))
         folder = self._home.root / "identities" / name.replace("/", "-")
-        return str(self._authority.ensure(role, name.partition("/")[0], folder))
+        hosts = [self._addresses[name].host] if role == Role.STORE else []
+        return str(self._authority.ensure(role, name.partition("/")[0], folder, hosts=hosts))
 
     def nodes(self, names: Iterable[str]) -> list[Node]:
         """Write these nodes' configurations."""
-        configure = {"gateway": self._gateway, "coordinator": self._coordinator, "worker": self._worker}
+        configure = {
+            "gateway": self._gateway,
+            "coordinator": self._coordinator,
+            "worker": self._worker,
+            "store": self._replica,
+        }
         return [self._node(name, configure[role_of(name)](name)) for name in names]
 
     def emulator(self) -> Node:
@@ -113,6 +125,16 @@ class Layout:
         depth = self._drafting.tokens
         return config if depth is None else replace(config, draft_tokens=depth)
 
+    def _replica(self, name: str) -> Config:
+        require_programs()
+        return replica.StoreConfig(
+            nodes=[str(node) for node in self._of("store")],
+            index=of_role("store", self._addresses).index(name),
+            data_dir=str(self._home.node(name)),
+            identity=self.identity(name),
+            bind=self._addresses[name].listen().rpartition(":")[0],
+        )
+
     def _worker(self, name: str) -> Config:
         index, server = seat_of(name)
         firm, targets = self._conditions.firms[index], self._of("coordinator")
@@ -136,10 +158,11 @@ class Layout:
         # The file is outside the node's folder, so that wiping the folder loses only what a disk would.
         path, role = self._home.root / "config" / f"{name.replace('/', '-')}.toml", role_of(name)
         write_private(path, config.toml().encode())
+        command = ["store", "node"] if role == "store" else [role]
         return Node(
             role=role,
             name=name,
-            command=[sys.executable, "-m", "enbanc", role, "--config", str(path)],
+            command=[sys.executable, "-m", "enbanc", *command, "--config", str(path)],
             data_dir=self._home.node(name),
             log=self._home.log(name),
             firm=seat_of(name)[0] if role == "worker" else None,

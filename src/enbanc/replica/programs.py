@@ -26,7 +26,7 @@ _PR_SET_CHILD_SUBREAPER = 36
 _ADVICE = """The replicated store needs Linux, PostgreSQL 15 or newer, etcd 3.4 or newer, and Patroni.
   Debian or Ubuntu:  sudo apt-get install postgresql etcd-server
   conda-forge:       micromamba create -p DIR -c conda-forge postgresql etcd, then put DIR/bin on PATH
-  Patroni:           pip install '.[postgres]' in the enbanc checkout, with enbanc's own Python"""
+  Patroni:           .venv/bin/pip install -r requirements/postgres.txt, in the enbanc checkout"""
 _END_POSTMASTER = """
     read -r pid < "$1/postmaster.pid" && [ "/proc/${pid#-}/cwd" -ef "$1" ] &&
         kill -s QUIT "${pid#-}" && kill -s CONT "${pid#-}"
