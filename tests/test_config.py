@@ -4,7 +4,7 @@ import pytest
 
 from enbanc.config import ConfigError, WorkerConfig, load
 
-GOOD = 'firm = "Müller"\nmodels = ["model"]\ncoordinators = ["[::1]:8401"]\n'
+GOOD = 'firm = "Müller"\nmodels = ["model"]\nidentity = "identity"\ncoordinators = ["[::1]:8401"]\n'
 
 
 def test_a_file_as_windows_saves_it_reads_like_a_clean_one(tmp_path: Path) -> None:

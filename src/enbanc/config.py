@@ -23,7 +23,7 @@ _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
 
 _Store = Annotated[str, _help("The store's URL, such as sqlite:///var/lib/enbanc/store.db.", min_length=1)]
-_Identity = Annotated[str | None, _help("The folder with this node's key and certificate.", extra=_PATH)]
+_Identity = Annotated[str, _help("The folder with this node's key and certificate.", extra=_PATH)]
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,7 +35,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
 
 class GatewayConfig(Config, frozen=True, kw_only=True):
     store: _Store
-    identity: _Identity = None
+    identity: _Identity = ""
     name: Annotated[str, _help("This gateway's name in logs.")] = "gateway"
     listen: Annotated[str, _help("The host:port to serve HTTP on.", extra=_ADDRESS)] = "127.0.0.1:8400"
     max_k: Annotated[int, _help("The largest k that a session may ask for.", ge=1)] = 1024
@@ -59,8 +59,8 @@ class GatewayConfig(Config, frozen=True, kw_only=True):
 
 class CoordinatorConfig(Config, frozen=True, kw_only=True):
     store: _Store
-    identity: _Identity = None
-    name: Annotated[str, _help("A name that no other coordinator has.", min_length=1)] = "coordinator-0"
+    identity: _Identity
+    name: Annotated[str | None, _help("A name of its own; by default, its certificate's.")] = None
     listen: Annotated[str, _help("The host:port that workers dial.", extra=_ADDRESS)] = "127.0.0.1:8401"
     feed: Annotated[str, _help("The host:port to serve gateways on.", extra=_ADDRESS)] = "127.0.0.1:0"
     advertise: Annotated[str | None, _help("The host by which gateways reach the feed.")] = None
@@ -71,7 +71,7 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
 
 class WorkerConfig(Config, frozen=True, kw_only=True):
     firm: Annotated[str, _help("The firm's name in the roster.", min_length=1)]
-    identity: _Identity = None
+    identity: _Identity
     server: Annotated[int, _help("This server's number within the firm, 0 to 255.", ge=0, le=255)] = 0
     models: Annotated[list[str], _help("A list of model folders to serve.", min_length=1, extra=_PATH)]
     coordinators: Annotated[

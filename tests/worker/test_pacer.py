@@ -11,7 +11,9 @@ from enbanc.worker.pacer import Pacer
 
 
 def pacer(**injected: Any) -> Pacer:
-    return Pacer(WorkerConfig(firm="f", models=["m"], coordinators=["c:1"], stall_seed=1, **injected))
+    return Pacer(
+        WorkerConfig(firm="f", identity="i", models=["m"], coordinators=["c:1"], stall_seed=1, **injected)
+    )
 
 
 async def test_no_answer_leaves_before_the_pass_ends() -> None:

@@ -14,6 +14,7 @@ from enbanc.models.card import ModelError
 from enbanc.models.drafters import load_drafter
 from enbanc.models.probe import probe
 from enbanc.store import StoreError, open_store
+from enbanc.wire.credentials import Credentials, Role
 
 app = typer.Typer()
 
@@ -22,7 +23,9 @@ app = typer.Typer()
 @configured(CoordinatorConfig)
 def coordinator(config: CoordinatorConfig) -> None:
     """Draft, collect the firms' scores, blend and commit."""
-    log.configure(config.name)
+    credentials = Credentials(config.identity, Role.COORDINATOR)
+    name = config.name or credentials.identity.name
+    log.configure(name)
     try:
         drafter = load_drafter(Path(config.drafter)) if config.drafter else None
     except ModelError as error:
@@ -37,6 +40,6 @@ def coordinator(config: CoordinatorConfig) -> None:
         except StoreError as error:
             raise ConfigError(f"store: {error}") from None
         async with store:
-            await Coordinator(config, store, drafter).run(stop)
+            await Coordinator(name, config, credentials, store, drafter).run(stop)
 
     serve(run)

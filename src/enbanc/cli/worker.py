@@ -1,26 +1,72 @@
-"""`enbanc worker`."""
+"""`enbanc worker`, and the commands with which a firm gets ready to run it."""
 
 from pathlib import Path
+from typing import Annotated
 
 import typer
+import uvloop
 
-from enbanc import log
-from enbanc.cli.node import configured, serve
-from enbanc.config import ConfigError, WorkerConfig
+from enbanc import config, log
+from enbanc.cli.node import configured, plainly, serve
+from enbanc.config import WorkerConfig
+from enbanc.errors import ConfigError
+from enbanc.files import write_private
+from enbanc.models.base import Model
 from enbanc.models.card import ModelError
 from enbanc.models.firms import load_model
+from enbanc.wire.credentials import Credentials, Role
+from enbanc.worker.join import enrol, read_kit
 from enbanc.worker.node import Worker
 
 app = typer.Typer()
 
 
-@app.command()
+@app.callback(invoke_without_command=True)
 @configured(WorkerConfig)
-def worker(config: WorkerConfig) -> None:
+def worker(settings: WorkerConfig) -> None:
     """Serve a firm's model to the consortium's coordinators."""
-    log.configure(f"{config.firm}/{config.server}")
+    _serve(settings, _load(settings.models))
+
+
+@app.command()
+def join(
+    kit_file: Annotated[Path, typer.Argument(metavar="KIT", help="The file that the operator sent.")],
+    model: Annotated[list[Path], typer.Option(help="The folder of a model to serve.")],
+    folder: Annotated[Path, typer.Option("--dir", help="Where to keep the key and the settings.")],
+    server: Annotated[int | None, typer.Option(help="This server's number within the firm.")] = None,
+    max_entries: Annotated[int | None, typer.Option(help="The most entries to disclose a position.")] = None,
+    audits: Annotated[bool | None, typer.Option(help="Whether audits may ask for full lists.")] = None,
+    start: Annotated[bool, typer.Option(help="Whether to begin serving at once.")] = True,
+) -> None:
+    """Make this firm's key, have it certified, write worker.toml, and serve."""
+    with plainly():
+        kit, folder = read_kit(kit_file), folder.resolve()
+        file = folder / "worker.toml"
+        chosen = {"firm": kit.firm, "coordinators": kit.coordinators, "identity": str(folder / "identity")}
+        chosen["models"] = [str(path.resolve()) for path in model]
+        limits = {"server": server, "max_entries": max_entries, "audits": audits}
+        # What an earlier join or the firm has put in the file stays, its limits above all.
+        earlier, record = (file, None) if file.exists() else (None, str(folder / "disclosed.jsonl"))
+        settings = config.load(WorkerConfig, earlier, {**chosen, **limits, "record": record})
+        models = _load(settings.models)
+        uvloop.run(enrol(kit, folder / "identity"))
+        write_private(file, settings.toml().encode())
+        typer.echo(f"Joined as {kit.firm}, with model {', '.join(model.fingerprint for model in models)}.")
+        typer.echo(f"From now on, serve with: enbanc worker --config {file}")
+        if start:
+            _serve(settings, models)
+
+
+def _load(folders: list[str]) -> list[Model]:
     try:
-        models = [load_model(Path(folder)) for folder in config.models]
+        return [load_model(Path(folder)) for folder in folders]
     except ModelError as error:
         raise ConfigError(f"models: {error}") from None
-    serve(Worker(config, models).run)
+
+
+def _serve(settings: WorkerConfig, models: list[Model]) -> None:
+    log.configure(f"{settings.firm}/{settings.server}")
+    credentials = Credentials(settings.identity, Role.FIRM)
+    if (certified := credentials.identity.name) != settings.firm:
+        raise ConfigError(f'firm: the certificate in {settings.identity} is for "{certified}"; use that name')
+    serve(Worker(settings, credentials, models).run)

@@ -1,12 +1,11 @@
-"""Keeps what a coordinator works on in line with the store: its rosters, and the sessions that it owns."""
+"""Loads what a coordinator is to work on from the store: rosters, and the sessions that it owns."""
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 import structlog
 
-from enbanc.config import CoordinatorConfig
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
@@ -24,14 +23,16 @@ _log = structlog.get_logger()
 class Intake:
     def __init__(
         self,
-        config: CoordinatorConfig,
+        name: str,
+        draft_tokens: int,
         store: Store,
         drafter: Model | None,
         links: Links,
         sessions: Sessions,
         on_work: Callable[[], None],
     ) -> None:
-        self._config = config
+        self._name = name
+        self._draft_tokens = draft_tokens
         self._store = store
         self._drafter = drafter
         self._links = links
@@ -47,7 +48,7 @@ class Intake:
             self._asked.set()
 
     async def adopt(self) -> None:
-        """Wait for wanted sessions and start on some. Those that an outage loses return with a sweep."""
+        """Wait for wanted sessions and start on some. Those that an outage loses return in the next round."""
         if not self._wanted:
             self._asked.clear()
             await self._asked.wait()
@@ -57,29 +58,21 @@ class Intake:
         for transcript in await self._store.sessions.read_many(batch):
             session = transcript.session
             panel = self._links.panels.get(session.roster)
-            if panel and session.open and session.owner == self._config.name:
+            if panel and session.open and session.owner == self._name:
                 self._sessions.adopt(transcript, panel, _started(session))
         self._on_work()
 
-    async def sweep(self) -> None:
-        """Catch up with everything that no nudge told us of."""
-        name = self._config.name
-        before = self._sessions.epochs()
-        leases = await self._store.ledger.leases()
-        mine = {lease.session: lease.epoch for lease in leases if lease.owner == name}
-        now = self._sessions.epochs()
-        self._sessions.drop(s for s, epoch in before.items() if s not in mine and now.get(s) == epoch)
-        self.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))
-        if orphans := [lease for lease in leases if lease.owner is None]:
-            await self._store.ledger.transfer(name, orphans)
-            self.want(lease.session for lease in orphans)
-
-    async def review_rosters(self) -> None:
+    async def review_rosters(self, audited: Container[str]) -> None:
         """Hold a panel for the current roster, and for each older one until its sessions have drained."""
         records = await self._store.rosters.all()
-        needed = {record.id: record.roster for record in records if record.current or record.open_sessions}
-        in_use = {draft.panel.id for draft in self._sessions.held.values()}
-        for roster in self._links.panels.keys() - needed.keys() - in_use:
+        # A roster is named by its content, so one that was altered in the store is never put to use.
+        needed = {
+            record.id: record.roster
+            for record in records
+            if (record.current or record.open_sessions or record.id in audited)
+            and record.roster.id == record.id
+        }
+        for roster in self._links.panels.keys() - needed.keys() - self._sessions.rosters():
             _log.info("roster drained", roster=roster)
             self._links.remove(roster)
         for roster in needed.keys() - self._links.panels.keys():
@@ -97,7 +90,7 @@ class Intake:
             _log.warning("the drafter has another tokenizer, so it is not used", roster=roster.id)
             drafter = None
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))
-        engine = Engine(roster, drafter, draft_tokens=self._config.draft_tokens)
+        engine = Engine(roster, drafter, draft_tokens=self._draft_tokens)
         return Panel(roster, tokenizer, engine, time.monotonic())
 
 

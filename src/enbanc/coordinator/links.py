@@ -1,37 +1,47 @@
 """The firms' connections. A server is seated on a panel only if it is the very model in the roster."""
 
+import asyncio
 import itertools
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from typing import Any
 
 import msgspec
 import structlog
 
+from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Panel
+from enbanc.store import Unavailable
 from enbanc.wire import link
-from enbanc.wire.channel import Channel
+from enbanc.wire.channel import Channel, Guard
+from enbanc.wire.credentials import Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.feed import SILENCE_S, ServerStatus
 from enbanc.wire.frames import LANES
-from enbanc.wire.link import FromWorker, Hello, Notice, Release, Report, Serve
+from enbanc.wire.link import Certificate, Enrol, FromWorker, Hello, Notice, Release, Report, Serve
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
+_RENEW_EVERY_S = 3600.0
 _log = structlog.get_logger()
 
 
 class Links:
     """`on_work` is called when an engine has something new, `on_change` when a server comes or goes."""
 
-    def __init__(self, timeout_s: float, on_work: Callable[[], None], on_change: Callable[[], None]) -> None:
+    def __init__(
+        self, notary: Notary, timeout_s: float, on_work: Callable[[], None], on_change: Callable[[], None]
+    ) -> None:
+        self.notary = notary
         self.timeout_s = timeout_s
         self.on_work = on_work
         self.on_change = on_change
         self.panels: dict[str, Panel] = {}
         self.servers: dict[tuple[str, int], Downlink] = {}
+        self.probes: dict[tuple[str, str], str] = {}
+        """The pinned digest for each firm and model."""
         self.ids = itertools.count()
-        self._probes: dict[str, str] = {}
         self._past: Counter[str] = Counter()
 
     def counters(self) -> Counter[str]:
@@ -51,44 +61,38 @@ class Links:
         for server in list(self.servers.values()):
             server.review()
 
-    def objection(self, hello: Hello, panel: Panel) -> str | None:
-        """Why a server may not sit on a panel."""
-        roster = panel.roster
-        if hello.firm not in panel.firms:
-            return f"{hello.firm} is not in roster {panel.id}"
-        wanted = roster.members[panel.firms.index(hello.firm)].model
-        offer = next((offer for offer in hello.offers if offer.model == wanted), None)
-        if offer is None:
-            return f"roster {panel.id} needs model {wanted}, which this server does not hold"
-        if offer.vocabulary != roster.vocabulary:
-            return f"model {wanted} does not use the tokenizer of roster {panel.id}"
-        if offer.context < roster.context:
-            return f"model {wanted} has a shorter context than roster {panel.id}"
-        if self._probes.setdefault(f"{hello.firm}/{wanted}", offer.probe) != offer.probe:
-            return f"model {wanted} scores the probes differently here than it did before"
-        return None
-
 
 class Downlink(Channel[FromWorker]):
-    """The connection from one server."""
+    """The connection from one server, or from a firm that is joining."""
 
     def __init__(self, links: Links) -> None:
-        timeout_s = links.timeout_s
-        super().__init__(_INBOX, timeout_s=timeout_s, max_message=link.MAX_MESSAGE, max_queue=link.MAX_QUEUE)
+        super().__init__(
+            _INBOX,
+            Guard(links.notary.credentials, (Role.FIRM, Role.INVITED), passes_on_revocations=True),
+            timeout_s=links.timeout_s,
+            max_message=link.MAX_MESSAGE,
+            max_queue=link.MAX_QUEUE,
+        )
+        self.hello: Hello | None = None
         self._links = links
-        self._hello: Hello | None = None
         self._report = Report()
         self._lanes: dict[int, tuple[Panel, int]] = {}
         self._next_lane = LANES[0]
         self._objection = ""
+        self._errand: asyncio.Task[None] | None = None
+        self._renew_at = 0.0
 
     def on_message(self, message: FromWorker) -> None:
-        if isinstance(message, Hello) == (self._hello is not None):
-            raise ProtocolError("a server says hello first, and once")
-        if isinstance(message, Hello):
-            self._admit(message)
-        else:
-            self._report = message
+        match message:
+            case Report() if self.hello:
+                self._report = message
+                self._renew()
+            case Hello() if not self.hello and self.identity.role == Role.FIRM:
+                self._admit(message)
+            case Enrol(public_key) if not self._errand and self.identity.role == Role.INVITED:
+                self._run(self._enrol(public_key))
+            case _:
+                raise ProtocolError(f"an unexpected {type(message).__name__}")
 
     def on_payload(self, lane: int, payload: bytes) -> None:
         if lane >= self._next_lane:
@@ -99,42 +103,51 @@ class Downlink(Channel[FromWorker]):
             self._links.on_work()
 
     def on_close(self, reason: str) -> None:
-        if self._hello is None:
+        if self.hello is None:
             return
-        _log.warning("server left", server=f"{self._hello.firm}/{self._hello.server}", reason=reason)
-        del self._links.servers[self._hello.firm, self._hello.server]
+        _log.warning("server left", server=f"{self.hello.firm}/{self.hello.server}", reason=reason)
+        del self._links.servers[self.hello.firm, self.hello.server]
         for panel, seat in self._lanes.values():
             panel.unseat(seat)
         self._lanes.clear()
         self._links.on_change()
 
+    def refuse(self, reason: str) -> None:
+        self.send(Notice(reason))
+        self.close(reason, flush=True)
+
     def review(self) -> None:
         """Sit on exactly the panels that this server may sit on."""
-        assert self._hello is not None
-        links, hello = self._links, self._hello
+        assert self.hello is not None
+        links, hello = self._links, self.hello
         for lane, (panel, seat) in list(self._lanes.items()):
             if links.panels.get(panel.id) is not panel:
                 del self._lanes[lane]
                 panel.unseat(seat)
                 self.send(Release(lane))
-        seated = {panel.id for panel, _ in self._lanes.values()}
-        objections = []
+        seated, objections = {panel.id for panel, _ in self._lanes.values()}, []
         for panel in links.panels.values():
-            if objection := links.objection(hello, panel):
-                objections.append(objection)
+            offer = panel.match(hello)
+            if isinstance(offer, str):
+                objections.append(offer)
+            elif (hello.firm, offer.model) not in links.probes:
+                self._run(self._pin(hello.firm, offer.model, offer.probe))
+            elif links.probes[hello.firm, offer.model] != offer.probe:
+                objections.append(f"model {offer.model} scores the probes differently here than it first did")
             elif panel.id not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
                     return
-                self._sit(panel, hello)
+                self._sit(panel, hello, offer.model)
         self._object("; ".join(objections), hello)
         links.on_change()
 
     def status(self) -> ServerStatus:
-        assert self._hello is not None
-        hello, report = self._hello, self._report
+        assert self.hello is not None
+        hello, report = self.hello, self._report
         well_at = [panel.well_at(seat) for panel, seat in self._lanes.values()]
         well = bool(well_at) and time.monotonic() - min(well_at) < SILENCE_S
+        waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
         return ServerStatus(
             firm=hello.firm,
             server=hello.server,
@@ -145,27 +158,35 @@ class Downlink(Channel[FromWorker]):
             passes=report.passes,
             scored=report.scored,
             read=report.read,
+            answers=sum(wait.count for wait in waits),
+            waited_s=sum(wait.total_s for wait in waits),
+            stalls=sum(wait.stalls for wait in waits),
+            expires_at=self.identity.expires_at,
+            offers=hello.offers,
         )
 
     def _admit(self, hello: Hello) -> None:
         name = f"{hello.firm}/{hello.server}"
+        if hello.firm != self.identity.name:
+            self.refuse(f"this certificate is {self.identity.name}'s, so it cannot answer for {hello.firm}")
+            return
         if rival := self._links.servers.get((hello.firm, hello.server)):
             if rival.quiet_s < _REPLACEABLE_S:
-                self.send(Notice(f"{name} is already connected; give each server its own number"))
-                self.close("a duplicate", flush=True)
+                self.refuse(f"{name} is already connected; give each server its own number")
                 return
             rival.close("it has connected again")
         _log.info("server joined", server=name)
-        self._hello = hello
+        self.hello = hello
         self._links.servers[hello.firm, hello.server] = self
+        self._renew()
         self.review()
 
-    def _sit(self, panel: Panel, hello: Hello) -> None:
+    def _sit(self, panel: Panel, hello: Hello, model: str) -> None:
         lane, seat = self._next_lane, next(self._links.ids)
         self._next_lane += 1
         self._lanes[lane] = panel, seat
         self.frames.max_payload = link.MAX_PAYLOAD
-        self.send(Serve(lane, panel.roster.members[panel.firms.index(hello.firm)].model))
+        self.send(Serve(lane, model))
         panel.seat(seat, self, lane, hello)
 
     def _object(self, objection: str, hello: Hello) -> None:
@@ -173,3 +194,32 @@ class Downlink(Channel[FromWorker]):
             _log.warning("server refused", server=f"{hello.firm}/{hello.server}", reason=objection)
             self.send(Notice(objection))
         self._objection = objection
+
+    def _renew(self) -> None:
+        if self.heard_at >= self._renew_at:
+            self._renew_at = self.heard_at + _RENEW_EVERY_S
+            if pem := self._links.notary.renewal(self.identity, self.public_key):
+                self.send(Certificate(pem))
+
+    def _run(self, errand: Coroutine[Any, Any, None]) -> None:
+        """One errand to the store at a time. A pin ends with another review, which finds the next."""
+        if self._errand:
+            errand.close()
+        else:
+            self._errand = asyncio.create_task(errand)
+
+    async def _pin(self, firm: str, model: str, probe: str) -> None:
+        try:
+            self._links.probes[firm, model] = await self._links.notary.pin(firm, model, probe)
+        except Unavailable:
+            await asyncio.sleep(0.2)
+        self._errand = None
+        if not self.ended.done():
+            self.review()
+
+    async def _enrol(self, public_key: bytes) -> None:
+        try:
+            self.send(Certificate(await self._links.notary.enrol(self.identity, public_key)))
+            self.close("enrolled", flush=True)
+        except (ValueError, Unavailable) as error:
+            self.refuse(str(error))

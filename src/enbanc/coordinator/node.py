@@ -1,69 +1,113 @@
 """A coordinator process: the sockets, timers and store calls around the engines and the sessions."""
 
 import asyncio
+import contextlib
 import gc
 import socket
+import ssl
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
-from typing import NoReturn
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NoReturn
 
 import structlog
 
 from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator.audience import Audience, Follower
+from enbanc.coordinator.audits import Audits
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Downlink, Links
+from enbanc.coordinator.membership import Membership
+from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.ownership import ROUND_S
 from enbanc.coordinator.sessions import Sessions
 from enbanc.models.base import Model
 from enbanc.store import Store, Unavailable
 from enbanc.wire import address
-from enbanc.wire.feed import Cancel, Commits, Nudge, Status, ToCoordinator
-from enbanc.wire.frames import frame
+from enbanc.wire.channel import Channel
+from enbanc.wire.credentials import Credentials
+from enbanc.wire.feed import Audit, Cancel, Commits, Nudge, Status, ToCoordinator
 
 _TICK_S = 0.25
-_SWEEP_S = 0.5
+_REVIEW_S = 0.5
+_DRAIN_S = 5.0
 _log = structlog.get_logger()
 
 
 class Coordinator:
-    def __init__(self, config: CoordinatorConfig, store: Store, drafter: Model | None) -> None:
+    def __init__(
+        self,
+        name: str,
+        config: CoordinatorConfig,
+        credentials: Credentials,
+        store: Store,
+        drafter: Model | None,
+    ) -> None:
+        self._name = name
         self._config = config
+        self._credentials = credentials
         self._store = store
         self._work = asyncio.Event()
         self._unsaved = asyncio.Event()
         self._changed = False
         self._alarm: asyncio.TimerHandle | None = None
-        self._sessions = Sessions()
-        self._links = Links(config.link_timeout_s, self._work.set, self._change)
-        self._audience = Audience(self._change, self._request)
-        self._intake = Intake(config, store, drafter, self._links, self._sessions, self._work.set)
+        self._group = asyncio.TaskGroup()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._sessions = sessions = Sessions()
+        self._notary = Notary(store, credentials)
+        self._links = links = Links(self._notary, config.link_timeout_s, self._work.set, self._change)
+        self._audience = Audience(credentials, self._change, self._request)
+        self._audits = Audits(store, links, self._work.set)
+        self._intake = Intake(name, config.draft_tokens, store, drafter, links, sessions, self._work.set)
+        self._membership = Membership(name, store, links, sessions, self._intake)
 
     async def run(self, stop: asyncio.Event) -> None:
-        config = self._config
-        firms = await _listen("listen", config.listen, lambda: Downlink(self._links))
-        feed = await _listen("feed", config.feed, lambda: Follower(self._audience))
+        config, credentials = self._config, self._credentials
+        with contextlib.suppress(Unavailable):  # without the store, nobody is seated anyway
+            await self._notary.review_revocations()
+        firms = await _listen("listen", config.listen, lambda: Downlink(self._links), credentials.for_firms)
+        feed = await _listen("feed", config.feed, lambda: Follower(self._audience), credentials.for_gateways)
         host, port = feed.sockets[0].getsockname()[:2]
         host = config.advertise or (socket.getfqdn() if host in ("0.0.0.0", "::") else host)
-        advertised = address.join(host, port)
-        _log.info("listening", workers=config.listen, gateways=advertised)
+        self._membership.address = address.join(host, port)
+        _log.info("listening", workers=config.listen, gateways=self._membership.address)
         gc.freeze()
         gc.set_threshold(20_000, 20, 100)  # nearly all garbage here is freed by reference counts
-        async with asyncio.TaskGroup() as group:
-            jobs = [
-                self._steps(),
-                self._commits(),
-                _repeat(0, self._intake.adopt),
-                _repeat(_SWEEP_S, self._intake.review_rosters, self._intake.sweep),
-                _repeat(_TICK_S, lambda: self._store.registry.heartbeat(config.name, advertised)),
-                self._ticks(),
-            ]
-            tasks = [group.create_task(job) for job in jobs]
+        async with self._group:
+            for job in (self._steps(), self._commits(), self._ticks()):
+                self._start(job)
+            self._start(_repeat(0, self._intake.adopt))
+            self._start(_repeat(_REVIEW_S, self._review))
+            self._start(_repeat(ROUND_S, self._membership.round))
             await stop.wait()
-            for task in tasks:
+            await self._drain()
+            firms.close()
+            feed.close()
+            channels: list[Channel[Any]] = [*self._audience.followers, *self._links.servers.values()]
+            for channel in channels:
+                channel.close("shutting down", flush=True)
+            for task in self._tasks:
                 task.cancel()
-        firms.close()
-        feed.close()
+        with contextlib.suppress(Unavailable, TimeoutError):
+            await asyncio.wait_for(self._store.registry.remove(self._name), 1.0)
+
+    def _start(self, job: Coroutine[Any, Any, None]) -> None:
+        task = self._group.create_task(job)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _drain(self) -> None:
+        """Keep writing until the other coordinators have taken our sessions, if any of them can."""
+        _log.info("draining", sessions=len(self._sessions.held))
+        self._membership.draining = True
+        self._change()
+        deadline = time.monotonic() + _DRAIN_S
+        while self._membership.awaiting_heirs and time.monotonic() < deadline:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+
+    async def _review(self) -> None:
+        await self._notary.review_revocations()
+        await self._intake.review_rosters(self._audits.rosters.keys())
 
     async def _steps(self) -> NoReturn:
         """Everything that arrived in one poll of the sockets is handled in one step."""
@@ -78,19 +122,21 @@ class Coordinator:
                 self._audience.tell(self._status())
 
     def _step(self) -> None:
-        wake_at = []
+        wake_at, audited = [], self._audits.replays
         for panel in self._links.panels.values():
             now = time.monotonic()
             step = panel.engine.step(now)
             for link, payload in step.sends:
-                seat = panel.seats[link]
-                seat.line.write(frame(seat.lane, payload))
+                panel.send(link, payload, now)
             for decided in step.decided:
-                self._sessions.decided(decided)
+                (self._audits if decided.session in audited else self._sessions).decided(decided)
             for halted in step.halted:
                 firm = panel.firms[halted.firm]
                 _log.warning("session halted", session=halted.session, firm=firm, reason=halted.reason)
-                self._sessions.halted(halted, now)
+                if halted.session in audited:
+                    self._audits.halted(halted)
+                else:
+                    self._sessions.halted(halted, now)
             if step.wake_at is not None:
                 wake_at.append(step.wake_at)
         if self._alarm:
@@ -121,13 +167,20 @@ class Coordinator:
         self._changed = True
         self._work.set()
 
-    def _request(self, message: ToCoordinator) -> None:
+    def _request(self, gateway: Follower, message: ToCoordinator) -> None:
         match message:
             case Nudge(session):
                 self._intake.want([session])
             case Cancel(session):
                 self._sessions.drop([session])
                 self._work.set()
+            case Audit(session):
+                self._start(self._audit(gateway, session))
+
+    async def _audit(self, gateway: Follower, session: str) -> None:
+        finding = await self._audits.run(session)
+        _log.info("audited", session=session, verdict=finding.verdict, checked=finding.checked)
+        gateway.send(finding)
 
     def _status(self) -> Status:
         now = time.monotonic()
@@ -136,32 +189,41 @@ class Coordinator:
         counters = Counter(self._sessions.counters)
         counters.update(self._links.counters())
         return Status(
-            coordinator=self._config.name,
+            coordinator=self._name,
             sessions=len(self._sessions.held),
             absent={roster: absent for roster, (absent, _) in calls.items()},
             silent={roster: silent for roster, (_, silent) in calls.items()},
             paused=self._sessions.paused,
             servers=[server.status() for server in self._links.servers.values()],
             counters=dict(counters),
+            draining=self._membership.draining,
+            fit=self._membership.fit,
+            expires_at=self._credentials.identity.expires_at,
         )
 
 
-async def _listen(key: str, where: str, protocol: Callable[[], asyncio.Protocol]) -> asyncio.Server:
+async def _listen(
+    key: str, where: str, protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext
+) -> asyncio.Server:
+    loop = asyncio.get_running_loop()
     try:
-        return await asyncio.get_running_loop().create_server(protocol, *address.split(where), backlog=1024)
+        return await loop.create_server(
+            protocol, *address.split(where), backlog=1024, ssl=tls, ssl_handshake_timeout=10
+        )
     except OSError as error:
         raise ConfigError(f"{key}: cannot listen on {where} ({error}); choose another address") from None
 
 
-async def _repeat(gap_s: float, *jobs: Callable[[], Awaitable[None]]) -> NoReturn:
-    """Run `jobs` over and over, through any outage of the store."""
+async def _repeat(period_s: float, job: Callable[[], Awaitable[None]]) -> NoReturn:
+    """Run `job` over and over, through any outage of the store."""
     complaint = ""
     while True:
-        for job in jobs:
-            try:
-                await job()
-            except Unavailable as error:
-                if str(error) != complaint:
-                    _log.warning("the store is unavailable", reason=str(error))
-                complaint = str(error)
-        await asyncio.sleep(gap_s)
+        began = time.monotonic()
+        try:
+            await job()
+            complaint = ""
+        except Unavailable as error:
+            if str(error) != complaint:
+                _log.warning("the store is unavailable", reason=str(error))
+            complaint = str(error)
+        await asyncio.sleep(max(0.0, began + period_s - time.monotonic()))

@@ -1,13 +1,19 @@
 """One roster in use: its engine, the servers that sit for each firm, and who is absent."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.ownership import Reach
+from enbanc.coordinator.waits import Waits
 from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.wire.feed import SILENCE_S
-from enbanc.wire.link import Hello
+from enbanc.wire.frames import frame
+from enbanc.wire.link import Hello, Offer
+
+_LATE_S = 0.6
+_LACKING_S = 1.2
 
 
 class Line(Protocol):
@@ -28,6 +34,7 @@ class Seat:
     firm: int
     proven: bool = False
     """Whether it has ever been out of debt. Reconnecting, alone, does not end a firm's silence."""
+    waits: Waits = field(default_factory=Waits)
 
 
 class Panel:
@@ -40,6 +47,20 @@ class Panel:
         self.seats: dict[int, Seat] = {}
         self._well_at = [now] * len(self.firms)
 
+    def match(self, hello: Hello) -> Offer | str:
+        """The model with which a server may sit here, or why it has none."""
+        if hello.firm not in self.firms:
+            return f"{hello.firm} is not in roster {self.id}"
+        wanted = self.roster.members[self.firms.index(hello.firm)].model
+        offer = next((offer for offer in hello.offers if offer.model == wanted), None)
+        if offer is None:
+            return f"roster {self.id} needs model {wanted}, which this server does not hold"
+        if offer.vocabulary != self.roster.vocabulary:
+            return f"model {wanted} does not use the tokenizer of roster {self.id}"
+        if offer.context < self.roster.context:
+            return f"model {wanted} has a shorter context than roster {self.id}"
+        return offer
+
     def seat(self, link: int, line: Line, lane: int, hello: Hello) -> None:
         firm = self.firms.index(hello.firm)
         self.seats[link] = Seat(line, lane, firm)
@@ -49,16 +70,23 @@ class Panel:
         del self.seats[link]
         self.engine.detach(link)
 
+    def send(self, link: int, payload: bytes, now: float) -> None:
+        seat = self.seats[link]
+        seat.line.write(frame(seat.lane, payload))
+        seat.waits.asked(now)
+
     def receive(self, link: int, payload: bytes, now: float) -> None:
         self.engine.receive(link, payload, now)
-        self.seats[link].proven = True
+        seat = self.seats[link]
+        seat.proven = True
+        seat.waits.answered(now)
 
     def well_at(self, link: int) -> float:
         """When a server last showed that it works: by answering, or by beating while it owed nothing."""
         seat = self.seats[link]
         owed_since = self.engine.owed_since(link)
         if owed_since is None:
-            seat.proven = True
+            seat.proven, seat.waits.since = True, None
             return seat.line.heard_at
         if not seat.proven:
             return seat.line.payload_at
@@ -66,9 +94,21 @@ class Panel:
 
     def roll_call(self, now: float) -> tuple[list[str], list[str]]:
         """The firms that could not answer now, and those of them that have been silent for long."""
+        silent = [firm for firm, lag in self._lags(now).items() if lag >= SILENCE_S]
+        absent = self.unseated().union(silent)
+        return [firm for firm in self.firms if firm in absent], silent
+
+    def unseated(self) -> set[str]:
+        return set(self.firms) - {self.firms[seat.firm] for seat in self.seats.values()}
+
+    def reach(self, now: float) -> Reach:
+        """Which firms are so much later than usual that the fault may be on our side."""
+        usual = {self.firms[seat.firm]: seat.waits.usual_s for seat in self.seats.values()}
+        lags = {firm: lag - usual.get(firm, 0.0) for firm, lag in self._lags(now).items()}
+        lacking = [firm for firm, lag in lags.items() if lag >= _LACKING_S]
+        return Reach(lacking, [firm for firm, lag in lags.items() if lag >= _LATE_S or firm not in usual])
+
+    def _lags(self, now: float) -> dict[str, float]:
         for link, seat in self.seats.items():
             self._well_at[seat.firm] = max(self._well_at[seat.firm], self.well_at(link))
-        seated = {seat.firm for seat in self.seats.values()}
-        silent = {firm for firm, well_at in enumerate(self._well_at) if now - well_at >= SILENCE_S}
-        absent = [name for firm, name in enumerate(self.firms) if firm in silent or firm not in seated]
-        return absent, [self.firms[firm] for firm in sorted(silent)]
+        return {firm: now - well_at for firm, well_at in zip(self.firms, self._well_at, strict=True)}

@@ -19,7 +19,11 @@ from enbanc.wire.feed import Commit
 
 RETRY_S = 5.0
 """How long a session rests after a firm contradicted itself."""
+MAX_UNSAVED = 512
+"""With this many tokens waiting for the store, a session stops asking the firms for more."""
+LINGER_TICKS = 4
 
+_COUNTERS = ("opened", "finished", "committed", "dropped_ppm", "commits", "refused", "halted")
 _FAILURES = {
     "disclosure_cap": "{firm} discloses too few scores for this session's settings",
     "audit_refused": "{firm} does not answer audits",
@@ -41,13 +45,15 @@ class _Draft:
     dropped: float = 0.0
     finish_reason: FinishReason | None = None
     failure: str | None = None
+    parked: bool = False
 
 
 class Sessions:
     def __init__(self) -> None:
         self.held: dict[str, _Draft] = {}
         self.unsaved: dict[str, _Draft] = {}
-        self.counters = dict.fromkeys(("opened", "finished", "committed", "commits", "refused", "halted"), 0)
+        self.counters = dict.fromkeys(_COUNTERS, 0)
+        self._leaving: dict[str, tuple[int, Panel]] = {}
         self._resting: dict[str, tuple[float, str]] = {}
 
     @property
@@ -56,6 +62,9 @@ class Sessions:
 
     def epochs(self) -> dict[str, int]:
         return {name: draft.session.epoch for name, draft in self.held.items()}
+
+    def rosters(self) -> set[str]:
+        return {draft.panel.id for draft in self.held.values()}
 
     def adopt(self, transcript: Transcript, panel: Panel, started: float) -> None:
         """Carry on from the last committed token of a session that the store says is ours."""
@@ -75,8 +84,15 @@ class Sessions:
     def drop(self, sessions: Iterable[str]) -> None:
         """Forget sessions and all their unsaved work."""
         for session in sessions:
+            self.surrender([session])
+            if leaving := self._leaving.pop(session, None):
+                leaving[1].engine.close(session)
+
+    def surrender(self, sessions: Iterable[str]) -> None:
+        """As `drop`, but stay open at the firms for a moment, so that a new owner inherits their caches."""
+        for session in sessions:
             if draft := self.held.pop(session, None):
-                draft.panel.engine.close(session)
+                self._leaving[session] = LINGER_TICKS, draft.panel
                 self.unsaved.pop(session, None)
                 self._resting.pop(session, None)
 
@@ -95,6 +111,9 @@ class Sessions:
         self.unsaved[decided.session] = draft
         if draft.stream.finish_reason:
             self._end(draft, draft.stream.finish_reason)
+        elif len(draft.tokens) - draft.sent >= MAX_UNSAVED:
+            draft.parked = True
+            draft.panel.engine.close(decided.session)
 
     def halted(self, halted: Halted, now: float) -> None:
         draft = self.held.get(halted.session)
@@ -112,6 +131,8 @@ class Sessions:
             if now >= until:
                 del self._resting[session]
                 self._open(self.held[session])
+        self._leaving = {session: (ticks - 1, panel) for session, (ticks, panel) in self._leaving.items()}
+        self.drop([session for session, (ticks, _) in self._leaving.items() if ticks == 0])
 
     def appends(self) -> list[Append]:
         """Everything unsaved, as one batch. Pass its receipt to `saved` before asking again."""
@@ -134,15 +155,17 @@ class Sessions:
             )
             draft.servers.clear()
             draft.dropped = 0.0
+            if draft.parked and not draft.finish_reason and name not in self._resting:
+                self._open(draft)
         self.unsaved.clear()
         return appends
 
     def saved(self, receipt: Receipt) -> list[Commit]:
         """What clients may now be told. It comes from the store's receipt and from nowhere else."""
         ended = [append for append in receipt.committed if append.finish_reason]
-        for append in (*ended, *receipt.refused):
-            if (draft := self.held.get(append.session)) and draft.session.epoch == append.epoch:
-                self.drop([append.session])
+        self.drop(self._still_held(ended))
+        self.surrender(self._still_held(receipt.refused))
+        self.counters["dropped_ppm"] += round(1e6 * sum(append.dropped for append in receipt.committed))
         self.counters["commits"] += 1
         self.counters["committed"] += sum(len(append.tokens) for append in receipt.committed)
         self.counters["finished"] += len(ended)
@@ -152,7 +175,13 @@ class Sessions:
             for append in receipt.committed
         ]
 
+    def _still_held(self, appends: Iterable[Append]) -> list[str]:
+        """The sessions of those appends that were not made under an earlier epoch."""
+        held = self.held
+        return [a.session for a in appends if a.session in held and held[a.session].session.epoch == a.epoch]
+
     def _open(self, draft: _Draft) -> None:
+        draft.parked = False
         session, tokens = draft.session, draft.tokens
         engine = draft.panel.engine
         engine.open(session.id, session.prompt + tokens, len(tokens), session.settings, draft.started)

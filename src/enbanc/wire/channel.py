@@ -3,17 +3,22 @@
 import asyncio
 import time
 from collections.abc import Callable
-from typing import Any, Generic, NoReturn, TypeVar, cast
+from typing import Any, Generic, NamedTuple, NoReturn, TypeVar, cast
 
 import msgspec
 import structlog
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from enbanc.wire import address
+from enbanc.wire.certificates import Identity, public_pem
+from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.frames import CONTROL, HEARTBEAT, PREAMBLE, Deframer, frame
+from enbanc.wire.link import Revocations
 
 BEAT_S = 0.25
-_CONNECT_S = 1.5
+_CONNECT_S = 2.0
 _REDIAL_S = 0.2
 
 _Message = TypeVar("_Message")
@@ -25,6 +30,14 @@ def encode(message: msgspec.Struct) -> bytes:
     return frame(CONTROL, msgspec.msgpack.encode(message))
 
 
+class Guard(NamedTuple):
+    """Who may be at the other end. TLS has checked the signature; this checks the rest, again and again."""
+
+    credentials: Credentials
+    roles: tuple[Role, ...]
+    passes_on_revocations: bool = False
+
+
 class Channel(asyncio.Protocol, Generic[_Message]):
     """Subclasses fill in the `on_` methods. Any doubt about the peer ends the connection.
 
@@ -33,8 +46,19 @@ class Channel(asyncio.Protocol, Generic[_Message]):
     """
 
     def __init__(
-        self, inbox: msgspec.msgpack.Decoder[_Message], *, timeout_s: float, max_message: int, max_queue: int
+        self,
+        inbox: msgspec.msgpack.Decoder[_Message],
+        guard: Guard | None = None,
+        *,
+        timeout_s: float,
+        max_message: int,
+        max_queue: int,
     ) -> None:
+        self.guard = guard
+        self.identity = Identity("", "", 0, 0.0)
+        """The peer's, from its certificate."""
+        self.public_key = b""
+        self.timeout_s = timeout_s
         self.frames = Deframer(max_message)
         self.peer = ""
         self.bytes_in = 0
@@ -43,11 +67,11 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         """When any byte, and a byte of a payload, last arrived. They use the monotonic clock."""
         self.ended: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._inbox = inbox
-        self._timeout_s = timeout_s
         self._max_queue = max_queue
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._spoke = False
+        self._revocations = b""
 
     def on_open(self) -> None:
         pass
@@ -76,6 +100,9 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         transport.write(frames)
         self._spoke = True
 
+    def refuse(self, reason: str) -> None:
+        self.close(reason)
+
     def close(self, reason: str, *, flush: bool = False) -> None:
         transport, self._transport = self._transport, None
         if transport is None:
@@ -95,7 +122,13 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self.peer = address.join(*(transport.get_extra_info("peername") or ("", 0))[:2])
         self.write(PREAMBLE)
         self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
-        self.on_open()
+        if self.guard:
+            der = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            certificate = x509.load_der_x509_certificate(der)
+            self.identity = Identity.of(certificate)
+            self.public_key = public_pem(cast(ec.EllipticCurvePublicKey, certificate.public_key()))
+        if self._trusted():
+            self.on_open()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(str(exc or "") or "the peer hung up")
@@ -124,9 +157,26 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
             raise ProtocolError(f"a malformed message: {error}") from None
 
+    def _trusted(self) -> bool:
+        if self.guard is None:
+            return True
+        credentials, roles, passes_on_revocations = self.guard
+        objection = credentials.objection(self.identity)
+        if self.identity.role not in roles:
+            objection = f"{self.identity.name} has the role {self.identity.role}, not {roles[0]}"
+        if objection:
+            self.refuse(objection)
+        elif passes_on_revocations and self._revocations is not credentials.revocations:
+            self._revocations = credentials.revocations
+            if self._revocations:
+                self.send(Revocations(self._revocations))
+        return objection is None
+
     def _beat(self) -> None:
-        if self.quiet_s >= self._timeout_s:
-            self.close(f"the peer sent nothing for {self._timeout_s:g} s")
+        if not self._trusted():
+            return
+        if self.quiet_s >= self.timeout_s:
+            self.close(f"the peer sent nothing for {self.timeout_s:g} s")
             return
         self.quiet_s += BEAT_S
         self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
@@ -135,21 +185,29 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self._spoke = False
 
 
+async def connect(target: str, channel: Channel[Any]) -> str:
+    """Run `channel` to `target` until it ends, and say why it did."""
+    tls = None
+    if channel.guard:
+        channel.guard.credentials.refresh()
+        tls = channel.guard.credentials.client
+    try:
+        async with asyncio.timeout(max(_CONNECT_S, channel.timeout_s / 2)):
+            await asyncio.get_running_loop().create_connection(
+                lambda: channel, *address.split(target), ssl=tls
+            )
+        return await channel.ended
+    except OSError as error:
+        return str(error) or "no answer"
+    finally:
+        channel.close("shutting down")
+
+
 async def dial(target: str, make: Callable[[], Channel[Any]]) -> NoReturn:
     """Keep a channel to `target` open until cancelled."""
-    loop = asyncio.get_running_loop()
-    host, port = address.split(target)
     last = ""
     while True:
-        channel = make()
-        try:
-            async with asyncio.timeout(_CONNECT_S):
-                await loop.create_connection(lambda: channel, host, port)  # noqa: B023
-            reason = await channel.ended
-        except OSError as error:
-            reason = str(error) or "no answer"
-        finally:
-            channel.close("shutting down")
+        reason = await connect(target, make())
         if reason != last:
             _log.warning("no connection; trying again", to=target, reason=reason)
         last = reason

@@ -7,8 +7,8 @@ from typing import NoReturn
 
 import msgspec
 
-from enbanc.wire.channel import Channel, dial
-from enbanc.wire.credentials import Credentials
+from enbanc.wire.channel import Channel, Guard, dial
+from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feed import Audit, Cancel, Commit, Commits, Finding, Nudge, Status, ToGateway
 from enbanc.wire.link import Revocations
 
@@ -111,7 +111,8 @@ class Feeds:
 
 class _Feed(Channel[ToGateway]):
     def __init__(self, feeds: Feeds) -> None:
-        super().__init__(_INBOX, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 22)
+        guard = Guard(feeds.credentials, (Role.COORDINATOR,)) if feeds.credentials else None
+        super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 22)
         self.chosen = 0
         self.audits: dict[str, asyncio.Future[Finding]] = {}
         self._feeds = feeds

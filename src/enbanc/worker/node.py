@@ -5,6 +5,7 @@ import gc
 import itertools
 import sys
 from collections.abc import Sequence
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -14,11 +15,13 @@ from enbanc.config import WorkerConfig
 from enbanc.models.base import Model
 from enbanc.models.probe import probe
 from enbanc.wire import link
-from enbanc.wire.channel import Channel, dial
+from enbanc.wire.channel import Channel, Guard, dial
+from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.frames import frame
-from enbanc.wire.link import Hello, Notice, Offer, Release, Report, Serve, ToWorker
+from enbanc.wire.link import Certificate, Hello, Notice, Offer, Release, Report, Revocations, Serve, ToWorker
 from enbanc.worker.pacer import Pacer
+from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
@@ -27,19 +30,22 @@ _log = structlog.get_logger()
 
 
 class Worker:
-    def __init__(self, config: WorkerConfig, models: Sequence[Model]) -> None:
+    def __init__(self, config: WorkerConfig, credentials: Credentials, models: Sequence[Model]) -> None:
         warm()
         self.config = config
+        self.credentials = credentials
         self.models = {model.fingerprint: model for model in models}
         offers = [Offer(model.fingerprint, model.vocabulary, model.context, probe(model)) for model in models]
         self.hello = Hello(config.firm, config.server, offers, config.max_entries, config.audits)
         self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits)
         self.feed_ids = itertools.count()
-        self.routes: dict[int, tuple[Uplink, int]] = {}
-        """Where each of the scorer's feeds leads: a connection and a lane."""
+        self.routes: dict[int, tuple[Uplink, int, str]] = {}
+        """Where each of the scorer's feeds leads: a connection, a lane and the model that serves it."""
+        self.notices: dict[str, str] = {}
         self.asked = asyncio.Event()
         self._pacer = Pacer(config)
         self._report = Report()
+        self._record = Record(Path(config.record)) if config.record else None
 
     async def run(self, stop: asyncio.Event) -> None:
         gc.freeze()
@@ -48,6 +54,7 @@ class Worker:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random()]
             jobs += [dial(target, lambda: Uplink(self)) for target in set(self.config.coordinators)]
+            jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
             await stop.wait()
             for task in tasks:
@@ -63,8 +70,10 @@ class Worker:
                 continue
             for answer in await self._pacer.run(work.run, work.tokens, started):
                 if route := self.routes.get(answer.feed):
-                    uplink, lane = route
+                    uplink, lane, model = route
                     uplink.write(frame(lane, answer.payload))
+                    if self._record:
+                        self._record.add(uplink.identity.name, model, answer)
             self._report.passes += 1
             self._report.scored += work.scored
             self._report.read += work.read
@@ -75,7 +84,7 @@ class Worker:
     async def _reports(self) -> NoReturn:
         while True:
             await asyncio.sleep(_REPORT_S)
-            for uplink in {uplink for uplink, _ in self.routes.values()}:
+            for uplink in {uplink for uplink, *_ in self.routes.values()}:
                 uplink.send(self._report)
 
 
@@ -83,8 +92,13 @@ class Uplink(Channel[ToWorker]):
     """The connection to one coordinator."""
 
     def __init__(self, worker: Worker) -> None:
-        timeout_s = worker.config.link_timeout_s
-        super().__init__(_INBOX, timeout_s=timeout_s, max_message=link.MAX_MESSAGE, max_queue=link.MAX_QUEUE)
+        super().__init__(
+            _INBOX,
+            Guard(worker.credentials, (Role.COORDINATOR,)),
+            timeout_s=worker.config.link_timeout_s,
+            max_message=link.MAX_MESSAGE,
+            max_queue=link.MAX_QUEUE,
+        )
         self._worker = worker
         self._feeds: dict[int, int] = {}
 
@@ -97,13 +111,19 @@ class Uplink(Channel[ToWorker]):
             case Serve(lane, model) if lane not in self._feeds and model in worker.models:
                 self.frames.max_payload = link.MAX_PAYLOAD
                 feed = self._feeds[lane] = next(worker.feed_ids)
-                worker.routes[feed] = self, lane
+                worker.routes[feed] = self, lane, model
                 worker.scorer.attach(feed, worker.models[model])
-                _log.info("attached", to=self.peer, model=model)
+                _log.info("attached", to=self.identity.name, model=model)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
             case Notice(reason):
-                _log.error("not in use", by=self.peer, reason=reason)
+                if worker.notices.get(self.identity.name) != reason:
+                    _log.error("not in use", by=self.identity.name, reason=reason)
+                worker.notices[self.identity.name] = reason
+            case Revocations(pem):
+                worker.credentials.learn(pem)
+            case Certificate(pem):
+                self._renew(pem)
             case _:
                 raise ProtocolError(f"unexpected {message}")
 
@@ -116,6 +136,14 @@ class Uplink(Channel[ToWorker]):
     def on_close(self, reason: str) -> None:
         for lane in list(self._feeds):
             self._release(lane)
+
+    def _renew(self, pem: bytes) -> None:
+        try:
+            self._worker.credentials.renew(pem)
+        except (OSError, ValueError) as error:
+            _log.error("the certificate could not be renewed", reason=str(error))
+        else:
+            self.close("reconnecting with a renewed certificate")
 
     def _release(self, lane: int) -> None:
         feed = self._feeds.pop(lane)

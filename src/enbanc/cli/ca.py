@@ -1,0 +1,101 @@
+"""`enbanc ca`."""
+
+import datetime
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+import uvloop
+
+from enbanc.cli.node import plainly
+from enbanc.errors import ConfigError
+from enbanc.files import write_private
+from enbanc.store import StoreError, open_store
+from enbanc.wire import address
+from enbanc.wire.authority import KIT_DAYS, Authority
+from enbanc.wire.credentials import REVOCATIONS_DOCUMENT, Role
+
+app = typer.Typer(help="Issue and revoke the certificates of nodes and firms.", no_args_is_help=True)
+
+Folder = Annotated[Path, typer.Option("--dir", envvar="ENBANC_CA", help="The authority's folder.")]
+
+
+@app.command()
+def init(folder: Folder) -> None:
+    """Make the consortium's authority. One that exists is left as it is."""
+    with plainly():
+        Authority.create(folder)
+    typer.echo(f"The authority is in {folder}. Back it up, and keep it off the nodes.")
+
+
+@app.command()
+def issue(
+    role: Literal["coordinator", "gateway"],
+    name: str,
+    out: Annotated[Path, typer.Option(help="The identity folder to write.")],
+    folder: Folder,
+) -> None:
+    """Give a node a new key and a year's certificate. A running node picks them up by itself."""
+    with plainly():
+        Authority(folder).issue(Role(role), name, out)
+    typer.echo(f'Copy {out} to {name}, and set identity = "THAT FOLDER" in its settings.')
+
+
+@app.command()
+def invite(
+    firm: str,
+    coordinator: Annotated[list[str], typer.Option(help="A host:port for the firm to dial. Name them all.")],
+    out: Annotated[Path, typer.Option(help="The kit file to write.")],
+    folder: Folder,
+) -> None:
+    """Write the kit with which one firm can join, once."""
+    with plainly():
+        try:
+            targets = [address.join(*address.split(target)) for target in coordinator]
+        except ValueError as error:
+            raise ConfigError(f"--coordinator: {error}") from None
+        write_private(out, msgspec.json.format(msgspec.json.encode(Authority(folder).invite(firm, targets))))
+    typer.echo(f"Send {out} to {firm} privately. Within {KIT_DAYS} days they run:")
+    typer.echo(f"  enbanc worker join {out.name} --model MODEL_FOLDER --dir FOLDER")
+
+
+@app.command("list")
+def list_grants(folder: Folder) -> None:
+    """Show everything that was issued."""
+    with plainly():
+        authority = Authority(folder)
+        revoked = authority.revoked()
+        for grant in authority.grants():
+            until = datetime.datetime.fromtimestamp(grant.expires_at, datetime.UTC).date()
+            state = {Role.INVITED: f"kit usable until {until}", Role.FIRM: "renews itself"}.get(
+                Role(grant.role)
+            )
+            state = "revoked" if grant.grant in revoked else state or f"until {until}"
+            role = "firm" if grant.role == Role.INVITED else grant.role
+            typer.echo(f"{f'{grant.grant:040x}'[:12]}  {role:<12} {grant.name:<24} {state}")
+
+
+@app.command()
+def revoke(
+    which: Annotated[str, typer.Argument(help="A name, for all that it was issued so far, or one grant.")],
+    store: Annotated[str, typer.Option(envvar="ENBANC_STORE", help="The store's URL.")],
+    folder: Folder,
+) -> None:
+    """Revoke certificates for good. Their connections end within seconds."""
+
+    async def publish(revocations: bytes) -> None:
+        try:
+            async with await open_store(store) as opened:
+                if not await opened.rosters.all():
+                    raise StoreError("it holds no roster, so it is not the one that the cluster uses")
+                await opened.registry.put(REVOCATIONS_DOCUMENT, revocations)
+        except StoreError as error:
+            raise ConfigError(f"not in force yet; run this again. --store: {error}") from None
+
+    with plainly():
+        authority = Authority(folder)
+        revoked = authority.revoke(which)
+        uvloop.run(publish(authority.revocations()))
+    for grant in revoked:
+        typer.echo(f"Revoked {f'{grant.grant:040x}'[:12]}, issued to {grant.name}.")

@@ -1,0 +1,79 @@
+"""A coordinator's round with the store: heartbeat, see who else lives, take over, let go."""
+
+import time
+
+import structlog
+
+from enbanc.coordinator.intake import Intake
+from enbanc.coordinator.links import Links
+from enbanc.coordinator.ownership import Ownership
+from enbanc.coordinator.sessions import Sessions
+from enbanc.store import Lease, Store, Unavailable
+
+_CUT_OFF_S = 1.0
+_log = structlog.get_logger()
+
+
+class Membership:
+    def __init__(self, name: str, store: Store, links: Links, sessions: Sessions, intake: Intake) -> None:
+        self.address = ""
+        self.draining = False
+        self._name = name
+        self._store = store
+        self._links = links
+        self._sessions = sessions
+        self._intake = intake
+        self._ownership = Ownership(name)
+        self._beat_at = 0.0
+        self._namesake = ""
+
+    @property
+    def fit(self) -> bool:
+        """Whether new sessions should come here."""
+        return time.monotonic() - self._beat_at < _CUT_OFF_S and not self._ownership.shunned
+
+    @property
+    def awaiting_heirs(self) -> bool:
+        """Whether we hold sessions that another coordinator could take."""
+        return any(set(self._ownership.heirs(roster)) - {self._name} for roster in self._sessions.rosters())
+
+    async def round(self) -> None:
+        try:
+            await self._round()
+        except Unavailable:
+            self._ownership.store_failed()
+            raise
+
+    async def _round(self) -> None:
+        ownership, registry, now = self._ownership, self._store.registry, time.monotonic()
+        note = ownership.note({roster: panel.reach(now) for roster, panel in self._links.panels.items()})
+        await registry.heartbeat(self._name, self.address, draining=self.draining, note=note)
+        self._beat_at = time.monotonic()
+        held = self._sessions.epochs()
+        leases = await self._store.ledger.leases()
+        self._reconcile(held, leases)
+        listed = await registry.coordinators()
+        ownership.observe(listed)
+        for peer in listed:
+            if peer.name == self._name and peer.address not in (self.address, self._namesake):
+                self._namesake = peer.address
+                _log.error("another coordinator has this name; give each its own", other=peer.address)
+        if claims := ownership.claims(leases):
+            owners = ",".join(sorted({lease.owner or "nobody" for lease in claims}))
+            _log.info("taking over", sessions=len(claims), owners=owners)
+            await self._store.ledger.transfer(self._name, claims)
+            self._intake.want(lease.session for lease in claims)
+        for name, beats in ownership.forgotten():
+            await registry.remove(name, beats=beats)
+
+    def _reconcile(self, before: dict[str, int], leases: list[Lease]) -> None:
+        """Catch up with what no nudge told us. Only what we held `before` reading can be judged lost."""
+        now = self._sessions.epochs()
+        mine = {lease.session: lease.epoch for lease in leases if lease.owner == self._name}
+        if lost := {s for s, epoch in before.items() if s not in mine and now.get(s) == epoch}:
+            moved = lost.intersection(lease.session for lease in leases)
+            self._sessions.drop(lost - moved)
+            self._sessions.surrender(moved)
+            if moved:
+                self._ownership.lost_sessions()
+        self._intake.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))

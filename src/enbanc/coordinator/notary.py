@@ -1,0 +1,44 @@
+"""The questions of trust that only the store can settle, so that all coordinators settle them alike."""
+
+import time
+
+import structlog
+
+from enbanc.store import Store
+from enbanc.wire.certificates import Identity, load_public, public_pem
+from enbanc.wire.credentials import FIRM_DAYS, REVOCATIONS_DOCUMENT, Credentials, Role
+
+_RENEW_BELOW_S = 60 * 86400
+_log = structlog.get_logger()
+
+
+class Notary:
+    def __init__(self, store: Store, credentials: Credentials) -> None:
+        self._store = store
+        self.credentials = credentials
+
+    async def pin(self, firm: str, model: str, probe: str) -> str:
+        """The probe digest that was first seen for a firm's model, by any coordinator at any time."""
+        return (await self._store.registry.put_once(f"probe/{firm}/{model}", probe.encode())).decode()
+
+    async def enrol(self, invited: Identity, public_key: bytes) -> bytes:
+        """A firm's first certificate. Raises ValueError if the kit was already used for another key."""
+        key = public_pem(load_public(public_key))
+        if await self._store.registry.put_once(f"kit/{invited.grant:040x}", key) != key:
+            raise ValueError("this kit has already been used; ask the operator to revoke it and send another")
+        _log.info("firm enrolled", firm=invited.name)
+        return self._certify(invited, key)
+
+    def renewal(self, firm: Identity, public_key: bytes) -> bytes | None:
+        """A fresh certificate for the same key, if a third of the present one's life has gone."""
+        return self._certify(firm, public_key) if firm.expires_at - time.time() < _RENEW_BELOW_S else None
+
+    async def review_revocations(self) -> None:
+        if published := await self._store.registry.get(REVOCATIONS_DOCUMENT):
+            self.credentials.learn(published)
+
+    def _certify(self, holder: Identity, public_key: bytes) -> bytes:
+        root = self.credentials.firms_root
+        return root.sign(
+            load_public(public_key), holder.name, role=Role.FIRM, days=FIRM_DAYS, grant=holder.grant
+        )

@@ -1,0 +1,124 @@
+"""When to take over another coordinator's sessions. No clock, socket or await.
+
+A mistake here costs time and nothing else, because the store refuses the appends of a former owner.
+Time is counted in rounds: a round is one of our own heartbeats that the store has accepted. So a
+coordinator that is frozen or cut off accuses nobody, and neither does anyone while the store is down.
+"""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from enbanc.store import Coordinator, Lease
+
+ROUND_S = 0.25
+DEAD_ROUNDS = 4
+"""A coordinator whose heartbeat count has stood still for this many rounds is taken for dead."""
+_GRACE_ROUNDS = 8
+_STEADY_ROUNDS = 8
+_SHUN_ROUNDS = 40
+_FORGET_ROUNDS = 240
+
+Lacking = dict[str, list[str]]
+"""For each roster that a coordinator serves, the firms that it cannot get answers from."""
+
+
+class Reach(NamedTuple):
+    """How well a coordinator hears one roster's firms."""
+
+    lacking: list[str]
+    late: list[str]
+    """Those not heard just now. It includes the lacking."""
+
+
+class _Peer(NamedTuple):
+    beats: int
+    silent: int
+    draining: bool
+    lacking: Lacking
+
+
+class Ownership:
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._round = 0
+        self._peers: dict[str, _Peer] = {}
+        self._reach: Mapping[str, Reach] = {}
+        self._lacked_at = 0
+        self._shunned: Lacking = {}
+        self._shunned_until = 0
+
+    @property
+    def shunned(self) -> bool:
+        return self._round < self._shunned_until
+
+    def note(self, reach: Mapping[str, Reach]) -> bytes:
+        """What to tell the others in this round's heartbeat."""
+        self._reach = reach
+        if any(heard.lacking for heard in reach.values()):
+            self._lacked_at = self._round
+        shunned = self._shunned if self.shunned else {}
+        return msgspec.msgpack.encode({r: heard.lacking or shunned.get(r, []) for r, heard in reach.items()})
+
+    def observe(self, listed: Sequence[Coordinator]) -> None:
+        """End a round with the registry as it stood after our heartbeat."""
+        self._round += 1
+        before, self._peers = self._peers, {}
+        for peer in listed:
+            known = before.get(peer.name)
+            silent = known.silent + 1 if known and known.beats == peer.beats else 0
+            lacking = msgspec.msgpack.decode(peer.note, type=Lacking) if peer.note else {}
+            self._peers[peer.name] = _Peer(peer.beats, silent, peer.draining, lacking)
+
+    def store_failed(self) -> None:
+        """The others may need longer than we do to find the store again."""
+        self._peers = {
+            name: peer._replace(silent=-_GRACE_ROUNDS) if peer.silent < DEAD_ROUNDS else peer
+            for name, peer in self._peers.items()
+        }
+
+    def lost_sessions(self) -> None:
+        """With nothing to ask, we would seem to lack no firm, and the sessions would bounce back."""
+        if lacking := {roster: heard.lacking for roster, heard in self._reach.items() if heard.lacking}:
+            self._shunned, self._shunned_until = lacking, self._round + _SHUN_ROUNDS
+
+    def heirs(self, roster: str) -> list[str]:
+        """The coordinators that could carry a roster's sessions on."""
+        return [name for name, peer in self._willing().items() if peer.lacking.get(roster) == []]
+
+    def claims(self, leases: Sequence[Lease]) -> list[Lease]:
+        """Our share of the sessions that need a new owner. Read `leases` before the registry."""
+        rivals = {case: self._rivals(*case) for case in {(lease.owner, lease.roster) for lease in leases}}
+        return [
+            lease
+            for lease in leases
+            if (among := rivals[lease.owner, lease.roster])
+            and max(among, key=lambda name: _affinity(name, lease.session)) == self._name
+        ]
+
+    def forgotten(self) -> list[tuple[str, int]]:
+        """The long dead, with their last heartbeat counts."""
+        return [(name, peer.beats) for name, peer in self._peers.items() if peer.silent >= _FORGET_ROUNDS]
+
+    def _willing(self) -> dict[str, _Peer]:
+        return {n: peer for n, peer in self._peers.items() if peer.silent < DEAD_ROUNDS and not peer.draining}
+
+    def _rivals(self, owner: str | None, roster: str) -> list[str]:
+        """Who shares out this owner's sessions of this roster; nobody, if they should stay."""
+        if owner == self._name or roster not in self._reach:
+            return []
+        peer = self._peers.get(owner) if owner else None
+        if peer is None or peer.silent >= DEAD_ROUNDS or peer.draining:
+            return self.heirs(roster) or list(self._willing())
+        # A firm that stalls or returns does so for everyone at nearly, but not quite, the same moment.
+        lacking = set(peer.lacking.get(roster, ()))
+        steady = self._round - self._lacked_at >= _STEADY_ROUNDS
+        return (
+            self.heirs(roster) if lacking and steady and lacking.isdisjoint(self._reach[roster].late) else []
+        )
+
+
+def _affinity(coordinator: str, session: str) -> bytes:
+    return hashlib.blake2s(f"{coordinator}/{session}".encode(), digest_size=8).digest()

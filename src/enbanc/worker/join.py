@@ -1,0 +1,89 @@
+"""Turning a kit into an identity. The firm's key is made here, and only its public half is sent."""
+
+import tempfile
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+
+from enbanc.errors import ConfigError
+from enbanc.files import write_private
+from enbanc.wire import link
+from enbanc.wire.certificates import Identity, key_pem, load_key, new_key, public_pem
+from enbanc.wire.channel import Channel, Guard, connect
+from enbanc.wire.credentials import CERTIFICATE, KEY, TRUST, Credentials, Role
+from enbanc.wire.kit import Kit
+from enbanc.wire.link import Certificate, Enrol, Notice, ToWorker
+
+
+def read_kit(file: Path) -> Kit:
+    try:
+        return msgspec.json.decode(file.read_text(encoding="utf-8-sig"), type=Kit)
+    except OSError as error:
+        raise ConfigError(f"{file}: {error.strerror}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ConfigError(
+            f"{file} is not a kit ({error}); use the file just as the operator sent it"
+        ) from None
+
+
+async def enrol(kit: Kit, folder: Path) -> None:
+    """Fill the identity folder. It is safe to run again, whether it failed or not."""
+    with tempfile.TemporaryDirectory() as scratch:
+        for file, text in ((TRUST, kit.trust), (CERTIFICATE, kit.invitation), (KEY, kit.invitation_key)):
+            write_private(Path(scratch, file), text.encode())
+        try:
+            if _grant(folder) == _grant(Path(scratch)):
+                return
+            invitation = Credentials(scratch, Role.INVITED)
+        except (ConfigError, ValueError) as error:
+            cause = error.__context__ or error
+            raise ConfigError(f"the kit cannot be used: {cause}; ask the operator for a new one") from None
+        # The key is saved before it is sent, because the kit will be good for no other.
+        pending = folder / f"{KEY}.{invitation.identity.grant:040x}"
+        if not pending.exists():
+            write_private(pending, key_pem(new_key()))
+        certificate = await _ask(kit, invitation, public_pem(load_key(pending.read_bytes()).public_key()))
+    for file, content in (
+        (TRUST, kit.trust.encode()),
+        (KEY, pending.read_bytes()),
+        (CERTIFICATE, certificate),
+    ):
+        write_private(folder / file, content)
+    pending.unlink()
+
+
+def _grant(folder: Path) -> int | None:
+    file = folder / CERTIFICATE
+    return Identity.of(x509.load_pem_x509_certificate(file.read_bytes())).grant if file.exists() else None
+
+
+async def _ask(kit: Kit, invitation: Credentials, public_key: bytes) -> bytes:
+    reasons = []
+    for target in kit.coordinators:
+        channel = _Enrolment(invitation, public_key)
+        reason = await connect(target, channel)
+        if channel.certificate:
+            return channel.certificate
+        reasons.append(f"{target}: {reason}")
+    raise ConfigError("no coordinator gave a certificate:\n  " + "\n  ".join(reasons))
+
+
+class _Enrolment(Channel[ToWorker]):
+    def __init__(self, invitation: Credentials, public_key: bytes) -> None:
+        inbox: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
+        guard = Guard(invitation, (Role.COORDINATOR,))
+        super().__init__(inbox, guard, timeout_s=20, max_message=link.MAX_MESSAGE, max_queue=link.MAX_MESSAGE)
+        self.certificate = b""
+        self._request = Enrol(public_key)
+
+    def on_open(self) -> None:
+        self.send(self._request)
+
+    def on_message(self, message: ToWorker) -> None:
+        match message:
+            case Certificate(pem):
+                self.certificate = pem
+                self.close("enrolled")
+            case Notice(reason):
+                self.close(reason)
