@@ -6,10 +6,10 @@ from typing import Any
 from unittest.mock import create_autospec
 
 import pytest
-from enbanc.coordinator.engine import Decided, Engine, Halted
 
+from enbanc.coordinator.engine import Decided, Engine, Halted
 from enbanc.coordinator.panel import Panel
-from enbanc.coordinator.sessions import RETRY_S, Sessions
+from enbanc.coordinator.sessions import LINGER_TICKS, MAX_UNSAVED, RETRY_S, Sessions
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import NewSession, Span
 from enbanc.domain.settings import Settings
@@ -114,3 +114,23 @@ async def test_a_disclosure_cap_fails_the_session_and_keeps_its_tokens(desk: Des
     session = await desk.store.sessions.get(desk.id)
     assert session.state == "failed"
     assert session.failure.startswith("a discloses too few")
+
+
+async def test_a_moved_session_stays_open_at_the_firms_for_a_moment(desk: Desk) -> None:
+    await desk.start()
+    desk.sessions.surrender([desk.id])
+    desk.decide(0, 2)
+    assert desk.sessions.appends() == []
+    for _ in range(LINGER_TICKS):
+        desk.engine.close.assert_not_called()
+        desk.sessions.tick(0)
+    desk.engine.close.assert_called_once_with(desk.id)
+
+
+async def test_a_session_stops_asking_while_the_store_is_away_and_then_goes_on(desk: Desk) -> None:
+    await desk.start(max_tokens=4000)
+    tokens = WORDS[:1] * MAX_UNSAVED
+    desk.sessions.decided(Decided(desk.id, 0, tokens, bytes(2 * MAX_UNSAVED), [0.0] * MAX_UNSAVED))
+    desk.engine.close.assert_called_once_with(desk.id)
+    assert await desk.commit() == [Commit(desk.id, 0, tokens, False)]
+    assert desk.engine.open.call_args.args[1:3] == (PROMPT + tokens, MAX_UNSAVED)

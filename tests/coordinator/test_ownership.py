@@ -1,0 +1,82 @@
+"""Three coordinators' rounds, with the registry as a dict."""
+
+from collections import Counter
+
+from enbanc.coordinator.ownership import DEAD_ROUNDS, Ownership, Reach
+from enbanc.store import Coordinator, Lease
+
+WELL = Reach([], [])
+CUT = Reach(["firm"], ["firm"])
+SETTLE = 10
+
+
+class Bench:
+    def __init__(self) -> None:
+        self.nodes = {name: Ownership(name) for name in "abc"}
+        self.reach = dict.fromkeys(self.nodes, WELL)
+        self.draining: set[str] = set()
+        self.registry: dict[str, Coordinator] = {}
+        self.owners: dict[str, str | None] = {f"s{n}": "a" for n in range(300)}
+        self.rounds("abc", SETTLE)
+
+    def rounds(self, names: str, count: int) -> Counter[str | None]:
+        """Let these coordinators have rounds, and count the sessions of each owner."""
+        for name in names * count:
+            node, beats = self.nodes[name], self.registry[name].beats + 1 if name in self.registry else 1
+            note = node.note({"roster": self.reach[name]})
+            self.registry[name] = Coordinator(name, "", name in self.draining, beats, note)
+            node.observe(list(self.registry.values()))
+            leases = [Lease(session=s, owner=o, epoch=0, roster="roster") for s, o in self.owners.items()]
+            self.owners |= {lease.session: name for lease in node.claims(leases)}
+        return Counter(self.owners.values())
+
+
+def test_a_dead_coordinators_sessions_are_shared_out_but_not_early() -> None:
+    bench = Bench()
+    assert bench.rounds("bc", DEAD_ROUNDS - 1) == {"a": 300}
+    shares = bench.rounds("bc", 1)
+    assert shares.keys() == {"b", "c"}
+    assert min(shares.values()) > 120
+
+
+def test_the_last_one_alive_takes_everything() -> None:
+    assert Bench().rounds("c", DEAD_ROUNDS + 1) == {"c": 300}
+
+
+def test_the_first_to_find_the_store_again_gives_the_others_time() -> None:
+    bench = Bench()
+    bench.nodes["b"].store_failed()
+    assert bench.rounds("b", 2 * DEAD_ROUNDS) == {"a": 300}
+    assert bench.rounds("b", SETTLE) == {"b": 300}
+
+
+def test_sessions_leave_a_draining_coordinator_at_once_and_skip_one_that_lacks_a_firm() -> None:
+    bench = Bench()
+    bench.reach["c"] = CUT
+    bench.draining.add("a")
+    assert bench.rounds("acb", 1) == {"b": 300}
+
+
+def test_sessions_leave_a_coordinator_cut_off_from_a_firm_and_do_not_bounce_back() -> None:
+    bench = Bench()
+    bench.reach["a"] = CUT
+    assert "a" not in bench.rounds("abc", 1)
+    bench.nodes["a"].lost_sessions()
+    bench.reach |= {"a": WELL, "b": CUT, "c": CUT}
+    assert "a" not in bench.rounds("abc", 2 * SETTLE)
+
+
+def test_nothing_moves_when_a_firm_goes_and_returns_for_everyone_at_nearly_the_same_time() -> None:
+    bench = Bench()
+    bench.reach = {"a": CUT, "b": Reach([], ["firm"]), "c": Reach([], ["firm"])}
+    assert bench.rounds("abc", 2) == {"a": 300}
+    bench.reach = dict.fromkeys("abc", CUT)
+    assert bench.rounds("abc", 240) == {"a": 300}
+    bench.reach["b"] = WELL
+    assert bench.rounds("abc", 4) == {"a": 300}
+
+
+def test_sessions_of_nobody_or_of_an_unlisted_coordinator_are_taken() -> None:
+    bench = Bench()
+    bench.owners = {"x": None, "y": "long gone"}
+    assert bench.rounds("abc", 1).keys() <= set("abc")
