@@ -31,14 +31,19 @@ def init(folder: Folder) -> None:
 
 @app.command()
 def issue(
-    role: Literal["coordinator", "gateway"],
+    role: Literal["coordinator", "gateway", "store"],
     name: str,
     out: Annotated[Path, typer.Option(help="The identity folder to write.")],
     folder: Folder,
+    host: Annotated[list[str] | None, typer.Option(help="Each name or address of a store node.")] = None,
 ) -> None:
     """Give a node a new key and a year's certificate. A running node picks them up by itself."""
     with plainly():
-        Authority(folder).issue(Role(role), name, out)
+        if role == "store" and not host:
+            raise ConfigError(
+                "a store node's certificate needs --host, once for each address it is dialled by"
+            )
+        Authority(folder).issue(Role(role), name, out, hosts=host or ())
     typer.echo(f'Copy {out} to {name}, and set identity = "THAT FOLDER" in its settings.')
 
 

@@ -1,6 +1,8 @@
 """One connection: typed messages, opaque payloads, heartbeats and a bounded queue."""
 
 import asyncio
+import fcntl
+import sys
 import time
 from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, NoReturn, TypeVar, cast
@@ -20,6 +22,7 @@ from enbanc.wire.link import Revocations
 BEAT_S = 0.25
 _CONNECT_S = 2.0
 _REDIAL_S = 0.2
+_SIOCOUTQNSD = 0x894B
 
 _Message = TypeVar("_Message")
 _log = structlog.get_logger()
@@ -99,6 +102,16 @@ class Channel(asyncio.Protocol, Generic[_Message]):
             return
         transport.write(frames)
         self._spoke = True
+
+    def unsent(self) -> int:
+        """The bytes that the kernel has yet to put on the wire. Only Linux tells; elsewhere it is 0."""
+        if self._transport is None or self._transport.is_closing() or sys.platform != "linux":
+            return 0
+        try:
+            count = fcntl.ioctl(self._transport.get_extra_info("socket").fileno(), _SIOCOUTQNSD, bytes(4))
+        except (OSError, ValueError):
+            return 0
+        return int.from_bytes(count, sys.byteorder)
 
     def refuse(self, reason: str) -> None:
         self.close(reason)

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import itertools
 import sys
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn
@@ -26,6 +27,8 @@ from enbanc.worker.scorer import Scorer, warm
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
+_BACKLOG = 256 << 10
+_STUCK_S = 0.25
 _log = structlog.get_logger()
 
 
@@ -60,8 +63,13 @@ class Worker:
             for task in tasks:
                 task.cancel()
 
+    def _uplinks(self) -> set["Uplink"]:
+        return {uplink for uplink, *_ in self.routes.values()}
+
     async def _passes(self) -> NoReturn:
         while True:
+            while sum(uplink.congested() for uplink in self._uplinks()):  # noqa: ASYNC110
+                await asyncio.sleep(0.002)
             started = self._pacer.now()
             work = self.scorer.next_pass()
             if work is None:
@@ -84,7 +92,7 @@ class Worker:
     async def _reports(self) -> NoReturn:
         while True:
             await asyncio.sleep(_REPORT_S)
-            for uplink in {uplink for uplink, *_ in self.routes.values()}:
+            for uplink in self._uplinks():
                 uplink.send(self._report)
 
 
@@ -101,6 +109,16 @@ class Uplink(Channel[ToWorker]):
         )
         self._worker = worker
         self._feeds: dict[int, int] = {}
+        self._backlog = 0
+        self._moved_at = 0.0
+
+    def congested(self) -> bool:
+        """Whether another pass would only queue behind earlier answers. A stuck link holds up nobody."""
+        backlog, now = self.unsent(), time.monotonic()
+        if backlog < self._backlog or self._backlog <= _BACKLOG:
+            self._moved_at = now
+        self._backlog = backlog
+        return backlog > _BACKLOG and now - self._moved_at < _STUCK_S
 
     def on_open(self) -> None:
         self.send(self._worker.hello)
