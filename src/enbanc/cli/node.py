@@ -19,11 +19,12 @@ _Config = TypeVar("_Config", bound=config.Config)
 
 
 @contextlib.contextmanager
-def plainly() -> Iterator[None]:
+def plainly(*others: type[Exception]) -> Iterator[None]:
     """Show a mistake in the setup, or a file that cannot be written, as a message and not a traceback."""
+    expected: tuple[type[Exception], ...] = (ConfigError, OSError, *others)
     try:
         yield
-    except (ConfigError, OSError) as error:
+    except expected as error:
         typer.echo(f"error: {error}", err=True)
         raise typer.Exit(2) from None
 

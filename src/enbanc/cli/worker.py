@@ -13,6 +13,7 @@ from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.models.base import Model
 from enbanc.models.card import ModelError
+from enbanc.models.check import check as check_model
 from enbanc.models.firms import load_model
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.worker.join import enrol, read_kit
@@ -55,6 +56,19 @@ def join(
         typer.echo(f"From now on, serve with: enbanc worker --config {file}")
         if start:
             _serve(settings, models)
+
+
+@app.command()
+def check(folders: Annotated[list[Path], typer.Argument(help="Model folders.")]) -> None:
+    """Test that a model's scores are repeatable and do not depend on how they are batched."""
+    passed = True
+    for folder in folders:
+        typer.echo(str(folder))
+        with plainly(ModelError):
+            for finding in check_model(folder):
+                typer.echo(f"  {'ok  ' if finding.passed else 'FAIL'}  {finding.name}: {finding.detail}")
+                passed &= finding.passed
+    raise typer.Exit(0 if passed else 1)
 
 
 def _load(folders: list[str]) -> list[Model]:
