@@ -1,0 +1,143 @@
+"""A redundant cluster on pretended machines, and how to tell whether it is whole."""
+
+import asyncio
+import contextlib
+import re
+import tomllib
+from pathlib import Path
+from typing import Self
+
+import aiohttp
+
+from enbanc.lab.bench.client import bearer, connect
+from enbanc.lab.chaos.clients import PATIENCE_S, now
+from enbanc.lab.chaos.machine import Disk, Machine, slay
+from enbanc.lab.chaos.network import Network
+from enbanc.lab.chaos.record import ChaosError
+from enbanc.lab.conditions import Conditions, firm_name
+from enbanc.lab.home import Home
+from enbanc.lab.spread import prepare
+from enbanc.lab.topology import Host, Hosts, StoreKind, node_names, of_role, role_of
+from enbanc.replica.status import survey
+
+SQLITE = "store"
+"""Stands for the SQLite file's disk, which is no node."""
+EXPOSED_FIRMS = 2
+"""So many firms have a machine for each server, and suffer the faults. The rest share one."""
+_SERVING = re.compile(r"^enbanc_server_up\{.*\} 1", re.MULTILINE)
+
+
+class Site:
+    """Two gateways, two coordinators, two servers a firm, and the store."""
+
+    def __init__(self, directory: Path, conditions: Conditions, store: StoreKind, *, clocks: bool) -> None:
+        self._home = Home(directory)
+        self._conditions = conditions
+        self._clocks = clocks
+        self._firms = [firm_name(firm) for firm in range(len(conditions.firms))][:EXPOSED_FIRMS]
+        self._nodes = node_names(len(conditions.firms), coordinators=2, gateways=2, servers=2, store=store)
+        self._stores = of_role("store", self._nodes)
+        self._machines: dict[str, Machine] = {}
+        self._disks: dict[str, Disk] = {}
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as stack:
+            self.network = stack.enter_context(contextlib.closing(Network()))
+            hosts = []
+            for name in dict.fromkeys(map(self._host_of, self._nodes)):
+                self._machines[name] = machine = Machine(self._home.root, name, *self.network.add())
+                hosts.append(
+                    Host(name, machine.address, [n for n in self._nodes if self._host_of(n) == name])
+                )
+            self._manifest = prepare(self._home.root, Hosts(hosts), self._conditions)
+            for node in (*(self._stores or [SQLITE]), *self._exposed_servers()):
+                self._disks[node] = stack.enter_context(contextlib.closing(Disk(self._home.node(node))))
+            for machine in self._machines.values() if self._clocks else ():
+                machine.environment = machine.clock.environment()
+            stack.callback(self.power_off)
+            self.power_on()
+            self._stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stack.close()
+
+    def machine(self, node: str) -> Machine:
+        return self._machines[self._host_of(node)]
+
+    def disk(self, node: str) -> Disk:
+        return self._disks[node]
+
+    def servers(self, firm: str) -> list[str]:
+        return [node for node in self._nodes if node.startswith(f"{firm}/")]
+
+    async def holders(self, role: str) -> list[str]:
+        """Whatever a fault of this role could hit now."""
+        if role in ("primary", "standby"):
+            deadline = now() + PATIENCE_S
+            while not (found := [node for node, held in (await self._roles()).items() if held == role]):
+                if now() > deadline:
+                    raise ChaosError(f"the store has no {role}")
+                await asyncio.sleep(0.1)
+            return found
+        named = {"server": self._exposed_servers(), "firm": self._firms, "sqlite": [SQLITE], "all": [""]}
+        return named.get(role) or of_role(role, self._nodes)
+
+    def power_on(self) -> None:
+        for machine in self._machines.values():
+            machine.power_on()
+
+    def power_off(self) -> None:
+        slay([process for machine in self._machines.values() for process in machine.processes()])
+
+    async def started(self) -> None:
+        if missing := await self.whole(patience_s=5 * PATIENCE_S):  # kernels may have to be compiled
+            raise ChaosError(f"the cluster did not start: {missing}")
+
+    async def whole(self, patience_s: float = PATIENCE_S) -> str:
+        """Wait until every node does its job. Returns what is still wrong, if that never happens."""
+        deadline = now() + patience_s
+        while (missing := await self._missing()) and now() < deadline:
+            for machine in self._machines.values():
+                if not machine.running:
+                    log = machine.log.read_text(encoding="utf-8", errors="replace")
+                    return f"machine {machine.name} has stopped:\n{log[-2000:]}"
+            await asyncio.sleep(0.25)
+        return missing
+
+    async def _missing(self) -> str:
+        if self._stores and sorted((roles := await self._roles()).values()) != [
+            "primary",
+            "standby",
+            "standby",
+        ]:
+            return f"the store's nodes are {roles}"
+        links = len(of_role("worker", self._nodes)) * len(of_role("coordinator", self._nodes))
+        for url in self._manifest.urls:
+            try:
+                async with asyncio.timeout(5), connect(url) as http:
+                    response = await http.get("/metrics", headers=bearer(self._manifest.admin_key))
+                    serving = len(_SERVING.findall(await response.text()))
+            except (aiohttp.ClientError, TimeoutError):
+                return f"the gateway at {url} does not answer"
+            if serving != links:
+                return f"the gateway at {url} knows of {serving} of the {links} links to servers"
+        return ""
+
+    async def _roles(self) -> dict[str, str]:
+        path = self._home.root / "config" / f"{self._stores[0]}.toml"
+        if not path.exists():
+            return {}
+        config = tomllib.loads(path.read_text(encoding="utf-8"))
+        statuses = await survey(config["nodes"], Path(config["identity"]))
+        return {
+            node: each.role if each else "silent" for node, each in zip(self._stores, statuses, strict=True)
+        }
+
+    def _exposed_servers(self) -> list[str]:
+        return [server for firm in self._firms for server in self.servers(firm)]
+
+    def _host_of(self, node: str) -> str:
+        if role_of(node) == "worker":
+            return node.replace("/", "-") if node in self._exposed_servers() else "firms"
+        return node if self._stores else "centre"
