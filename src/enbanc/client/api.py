@@ -30,7 +30,7 @@ class Client:
     """One user's connection to a gateway, or to any of several. Threads may share it.
 
     A call outlasts lost connections, restarts and "try again later" for up to `patience_s` without
-    progress, telling `on_retry` of each. A gateway that says nothing for `timeout_s` counts as lost.
+    progress, telling `on_retry` of each. A stream with no heartbeat for `silence_s` counts as lost.
     """
 
     def __init__(
@@ -40,10 +40,11 @@ class Client:
         *,
         ca_file: str | os.PathLike[str] | None = None,
         patience_s: float = 120,
-        timeout_s: float = 45,
+        silence_s: float = 15,
         on_retry: Callable[[ClientError], object] | None = None,
     ) -> None:
-        self._transport = Transport([url] if isinstance(url, str) else url, key.strip(), ca_file, timeout_s)
+        self._transport = Transport([url] if isinstance(url, str) else url, key.strip(), ca_file)
+        self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
 
@@ -73,7 +74,8 @@ class Client:
         patience = self._patience()
         while True:
             try:
-                with self._transport.open("GET", f"{_path(session)}/stream?after={after}") as lines:
+                path = f"{_path(session)}/stream?after={after}"
+                with self._transport.open("GET", path, timeout_s=self._silence_s) as lines:
                     for event in _events(lines):
                         patience.renew()
                         if isinstance(event, Commit):

@@ -19,6 +19,8 @@ from enbanc.client.errors import ApiError, ClientError, Unreachable
 
 _PASSING = {408, 429, 502, 503, 504}
 _FIRST_DELAY_S, _LONGEST_DELAY_S = 0.1, 3.0
+_ANSWER_S = 45.0
+"""A gateway may hold a request for 30 s, in its queue or while the store is away."""
 _LOOPBACK = {"localhost", "127.0.0.1", "::1"}
 
 
@@ -42,9 +44,7 @@ class _NoRedirects(urllib.request.HTTPRedirectHandler):
 class Transport:
     """Sends each request to the gateway that last worked."""
 
-    def __init__(
-        self, urls: Sequence[str], key: str, ca_file: str | os.PathLike[str] | None, timeout_s: float
-    ) -> None:
+    def __init__(self, urls: Sequence[str], key: str, ca_file: str | os.PathLike[str] | None) -> None:
         if not (key and key.isascii() and key.isprintable()):
             raise ClientError("the key must be one line of printable ASCII")
         if not urls:
@@ -59,11 +59,15 @@ class Transport:
         self._urls = itertools.cycle([url.rstrip("/") for url in urls])
         self._url = next(self._urls)
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
-        self._timeout_s = timeout_s
 
     @contextlib.contextmanager
     def open(
-        self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+        timeout_s: float = _ANSWER_S,
     ) -> Iterator[IO[bytes]]:
         """One attempt. Any fault of the network, also while the answer is read, is `Unreachable`."""
         url = self._url
@@ -71,7 +75,7 @@ class Transport:
             url + path, body, {**self._headers, **(headers or {})}, method=method
         )
         try:
-            with self._opener.open(request, timeout=self._timeout_s) as response:
+            with self._opener.open(request, timeout=timeout_s) as response:
                 yield response
         except urllib.error.HTTPError as error:
             with error:

@@ -66,7 +66,8 @@ class Readings:
             for server in status.servers:
                 totals = {name: getattr(server, name) for name in _SERVER_TOTALS}
                 count(interval.firms[server.firm], totals, status.coordinator, server.firm, server.server)
-        self.intervals.append(interval)
+        if before or self.intervals:
+            self.intervals.append(interval)
 
 
 def merge(intervals: Iterable[Interval]) -> Interval:

@@ -1,0 +1,3 @@
+from tests.gateway.conftest import rig, tokenizer
+
+__all__ = ["rig", "tokenizer"]

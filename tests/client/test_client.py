@@ -1,0 +1,118 @@
+"""The client against a real gateway, over a line that fails."""
+
+import subprocess
+import sys
+from asyncio import create_task, to_thread
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from enbanc.client import ApiError, Client, ClientError, Commit, Done, Event, Paused, Resumed, Unreachable
+from tests.client.line import line_to
+from tests.gateway.rig import Rig, until
+
+TEXT = "§ 4.2 “Énergie” 株式会社 🙂\n\nshall\u2028pay."
+
+
+def text_of(events: list[Event]) -> str:
+    return "".join(event.text for event in events if isinstance(event, Commit | Done))
+
+
+async def test_a_stream_cut_at_any_byte_loses_and_repeats_nothing(rig: Rig) -> None:
+    tokens = rig.spell(TEXT)
+    session = await rig.user.create(max_tokens=len(tokens))
+    await rig.puppet.commit(session, tokens)
+    cuts = range(0, 700, 7)
+    async with line_to(rig.url, [size for cut in cuts for size in (cut, 1 << 20)]) as line:
+        client = Client(line.url, rig.user.key)
+        while line.connections < 2 * len(cuts):
+            events = await to_thread(list, client.stream(session))
+            assert text_of(events) == f" {TEXT}"
+            assert [token for event in events[:-1] for token in event.tokens] == tokens
+
+
+async def test_a_stream_moves_on_from_a_gateway_that_has_gone_silent(rig: Rig) -> None:
+    tokens = rig.spell(TEXT)
+    session = await rig.user.create(max_tokens=len(tokens))
+    events: list[Event] = []
+    async with line_to(rig.url) as line:
+        client = Client([line.url, rig.url], rig.user.key, silence_s=1)
+        reading = create_task(to_thread(lambda: [events.append(event) for event in client.stream(session)]))
+        await rig.puppet.commit(session, tokens[:5])
+        await until(lambda: events)
+        line.down = True
+        line.deafen()
+        await rig.puppet.commit(session, tokens[5:])
+        await reading
+    assert text_of(events) == f" {TEXT}"
+
+
+async def test_a_pause_longer_than_the_patience_is_no_failure(rig: Rig) -> None:
+    session = await rig.user.create(max_tokens=1)
+    stream = Client(rig.url, rig.user.key, patience_s=0).stream(session)
+    rig.puppet.report(["firm-01"])
+    assert await to_thread(next, stream) == Paused(["firm-01"])
+    rig.puppet.report([])
+    assert await to_thread(next, stream) == Resumed()
+    await rig.puppet.commit(session, rig.spell("pay"))
+    assert (await to_thread(list, stream))[-1] == Done("length", 1, "")
+
+
+async def test_a_start_whose_answer_is_lost_makes_one_session(rig: Rig) -> None:
+    async with line_to(rig.url, [0, 0, 400]) as line:
+        session = await to_thread(Client(line.url, rig.user.key).start, "The Licensee", seed=2**53 - 1)
+        assert line.connections == 4
+    assert session.seed == 2**53 - 1
+    assert [found["id"] for found in (await rig.user.get("/v1/sessions"))["data"]] == [session.id]
+
+
+async def test_a_refusal_is_not_retried_and_names_the_field(rig: Rig) -> None:
+    retries: list[ClientError] = []
+    with pytest.raises(ApiError) as refusal:
+        await to_thread(Client(rig.url, rig.user.key, on_retry=retries.append).start, "The", temperature=3)
+    assert (refusal.value.status, refusal.value.param, retries) == (400, "temperature", [])
+
+
+async def test_patience_runs_out(rig: Rig) -> None:
+    async with line_to(rig.url) as line:
+        line.down = True
+        with pytest.raises(Unreachable, match=line.url):
+            await to_thread(Client(line.url, rig.user.key, patience_s=0.3).get, "any")
+
+
+async def test_history_pages_and_filters(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("enbanc.client.api._PAGE", 2)
+    made = [await rig.user.create(f"Clause {n} & 100%", matter="A&B" if n % 2 else "") for n in range(5)]
+    client = Client(rig.url, rig.user.key)
+
+    async def found(**filters: str) -> list[str]:
+        return [session.id for session in await to_thread(list, client.history(**filters))]
+
+    assert await found() == made[::-1]
+    assert await found(matter="A&B") == [made[3], made[1]]
+    assert await found(search="4 & 100%") == [made[4]]
+
+
+async def test_the_key_does_not_follow_a_redirect() -> None:
+    asked: list[str] = []
+
+    async def redirect(request: web.BaseRequest) -> web.Response:
+        asked.append(request.path)
+        return web.Response(status=302, headers={"Location": "/elsewhere"})
+
+    async with RawTestServer(redirect) as server:
+        with pytest.raises(ApiError, match="302"):
+            await to_thread(Client(str(server.make_url("/")), "key").get, "one")
+    assert asked == ["/v1/sessions/one"]
+
+
+@pytest.mark.parametrize("url", ["localhost:8400", "file:///tmp", "http://", "http://host:port"])
+def test_an_address_must_be_http(url: str) -> None:
+    with pytest.raises(ClientError, match="is not an address"):
+        Client(url, "key")
+
+
+def test_the_client_and_its_commands_load_no_numeric_library() -> None:
+    code = "import sys, enbanc.cli.generate, enbanc.cli.status; print({'numpy', 'numba'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"

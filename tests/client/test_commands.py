@@ -1,0 +1,74 @@
+"""`enbanc generate` and `enbanc status`, as processes."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import docx
+
+from enbanc.lab.cluster import Cluster
+from tests.gateway.rig import Rig
+
+ENBANC = sys.executable, "-m", "enbanc"
+PROMPT = "§ 4.2 “Énergie”\n\nThe Licensee shall"
+
+
+def run(cluster: Cluster, *arguments: object, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+    command = [*ENBANC, *map(str, arguments), "--dir", str(cluster.directory)]
+    return subprocess.run(command, input=stdin, capture_output=True, check=False)
+
+
+def test_an_argument_a_windows_file_and_stdin_give_the_reference(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    saved = f"{PROMPT} \n".replace("\n", "\r\n").encode("utf-8-sig")
+    (tmp_path / "prompt.txt").write_bytes(saved)
+    request = json.dumps({"prompt": PROMPT, "seed": 7, "max_tokens": 30}).encode()
+    expected = json.loads(run(shared_cluster, "reference", "--requests", "-", stdin=request).stdout)["text"]
+    generate = "generate", "--seed", 7, "--max-tokens", 30
+    for source in ([PROMPT, "--docx", tmp_path / "out.docx"], ["--file", tmp_path / "prompt.txt"], []):
+        result = run(shared_cluster, *generate, *source, stdin=saved)
+        assert (result.returncode, result.stdout.decode()) == (0, f"{expected}\n")
+    assert docx.Document(str(tmp_path / "out.docx")).paragraphs[1].text == "§ 4.2 “Énergie”"
+    session = result.stderr.split()[1].rstrip(b",").decode()
+    assert (
+        json.loads(run(shared_cluster, "generate", "--resume", session, "--json").stdout)["text"] == expected
+    )
+
+
+def test_a_failure_is_one_line(shared_cluster: Cluster, tmp_path: Path) -> None:
+    for arguments, cause in [
+        (["--file", tmp_path / "gone.txt"], b"gone.txt"),
+        (["A", "--top-p", 2], b"top_p"),
+    ]:
+        result = run(shared_cluster, "generate", *arguments)
+        assert (result.returncode, result.stdout, result.stderr.count(b"\n")) == (1, b"", 1)
+        assert cause in result.stderr
+
+
+def test_status_lists_every_firm(shared_cluster: Cluster) -> None:
+    result = run(shared_cluster, "status")
+    assert result.returncode == 0, result.stdout
+    rows = [line.split()[:4] for line in result.stdout.decode().splitlines() if line.startswith("firm-")]
+    shares = "13.3%", "26.7%", "60.0%"
+    assert rows == [[f"firm-0{seat}", "serving", share, "1/1"] for seat, share in enumerate(shares)]
+
+
+async def test_a_pause_is_reported_and_an_interrupt_cancels(rig: Rig) -> None:
+    environment = os.environ | {"ENBANC_URL": rig.url, "ENBANC_KEY": rig.user.key}
+    process = await asyncio.create_subprocess_exec(
+        *(*ENBANC, "generate", "The Licensee"),
+        env=environment,
+        stderr=subprocess.PIPE,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    )
+    session = (await process.stderr.readline()).split()[1].rstrip(b",").decode()
+    rig.puppet.report(["firm-02"])
+    assert await process.stderr.readline() == b"[paused: waiting for firm-02]\n"
+    process.send_signal(signal.SIGINT)
+    assert await process.wait() != 0
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["state"] == "cancelled"

@@ -1,0 +1,251 @@
+"""Both pages in real Chromium, against a real gateway whose coordinator the test scripts."""
+
+import asyncio
+import shutil
+from collections.abc import AsyncIterator, Callable
+
+import docx
+import pytest
+from playwright.async_api import Locator, Page, async_playwright, expect
+
+from enbanc.client import Client
+from enbanc.lab.cluster import Cluster
+from enbanc.lab.conditions import Conditions, Firm
+from tests.client.line import line_to
+from tests.client.test_prompts import UNTIDY
+from tests.gateway.rig import Rig
+
+CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
+pytestmark = [pytest.mark.heavy, pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not on PATH")]
+expect.set_options(timeout=60_000)
+
+SELECT = """([id, from, to]) => {
+  const node = document.getElementById(id).firstChild;
+  getSelection().setBaseAndExtent(node, from, node, to);
+}"""
+
+
+@pytest.fixture
+async def page() -> AsyncIterator[Page]:
+    """Fails the test on a script error, a breach of the content policy or a request to another host."""
+    faults: list[object] = []
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-quic"])
+        context = await browser.new_context(permissions=["clipboard-read", "clipboard-write"])
+        context.set_default_timeout(60_000)
+        page = await context.new_page()
+        page.on("pageerror", lambda error: faults.append(error))
+        page.on("console", lambda message: "Policy" in message.text and faults.append(message.text))
+        page.on("request", lambda request: "//127.0.0.1:" in request.url or faults.append(request.url))
+        yield page
+        await browser.close()
+    assert faults == []
+
+
+def button(page: Page, name: str) -> Locator:
+    return page.get_by_role("button", name=name, exact=True)
+
+
+async def sign_in(page: Page, url: str, key: str) -> None:
+    await page.goto(url)
+    await page.locator("[name=key]").fill(key)
+    await button(page, "Sign in").click()
+
+
+async def press(page: Page, name: str) -> str:
+    """Press a button that starts a session, and return the session's id."""
+    before = page.url
+    await button(page, name).click()
+    await page.wait_for_url(lambda url: url != before and "#/draft/" in url)
+    return page.url.rpartition("/")[2]
+
+
+async def start(page: Page, opening: str = "The Licensee") -> str:
+    await page.get_by_label("Opening words").fill(opening)
+    return await press(page, "Start drafting")
+
+
+async def clause_is(page: Page, text: str) -> None:
+    await expect(page.locator("#clause")).to_have_js_property("textContent", text)
+
+
+async def test_signing_in_and_out(page: Page, rig: Rig) -> None:
+    for key, refusal in [
+        ("wrong", "unknown or revoked"),
+        ("clé", "not a key"),
+        (rig.admin.key, "cannot draft"),
+    ]:
+        await sign_in(page, rig.url, key)
+        await expect(page.get_by_role("alert")).to_contain_text(refusal)
+    await sign_in(page, rig.url, f" {rig.user.key} ")
+    await expect(page.locator("#disclosure")).to_contain_text("servers of all 3 member firms")
+    await expect(page.locator("#disclosure")).to_contain_text("keeps prompts and drafts indefinitely")
+    await page.get_by_label("Opening words").fill("Unsent words")
+    await page.reload()
+    await expect(page.get_by_label("Opening words")).to_have_value("Unsent words")
+    await button(page, "Sign out").click()
+    await expect(button(page, "Sign in")).to_be_visible()
+    assert await page.evaluate("sessionStorage.length + localStorage.length") == 0
+
+    await sign_in(page, await rig.gateway(retention_days=30), rig.user.key)
+    await expect(page.locator("#disclosure")).to_contain_text("for 30 days")
+
+
+async def test_a_draft_from_precedent_to_word(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    await page.locator("[name=precedent]").fill("Old 🙂 clause.  \r\nSecond line.\n\n")
+    await page.locator("[name=matter]").fill("Acme")
+    await page.get_by_label("Length limit").select_option("160")
+    first = await start(page, "The Licensee ")
+    session = await rig.user.get(f"/v1/sessions/{first}")
+    assert (session["prompt"], session["matter"]) == ("Old 🙂 clause.\nSecond line.\n\nThe Licensee", "Acme")
+
+    await rig.puppet.commit(first, rig.spell("shall pay twice"))
+    await clause_is(page, "The Licensee shall pay twice")
+    await button(page, "Stop").click()
+    await expect(page.locator("#draft-state")).to_have_text("Stopped")
+    await button(page, "Edit and continue").click()
+    await expect(page.get_by_label("The clause so far")).to_have_value("The Licensee shall pay twice")
+    await page.get_by_label("The clause so far").fill("The Licensee shall pay")
+    second = await press(page, "Continue drafting")
+    session = await rig.user.get(f"/v1/sessions/{second}")
+    assert (session["parent"], session["matter"], session["max_tokens"]) == (first, "Acme", 160)
+    assert session["prompt"] == "Old 🙂 clause.\nSecond line.\n\nThe Licensee shall pay"
+
+    third = await press(page, "Try another seed")
+    retried = await rig.user.get(f"/v1/sessions/{third}")
+    assert (retried["prompt"], retried["parent"]) == (session["prompt"], first)
+    assert retried["seed"] != session["seed"]
+    await rig.puppet.commit(third, rig.spell("more") * 160)
+    await expect(page.locator("#draft-notice")).to_contain_text("length limit cut this clause off")
+    whole = "The Licensee shall pay" + " more" * 160
+    await button(page, "Copy").click()
+    await expect(page.locator("#draft-problem")).to_contain_text("Copied")
+    assert await page.evaluate("navigator.clipboard.readText()") == whole
+    async with page.expect_download() as download:
+        await button(page, "Export to Word").click()
+    assert docx.Document(await (await download.value).path()).paragraphs[1].text == whole
+
+    page.once("dialog", lambda dialog: dialog.accept())
+    await button(page, "Delete").click()
+    await expect(page.locator("#drafts li")).to_have_count(2)
+    await rig.user.get(f"/v1/sessions/{third}", 404)
+
+
+async def test_a_draft_outlasts_a_reload_a_cut_a_dead_line_and_a_pause(page: Page, rig: Rig) -> None:
+    text = "§ 4.2 “Énergie” 株式会社 🦜\n\nshall pay"
+    tokens = rig.spell(text)
+    inside_the_parrot = len(rig.spell("§ 4.2 “Énergie” 株式会社 🦜")) - 2
+    await page.clock.install()
+    async with line_to(rig.url) as line:
+        await sign_in(page, line.url, rig.user.key)
+        session = await start(page)
+        await rig.puppet.commit(session, tokens[:inside_the_parrot])
+        await page.reload()
+        await clause_is(page, "The Licensee § 4.2 “Énergie” 株式会社 ")
+
+        line.down = True
+        line.cut()
+        await expect(page.locator("#draft-notice")).to_contain_text("connection was lost")
+        await rig.puppet.commit(session, tokens[inside_the_parrot:])
+        line.down = False
+        await clause_is(page, f"The Licensee {text}")
+
+        line.deafen()
+        await rig.puppet.commit(session, rig.spell("now"))
+        await page.clock.fast_forward(16_000)
+        await clause_is(page, f"The Licensee {text} now")
+
+        rig.puppet.report(["firm-01", "firm-02"])
+        await expect(page.locator("#draft-notice")).to_contain_text("waiting for firm-01 and firm-02")
+        rig.puppet.report([])
+        await expect(page.locator("#draft-notice")).to_be_hidden()
+
+
+async def test_a_refused_start_keeps_the_text_and_names_the_firm(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    rig.puppet.report(["firm-01"])
+    await button(page, "Licence grant").click()
+    await button(page, "Start drafting").click()
+    await expect(page.locator("#composer-problem")).to_contain_text("firm-01")
+    rig.puppet.report([])
+    await press(page, "Start drafting")
+    await expect(page.locator("#opening")).to_contain_text("Grant of License")
+
+
+async def test_a_selection_shows_the_servers_of_those_words_alone(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    session = await start(page)
+    await rig.puppet.commit(session, rig.spell("🙂🙂 one"), server=0)
+    await expect(page.locator("#sources-firms tr")).to_have_count(3)
+    await rig.puppet.commit(session, rig.spell("two three"), server=1)
+    await clause_is(page, "The Licensee 🙂🙂 one two three")
+    last_row = page.locator("#sources-firms tr").last.locator("th, td")
+    for start_at, end_at, servers in [(10, 13, "1"), (6, 13, "0, 1"), (6, 9, "0")]:
+        await page.evaluate(SELECT, ["generated", start_at, end_at])
+        await expect(last_row).to_have_text(["firm-02", "50.0%", "model-2", servers])
+    await rig.puppet.commit(session, rig.spell("four"))
+    await expect(page.locator("#generated")).to_contain_text("four")
+    assert await page.evaluate("getSelection().toString()") == "one"
+    await page.evaluate(SELECT, ["opening", 0, 3])
+    await expect(page.locator("#sources-summary")).to_contain_text("No model produced it")
+    await expect(page.locator("#sources-firms tr")).to_have_count(0)
+
+
+async def test_history_is_private_paged_searched_and_labelled(page: Page, rig: Rig) -> None:
+    foreign = await (await rig.client("Grace")).create("Grace's own clause")
+    for number in range(45):
+        await rig.user.create(f"Clause no{number:02}", matter="R&D" if number < 3 else "")
+    await sign_in(page, rig.url, rig.user.key)
+    rows = page.locator("#drafts .preview")
+    await expect(rows).to_have_count(40)
+    await button(page, "Show older drafts").click()
+    await expect(rows).to_have_text([f"Clause no{number:02}" for number in reversed(range(45))])
+    await page.locator("#matter-filter").select_option("R&D")
+    await expect(rows).to_have_count(3)
+    await page.get_by_role("searchbox").fill("NO01")
+    await expect(rows).to_have_text(["Clause no01"])
+    await rows.click()
+    await clause_is(page, "Clause no01")
+    await page.goto(f"{rig.url}/#/draft/{foreign}")
+    await expect(page.locator("#page-problem")).to_contain_text("no such draft")
+
+
+async def test_markup_stays_text(page: Page, rig: Rig) -> None:
+    markup = '<img src="x"><b>&amp;</b>'
+    await sign_in(page, rig.url, (await rig.client(markup)).key)
+    for field in ("precedent", "matter"):
+        await page.locator(f"[name={field}]").fill(markup)
+    await rig.puppet.commit(await start(page, markup), rig.spell(markup))
+    await clause_is(page, f"{markup} {markup}")
+    for place in ("#who", "#precedent", "#draft-title", ".matter", ".preview", "#matter-filter"):
+        await expect(page.locator(place)).to_contain_text(markup)
+    await expect(page.locator("b, img[src=x]")).to_have_count(0)
+
+
+async def test_the_page_tidies_as_the_command_does(page: Page, rig: Rig) -> None:
+    await page.goto(rig.url)
+    script = "async (texts) => texts.map((await import('./assets/prompt.js')).tidy)"
+    assert await page.evaluate(script, list(UNTIDY)) == list(UNTIDY.values())
+
+
+async def test_both_pages_follow_a_real_firms_absence(
+    page: Page, start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = await asyncio.to_thread(start_cluster, Conditions((Firm(pass_ms=100),) * 3))
+    status = await page.context.new_page()
+    await sign_in(status, f"{cluster.url}/status", cluster.manifest.admin_key)
+    await expect(status.locator("#problems")).to_have_text("All 3 firms answer.")
+    body = {"prompt": "The Licensee shall", "seed": 1, "max_tokens": 400, "ignore_eos": True}
+    client = Client(cluster.url, cluster.manifest.user_key)
+    await sign_in(page, cluster.url, cluster.manifest.user_key)
+    session = await asyncio.to_thread(client.start, **body)
+    cluster.cut(1)
+    await page.goto(f"{cluster.url}/#/draft/{session.id}")
+    await expect(page.locator("#draft-notice")).to_contain_text("waiting for firm-01")
+    await expect(status.locator("#problems")).to_contain_text("No answer from firm-01")
+    await expect(status.locator("#firms th").first).to_have_text("firm-01")
+    cluster.heal(1)
+    await expect(page.locator("#draft-state")).to_have_text("Cut off")
+    await clause_is(page, body["prompt"] + (await asyncio.to_thread(client.get, session.id)).text)
+    await expect(status.locator("#firms tr").first).to_contain_text(" ms")

@@ -1,0 +1,81 @@
+"""Passages, the Word export and the pages' files."""
+
+import io
+
+import docx
+import pytest
+
+from tests.gateway.rig import Rig
+
+
+async def exported(rig: Rig, session: str) -> tuple[list[str], dict[str, list[str]]]:
+    """The document's paragraphs, and its tables' rows by their first cell."""
+    async with rig.user.request("GET", f"/v1/sessions/{session}/export.docx") as response:
+        assert response.headers["Content-Disposition"] == f'attachment; filename="clause-{session[:8]}.docx"'
+        word = docx.Document(io.BytesIO(await response.read()))
+    rows = [[cell.text for cell in row.cells] for table in word.tables for row in table.rows]
+    return [paragraph.text for paragraph in word.paragraphs], {name: rest for name, *rest in rows}
+
+
+async def test_held_back_text_is_credited_to_the_servers_that_wrote_it(rig: Rig) -> None:
+    session = await rig.user.create(stop=["the end"])
+    for server, words in enumerate(["pays the", "fee 🙂 at", "the end"]):
+        await rig.puppet.commit(session, rig.spell(words), server=server)
+    record = await rig.user.get(f"/v1/sessions/{session}/passages")
+    assert [(passage["text"], passage["servers"]) for passage in record["passages"]] == [
+        (" pays the", [0, 0, 0]),
+        (" fee 🙂 at", [1, 1, 1]),
+        (" ", [2, 2, 2]),
+    ]
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["text"] == " pays the fee 🙂 at "
+
+
+async def test_the_export_holds_the_clause_and_its_provenance_but_no_precedent(rig: Rig) -> None:
+    first, second = rig.spell("shall pay\n\n(a)\tfees;"), rig.spell("<w:b/> & 株式会社\x07")
+    parent = await rig.user.create()
+    session = await rig.user.create(
+        "Secret 🙂\n\nThe Licensee",
+        clause_start=10,
+        matter='A "&" B',
+        parent=parent,
+        seed=2**53 - 1,
+        max_tokens=len(first + second),
+    )
+    await rig.puppet.commit(session, first)
+    await rig.puppet.commit(session, second, server=3)
+    paragraphs, rows = await exported(rig, session)
+    assert paragraphs[:4] == [
+        'A "&" B',
+        "The Licensee shall pay",
+        "(a)\tfees; <w:b/> & 株式会社\ufffd",
+        "Provenance note",
+    ]
+    assert "up to and including “The Licensee”" in paragraphs[4]
+    assert "may hold generated text" in paragraphs[4]
+    assert "Secret" not in str((paragraphs, rows))
+    assert rows["Ending"] == ["Incomplete: the length limit cut it off."]
+    assert (rows["Session"], rows["Earlier session"], rows["Seed"]) == ([session], [parent], [str(2**53 - 1)])
+    assert rows["firm-02"] == ["50.0%", "0, 3", "model-2"]
+
+
+async def test_an_export_before_the_end_says_so(rig: Rig) -> None:
+    paragraphs, rows = await exported(rig, await rig.user.create())
+    assert "No text was generated" in paragraphs[3]
+    assert "still being written" in rows["Ending"][0]
+
+
+@pytest.mark.parametrize("route", ["passages", "export.docx"])
+async def test_only_the_owner_gets_either(rig: Rig, route: str) -> None:
+    path = f"/v1/sessions/{await rig.user.create()}/{route}"
+    await (await rig.client("Grace")).get(path, 404)
+    await rig.admin.get(path, 404)
+
+
+async def test_the_pages_need_no_key_and_are_revalidated(rig: Rig) -> None:
+    for path in ("/", "/status", "/assets/drafting.js"):
+        async with rig.http.get(rig.url + path) as response:
+            assert response.status == 200
+            assert "default-src 'none'" in response.headers["Content-Security-Policy"]
+        async with rig.http.get(rig.url + path, headers={"If-None-Match": response.headers["ETag"]}) as again:
+            assert again.status == 304
+    await rig.user.get("/assets/assets.py", 404)

@@ -1,0 +1,91 @@
+"""The operator's report, from scripted statuses."""
+
+from typing import Any
+
+import pytest
+
+from enbanc.domain.health import Report
+from enbanc.domain.roster import Member, Roster, Vocabulary
+from enbanc.gateway.page.readings import Readings
+from enbanc.gateway.page.report import report
+from enbanc.wire.feed import ServerStatus, Status
+from tests.gateway.rig import Rig, until
+
+ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
+NOW = 1e9
+
+
+def server(firm: str, number: int = 0, **changes: Any) -> ServerStatus:
+    quiet = {
+        "state": "serving",
+        "detail": "",
+        "models": ["m"],
+        "bytes_in": 0,
+        "passes": 0,
+        "scored": 0,
+        "read": 0,
+    }
+    return ServerStatus(firm=firm, server=number, **quiet | changes)
+
+
+def status(*servers: ServerStatus, name: str = "c0", silent: str = "", **counters: int) -> Status:
+    lacking = {ROSTER.id: list(silent)}
+    return Status(name, 5, lacking, lacking, {}, list(servers), counters)
+
+
+def after(*moments: list[Status]) -> Report:
+    readings = Readings(10)
+    for statuses in moments:
+        readings.take(statuses, NOW, 5)
+    return report(ROSTER, moments[-1], list(readings.intervals), NOW)
+
+
+def test_figures_come_from_the_growth_of_totals() -> None:
+    def moment(n: int) -> list[Status]:
+        a = server("a", bytes_in=9000 * n, answers=10 * n, waited_s=0.5 * n, stalls=n)
+        totals = {"committed": 30 * n, "drafted": 20 * n, "accepted": 15 * n, "dropped_ppm": 600_000 * n}
+        return [status(a, server("b"), name=name, **totals) for name in ("c0", "c1")]
+
+    found = after(moment(1000), moment(1001), moment(1002))
+    point, (a, b) = found.recent, found.firms
+    assert (point.tokens_per_s, point.acceptance, point.bytes_per_token) == (12, 0.75, 300)
+    assert point.skew == pytest.approx(0.02)
+    assert (a.share, a.latency_ms, a.stalls, a.bytes_per_s, b.latency_ms) == (0.25, 50, 4, 3600, None)
+    assert found.problems == []
+
+
+def test_a_restart_makes_no_negative_rate() -> None:
+    found = after(*([status(committed=total)] for total in (500, 600, 20)))
+    assert [point.tokens_per_s for point in found.history] == [20, 4]
+
+
+def test_a_firm_with_no_server_is_named() -> None:
+    found = after([status(server("a"), silent="b")])
+    assert [firm.state for firm in found.firms] == ["serving", "silent"]
+    assert found.problems == ["No answer from b. Sessions are paused, and new ones are refused."]
+    assert found.recent.paused == 5
+
+
+def test_lesser_faults_are_named_too() -> None:
+    ailing = server("a", 1, state="refused", detail="wrong model"), server("b", expires_at=NOW + 3 * 86_400)
+    found = after([status(server("a"), *ailing), status(server("a"), name="c1", silent="b")])
+    assert [firm.state for firm in found.firms] == ["degraded", "degraded"]
+    assert found.problems == [
+        "c1 gets no answer from b, though others do.",
+        "a/1 is refused: wrong model",
+        "The certificate of b expires in 3.0 days.",
+    ]
+
+
+def test_no_coordinator_is_a_problem() -> None:
+    assert "no coordinator" in after([]).problems[0]
+
+
+async def test_only_the_admin_gets_the_report(rig: Rig) -> None:
+    await rig.user.get("/v1/admin/status", 403)
+    rig.puppet.report(["firm-01"])
+
+    async def named() -> bool:
+        return "No answer from firm-01" in str((await rig.admin.get("/v1/admin/status"))["problems"])
+
+    await until(named)
