@@ -4,7 +4,7 @@ import re
 
 from enbanc.client.errors import ClientError
 
-_LINE_END = re.compile("\r\n|[\r\v\f\x85\u2028\u2029]")
+_LINE_END = re.compile("\r\n|[\r\n\v\f\x85\u2028\u2029]")
 
 
 def decode(content: bytes, source: str) -> str:
