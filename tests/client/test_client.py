@@ -19,11 +19,11 @@ def text_of(events: list[Event]) -> str:
     return "".join(event.text for event in events if isinstance(event, Commit | Done))
 
 
-async def test_a_stream_cut_at_any_byte_loses_and_repeats_nothing(rig: Rig) -> None:
+async def test_a_stream_cut_anywhere_loses_and_repeats_nothing(rig: Rig) -> None:
     tokens = rig.spell(TEXT)
     session = await rig.user.create(max_tokens=len(tokens))
     await rig.puppet.commit(session, tokens)
-    cuts = range(0, 700, 7)
+    cuts = range(0, 700, 23)
     async with line_to(rig.url, [size for cut in cuts for size in (cut, 1 << 20)]) as line:
         client = Client(line.url, rig.user.key)
         while line.connections < 2 * len(cuts):

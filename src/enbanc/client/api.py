@@ -30,7 +30,8 @@ class Client:
     """One user's connection to a gateway, or to any of several. Threads may share it.
 
     A call outlasts lost connections, restarts and "try again later" for up to `patience_s` without
-    progress, telling `on_retry` of each. A stream with no heartbeat for `silence_s` counts as lost.
+    progress, telling `on_retry` of each. A request counts as lost after `timeout_s` with no answer
+    (a busy gateway may hold one for 30 s), and a stream after `silence_s` with no heartbeat.
     """
 
     def __init__(
@@ -40,10 +41,12 @@ class Client:
         *,
         ca_file: str | os.PathLike[str] | None = None,
         patience_s: float = 120,
+        timeout_s: float = 45,
         silence_s: float = 15,
         on_retry: Callable[[ClientError], object] | None = None,
     ) -> None:
         self._transport = Transport([url] if isinstance(url, str) else url, key.strip(), ca_file)
+        self._timeout_s = timeout_s
         self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
@@ -120,7 +123,7 @@ class Client:
         content = None if body is None else msgspec.json.encode(body)
         if method != "POST":
             return _decode(self._retried(method, path, content), shape)
-        with self._transport.open(method, path, content) as response:
+        with self._transport.open(method, path, content, timeout_s=self._timeout_s) as response:
             return _decode(response.read(), shape)
 
     def _retried(
@@ -129,7 +132,7 @@ class Client:
         patience = self._patience()
         while True:
             try:
-                with self._transport.open(method, path, body, headers) as response:
+                with self._transport.open(method, path, body, headers, timeout_s=self._timeout_s) as response:
                     return response.read()
             except ClientError as error:
                 patience.endure(error)

@@ -19,8 +19,6 @@ from enbanc.client.errors import ApiError, ClientError, Unreachable
 
 _PASSING = {408, 429, 502, 503, 504}
 _FIRST_DELAY_S, _LONGEST_DELAY_S = 0.1, 3.0
-_ANSWER_S = 45.0
-"""A gateway may hold a request for 30 s, in its queue or while the store is away."""
 _LOOPBACK = {"localhost", "127.0.0.1", "::1"}
 
 
@@ -67,7 +65,8 @@ class Transport:
         path: str,
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
-        timeout_s: float = _ANSWER_S,
+        *,
+        timeout_s: float,
     ) -> Iterator[IO[bytes]]:
         """One attempt. Any fault of the network, also while the answer is read, is `Unreachable`."""
         url = self._url

@@ -87,7 +87,8 @@ async def test_signing_in_and_out(page: Page, rig: Rig) -> None:
     await expect(button(page, "Sign in")).to_be_visible()
     assert await page.evaluate("sessionStorage.length + localStorage.length") == 0
 
-    await sign_in(page, await rig.gateway(retention_days=30), rig.user.key)
+    await rig.admin.call("PUT", "/v1/admin/retention", json={"days": 30})
+    await sign_in(page, rig.url, rig.user.key)
     await expect(page.locator("#disclosure")).to_contain_text("for 30 days")
 
 
