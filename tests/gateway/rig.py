@@ -2,9 +2,11 @@
 
 import asyncio
 import json
+import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -16,6 +18,7 @@ from enbanc.domain.text import TextStream
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.node import serving
 from enbanc.store import Append, Store
+from enbanc.wire.certificates import Root, key_pem, new_key
 from enbanc.wire.channel import Channel
 from enbanc.wire.feed import Commit, Commits, Nudge, ServerStatus, Status, ToCoordinator
 from enbanc.wire.link import Offer
@@ -28,6 +31,16 @@ async def until(condition: Callable[[], Any]) -> None:
     async with asyncio.timeout(DEADLINE_S):
         while not (await met if asyncio.iscoroutine(met := condition()) else met):  # noqa: ASYNC110
             await asyncio.sleep(0.01)
+
+
+def issue_certificate(folder: Path) -> ssl.SSLContext:
+    """Write a certificate for loopback from a new authority, and trust only that."""
+    root, key = Root.create("test"), new_key()
+    (folder / "key.pem").write_bytes(key_pem(key))
+    (folder / "cert.pem").write_bytes(
+        root.sign(key.public_key(), "gateway", role="gateway", days=30, hosts=["127.0.0.1"])
+    )
+    return ssl.create_default_context(cadata=root.pem().decode())
 
 
 class Puppet:

@@ -1,7 +1,6 @@
 """HTTPS and draining."""
 
 import asyncio
-import ssl
 from pathlib import Path
 
 import aiohttp
@@ -10,18 +9,7 @@ import pytest
 from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https
 from enbanc.gateway.node import serving
-from enbanc.wire.certificates import Root, key_pem, new_key
-from tests.gateway.rig import Client, Rig, Stream, until
-
-
-def issue(folder: Path) -> ssl.SSLContext:
-    """Write a certificate for loopback from a new authority, and trust only that."""
-    root, key = Root.create("test"), new_key()
-    (folder / "key.pem").write_bytes(key_pem(key))
-    (folder / "cert.pem").write_bytes(
-        root.sign(key.public_key(), "gateway", role="gateway", days=30, hosts=["127.0.0.1"])
-    )
-    return ssl.create_default_context(cadata=root.pem().decode())
+from tests.gateway.rig import Client, Rig, Stream, issue_certificate, until
 
 
 @pytest.mark.parametrize("listen", ["0.0.0.0:8400", "[::]:8400", "enbanc.example.org:80"])
@@ -32,7 +20,7 @@ def test_plain_http_stays_on_loopback_unless_a_proxy_is_in_front(listen: str) ->
 
 
 def test_a_bad_certificate_names_its_key_and_file(tmp_path: Path) -> None:
-    issue(tmp_path)
+    issue_certificate(tmp_path)
     cert = str(tmp_path / "cert.pem")
     for key, cause in (
         (None, "both"),
@@ -44,7 +32,7 @@ def test_a_bad_certificate_names_its_key_and_file(tmp_path: Path) -> None:
 
 
 async def test_https_streams_and_picks_up_a_renewed_certificate(rig: Rig, tmp_path: Path) -> None:
-    trust = issue(tmp_path)
+    trust = issue_certificate(tmp_path)
     files = {"tls_cert": str(tmp_path / "cert.pem"), "tls_key": str(tmp_path / "key.pem")}
     url = await rig.stack.enter_async_context(
         serving(GatewayConfig(store="given", listen="127.0.0.1:0", **files), rig.store)
@@ -59,7 +47,7 @@ async def test_https_streams_and_picks_up_a_renewed_certificate(rig: Rig, tmp_pa
 
     async with user.stream(session, ssl=trust) as stream:
         assert "Strict-Transport-Security" in stream.response.headers
-        trust = issue(tmp_path)
+        trust = issue_certificate(tmp_path)
         await until(renewed)
         await rig.puppet.commit(session, [500])
         assert [event.name for event in await stream.rest()] == ["commit", "done"]

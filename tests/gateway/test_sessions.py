@@ -1,10 +1,12 @@
 import asyncio
+import threading
 
 import pytest
 
+from enbanc.domain.tokenizer import SentencePiece
 from enbanc.store import Unavailable
 from enbanc.wire.feed import Cancel, Nudge
-from tests.gateway.rig import Client, Rig, until
+from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
 
 async def test_a_session_shows_its_text_and_every_setting_used(rig: Rig) -> None:
@@ -128,6 +130,8 @@ async def test_keys(rig: Rig) -> None:
 
 async def test_metrics_carry_the_coordinators_counters(rig: Rig) -> None:
     assert await rig.user.metric("enbanc_engine_tokens_total") == 7
+    rig.puppet.report(["firm-01"])
+    await until(lambda: rig.user.metric('enbanc_firm_silent{firm="firm-01"}'))
 
 
 async def test_bad_input_is_refused_by_name_and_creates_nothing(rig: Rig) -> None:
@@ -206,3 +210,24 @@ async def test_a_plain_reconstruction_shows_its_dropped_mass(
     session = await rig.user.create(reconstruction=reconstruction)
     await rig.puppet.commit(session, [500, 501, 502])
     assert (await rig.user.get(f"/v1/sessions/{session}"))["dropped_mass"] == dropped
+
+
+async def test_a_long_prompt_being_tokenized_holds_up_nobody_else(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    encode, started, release = SentencePiece.encode, threading.Event(), threading.Event()
+
+    def slowly(tokenizer: SentencePiece, text: str) -> list[int]:
+        if text.startswith("slow"):
+            started.set()
+            assert release.wait(DEADLINE_S)
+        return encode(tokenizer, text)
+
+    monkeypatch.setattr(SentencePiece, "encode", slowly)
+    bulk = [asyncio.create_task(rig.user.create("slow " * 1000)) for _ in range(5)]
+    await until(started.is_set)
+    await rig.user.get("/health")
+    await (await rig.client("Grace")).create("long " * 1000)
+    assert not any(task.done() for task in bulk)
+    release.set()
+    await asyncio.gather(*bulk)

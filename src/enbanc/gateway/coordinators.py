@@ -43,7 +43,7 @@ class Coordinators:
         await self._until(lambda: self.feeds.absent(roster) == [], patience_s)
         if firms := self.feeds.absent(roster):
             message = f"every firm must answer, and there is no answer from {', '.join(firms)}"
-            raise ApiError(503, "firm_unavailable", message, retry_after=5)
+            raise ApiError(503, "firm_unavailable", message, retry_after=2)
         owner = self.feeds.choose(roster)
         if owner is None:
             raise ApiError(503, "coordinator_unavailable", "no coordinator is running", retry_after=5)

@@ -3,7 +3,6 @@
 import asyncio
 import ipaddress
 import ssl
-from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
@@ -25,10 +24,9 @@ class Https:
         self._seen = self._read()
         self._load(self.context)
 
-    async def watch(self, on_load: Callable[[float], None]) -> NoReturn:
+    async def watch(self) -> NoReturn:
         """Give new connections a renewed certificate, without a restart."""
         while True:
-            on_load(self.expires_at)
             await asyncio.sleep(_WATCH_S)
             try:
                 if (files := self._read()) != self._seen:

@@ -1,8 +1,8 @@
 """Prometheus metrics: the gateway's own, and those that coordinators report on their feeds."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 
-from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Metric, ProcessCollector
+from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -11,6 +11,12 @@ from enbanc.gateway.hub import Hub
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
 
+_LINK_TOTALS = {
+    "bytes_in": ("bytes_in", "Bytes from the server."),
+    "answers": ("answers", "Answers from the server."),
+    "waited_s": ("wait_seconds", "The time from asking to its next answer, summed over the answers."),
+    "stalls": ("stalls", "Waits that were much longer than is usual for the server."),
+}
 _SERVER_TOTALS = {
     "passes": "Passes that the server has run.",
     "scored": "Tokens that the server has scored.",
@@ -20,6 +26,8 @@ _SERVER_TOTALS = {
 
 class Metrics(Collector):
     def __init__(self, hub: Hub, feeds: Feeds, admission: Admission) -> None:
+        self.expiries: dict[str, Callable[[], float]] = {}
+        """When each of this gateway's own certificates expires."""
         self._admission = admission
         self._hub = hub
         self._feeds = feeds
@@ -31,12 +39,6 @@ class Metrics(Collector):
             "enbanc_start_seconds",
             "From a request to its durable session, queueing included.",
             buckets=(0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30),
-            registry=self.registry,
-        )
-        self.https_expiry = Gauge(
-            "enbanc_https_certificate_expiry_seconds",
-            "When the HTTPS certificate expires, in Unix time.",
-            ["gateway"],
             registry=self.registry,
         )
         ProcessCollector(registry=self.registry)
@@ -53,7 +55,14 @@ class Metrics(Collector):
         yield GaugeMetricFamily("enbanc_queued", "Requests waiting for a turn here.", self._admission.waiting)
         yield GaugeMetricFamily("enbanc_coordinators", "Coordinators that this gateway hears.", len(statuses))
         yield from _coordinators(statuses)
+        yield from _firms(statuses)
         yield from _servers(statuses)
+        yield _certificates(statuses, {name: expiry() for name, expiry in self.expiries.items()})
+
+
+def paused(statuses: Iterable[Status]) -> int:
+    """A coordinator that lacks a firm of any roster counts all its sessions, so this errs high."""
+    return sum(status.sessions if any(status.silent.values()) else len(status.paused) for status in statuses)
 
 
 def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
@@ -61,6 +70,7 @@ def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
     for status in statuses:
         sessions.add_metric([status.coordinator], status.sessions)
     yield sessions
+    yield GaugeMetricFamily("enbanc_sessions_paused", "Sessions that wait for a firm.", paused(statuses))
     for name in sorted({name for status in statuses for name in status.counters}):
         counter = CounterMetricFamily(
             f"enbanc_engine_{name}", f"The coordinator's count of {name}.", labels=["coordinator"]
@@ -70,20 +80,46 @@ def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
         yield counter
 
 
+def _firms(statuses: list[Status]) -> Iterator[Metric]:
+    lacked = [{firm for firms in status.silent.values() for firm in firms} for status in statuses]
+    connected = {server.firm for status in statuses for server in status.servers}
+    silent = GaugeMetricFamily(
+        "enbanc_firm_silent", "Whether no coordinator hears the firm.", labels=["firm"]
+    )
+    for firm in sorted(connected.union(*lacked)):
+        silent.add_metric([firm], all(firm in firms for firms in lacked))
+    yield silent
+
+
+def _certificates(statuses: list[Status], expiries: dict[str, float]) -> Metric:
+    for status in statuses:
+        expiries[status.coordinator] = status.expires_at
+        expiries.update({f"{server.firm}/{server.server}": server.expires_at for server in status.servers})
+    gauge = GaugeMetricFamily("enbanc_certificate_expiry_seconds", "In Unix time.", labels=["name"])
+    for name, expires_at in expiries.items():
+        if expires_at:
+            gauge.add_metric([name], expires_at)
+    return gauge
+
+
 def _servers(statuses: list[Status]) -> Iterator[Metric]:
     labels = ["coordinator", "firm", "server"]
     up = GaugeMetricFamily("enbanc_server_up", "Whether a connected server is serving.", labels=labels)
-    received = CounterMetricFamily("enbanc_server_bytes_in", "Bytes from the server.", labels=labels)
+    links = {
+        field: CounterMetricFamily(f"enbanc_server_{name}", meaning, labels=labels)
+        for field, (name, meaning) in _LINK_TOTALS.items()
+    }
     totals: dict[tuple[str, str, str], int] = {}
     for status in statuses:
         for server in status.servers:
             name = (server.firm, str(server.server))
             up.add_metric([status.coordinator, *name], server.state == "serving")
-            received.add_metric([status.coordinator, *name], server.bytes_in)
+            for field, counter in links.items():
+                counter.add_metric([status.coordinator, *name], getattr(server, field))
             for total in _SERVER_TOTALS:  # Every coordinator hears the same total, some a little later.
                 totals[total, *name] = max(totals.get((total, *name), 0), getattr(server, total))
     yield up
-    yield received
+    yield from links.values()
     for total, meaning in _SERVER_TOTALS.items():
         counter = CounterMetricFamily(f"enbanc_server_{total}", meaning, labels=labels[1:])
         for (which, *server_labels), value in totals.items():

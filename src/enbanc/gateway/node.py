@@ -48,7 +48,10 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         retention.enforce(store),
     ]
     if secure:
-        chores.append(secure.watch(gateway.metrics.https_expiry.labels(config.name).set))
+        chores.append(secure.watch())
+        gateway.metrics.expiries[f"{config.name} https"] = lambda: secure.expires_at
+    if credentials := gateway.coordinators.feeds.credentials:
+        gateway.metrics.expiries[config.name] = lambda: credentials.identity.expires_at
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(chore) for chore in chores]
         try:
