@@ -26,10 +26,10 @@ _Store = Annotated[str, _help("The store's URL, such as sqlite:///var/lib/enbanc
 _Identity = Annotated[str, _help("The folder with this node's key and certificate.", extra=_PATH)]
 
 
-class Config(msgspec.Struct, frozen=True, kw_only=True):
+class Config(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def toml(self) -> str:
-        """The text of a file that `load` reads back as this."""
-        values = {key: value for key, value in msgspec.to_builtins(self).items() if value is not None}
+        """The text of a file that `load` reads back as this. Defaults are left out."""
+        values = msgspec.to_builtins(self)
         return "".join(f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in values.items())
 
 
