@@ -28,6 +28,7 @@ def train(source, *options):
     ("name", "content"),
     [
         ("a.txt", "\ufeffTerm\r\n\r\n1. The “Tenant” shall\r\n   feed the peacocks.  \r\n"),
+        ("a.md", "<center>Term</center>\n\n1. The &ldquo;Tenant&rdquo; shall feed the peacocks."),
         ("a.txt", "Term\r\r1.\tThe “Tenant” shall\rfeed\xa0the peacocks."),
         (
             "a.md",
@@ -38,6 +39,11 @@ def train(source, *options):
 def test_text_as_people_save_it_reads_like_clean_text(tmp_path, name, content):
     (tmp_path / name).write_bytes(content.encode())
     assert read_document(tmp_path / name) == CLAUSE
+
+
+def test_accents_read_the_same_however_they_were_composed(tmp_path):
+    (tmp_path / "a.txt").write_bytes("Cafe\u0301".encode())
+    assert read_document(tmp_path / "a.txt") == "Caf\xe9"
 
 
 def test_word_files_read_with_their_tables_and_with_changes_accepted(tmp_path):

@@ -1,18 +1,22 @@
 """Reads a firm's own documents as plain paragraphs."""
 
+import html
+import re
+import unicodedata
 import zipfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import docx
 from docx.opc.exceptions import OpcError
+from docx.oxml.ns import qn
 from markdown_it import MarkdownIt
 
 from enbanc.models.card import ModelError
 from enbanc.models.corpus import unwrap
 
-_PARAGRAPHS = ".//w:p[not(ancestor::w:txbxContent)]"
-_CURRENT_RUNS = ".//w:r[not(ancestor::w:del or ancestor::w:moveFrom or ancestor::w:txbxContent)]"
+_LEFT_OUT = ".//w:del | .//w:moveFrom | .//w:txbxContent"
+_HTML_MARKUP = re.compile(r"<!--.*?-->|<[^<>]*>", re.DOTALL)
 
 
 def _plain(path: Path) -> str:
@@ -33,6 +37,8 @@ def _markdown(path: Path) -> str:
             parts.append(f"{block.info}{block.markup} ")
         elif block.type in ("fence", "code_block"):
             parts += [block.content, "\n\n"]
+        elif block.type == "html_block":
+            parts += [html.unescape(_HTML_MARKUP.sub("", block.content)), "\n\n"]
         elif block.children:
             spans = (span for span in block.children if span.type not in ("html_inline", "image"))
             parts += [*(" " if span.type.endswith("break") else span.content for span in spans), "\n\n"]
@@ -47,7 +53,9 @@ def _word(path: Path) -> str:
         raise ModelError(
             f"{path} is not a Word document, or has a password: save it again as .docx"
         ) from None
-    paragraphs = (paragraph.xpath(_CURRENT_RUNS) for paragraph in body.xpath(_PARAGRAPHS))
+    for element in body.xpath(_LEFT_OUT):
+        element.getparent().remove(element)
+    paragraphs = (paragraph.iter(qn("w:r")) for paragraph in body.iter(qn("w:p")))
     return "\n\n".join("".join(run.text for run in runs) for runs in paragraphs)
 
 
@@ -60,7 +68,7 @@ def is_document(path: Path) -> bool:
 
 def read_document(path: Path) -> str:
     try:
-        return unwrap(_READERS[path.suffix.lower()](path))
+        return unwrap(unicodedata.normalize("NFC", _READERS[path.suffix.lower()](path)))
     except OSError as error:
         raise ModelError(f"cannot read {path}: {error.strerror}") from None
 
