@@ -8,11 +8,13 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any, Self
 
 import psutil
 
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import NODES, PORTS, StoreConfig, member_name
+from enbanc.replica.programs import require_programs
 from enbanc.replica.status import survey
 from enbanc.store import Store
 from enbanc.store.opening import connect
@@ -24,7 +26,8 @@ HOST = "127.0.0.1"
 
 
 class Trio:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, **settings: Any) -> None:
+        require_programs()
         self.root = root
         self._ports = Ports()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -39,7 +42,7 @@ class Trio:
                 index=index,
                 data_dir=str(self.folder(index)),
                 identity=str(identity),
-                cache_mb=64,
+                **{"cache_mb": 64} | settings,
             )
             (root / f"{index}.toml").write_text(config.toml())
 
@@ -87,7 +90,11 @@ class Trio:
         while self._processes:
             self._processes.popitem()[1].wait(60)
 
-    def close(self) -> None:
+    def __enter__(self) -> Self:
+        self.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
         self.stop()
         self._ports.close()
         for folder in [*self.root.glob("node *"), *self.root.glob("old *")]:

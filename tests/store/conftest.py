@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.replica.programs import require_programs
 from enbanc.store import Store, open_store
 from tests.replica.trio import Trio
 from tests.store.samples import ROSTER
@@ -12,14 +11,9 @@ from tests.store.samples import ROSTER
 
 @pytest.fixture(scope="package")
 def replicated(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trio]:
-    require_programs()
-    trio = Trio(tmp_path_factory.mktemp("store"))
-    try:
-        trio.start()
+    with Trio(tmp_path_factory.mktemp("store")) as trio:
         asyncio.run(trio.healthy())
         yield trio
-    finally:
-        trio.close()
 
 
 @pytest.fixture(params=["sqlite", pytest.param("postgres", marks=pytest.mark.heavy)])
