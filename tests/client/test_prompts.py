@@ -7,12 +7,13 @@ UNTIDY = {
     "One\rTwo\vThree\fFour\x85Five\u2028Six": "One\nTwo\nThree\nFour\nFive\nSix",
     "\ufeff\n \n  (a)\u00a0the Licensee\u00a0 \n\n": "  (a)\u00a0the Licensee",
     "§ 4.2 “Énergie”  株式会社 🙂": "§ 4.2 “Énergie”  株式会社 🙂",
+    "E\u0301nergie, 97 ㎡": "Énergie, 97 ㎡",
     " \n ": "",
 }
 
 
 @pytest.mark.parametrize(("untidy", "expected"), UNTIDY.items())
-def test_tidying_changes_only_line_ends_and_trailing_space(untidy: str, expected: str) -> None:
+def test_tidying_leaves_the_words_alone(untidy: str, expected: str) -> None:
     assert prompts.tidy(untidy) == expected
 
 

@@ -1,6 +1,7 @@
 """Prompts as people save them."""
 
 import re
+import unicodedata
 
 from enbanc.client.errors import ClientError
 
@@ -21,10 +22,10 @@ def decode(content: bytes, source: str) -> str:
 
 
 def tidy(text: str) -> str:
-    """Make line ends uniform, and drop trailing spaces and the blank lines at both ends.
+    """Make line ends and accents uniform, and drop trailing spaces and the blank lines at both ends.
 
     A token carries its leading space, so a prompt that ends in one leads the models astray, and one
     that ends in a line break tells them that the sentence is over. The page's `tidy` does the same.
     """
-    lines = _LINE_END.split(text.replace("\ufeff", ""))
+    lines = _LINE_END.split(unicodedata.normalize("NFC", text.replace("\ufeff", "")))
     return "\n".join(line.rstrip() for line in lines).strip("\n")

@@ -182,7 +182,7 @@ async def test_a_selection_shows_the_servers_of_those_words_alone(page: Page, ri
     await rig.puppet.commit(session, rig.spell("two three"), server=1)
     await clause_is(page, "The Licensee 🙂🙂 one two three")
     last_row = page.locator("#sources-firms tr").last.locator("th, td")
-    for start_at, end_at, servers in [(10, 13, "1"), (6, 13, "0, 1"), (6, 9, "0")]:
+    for start_at, end_at, servers in [(10, 13, "#1"), (6, 13, "#0, #1"), (6, 9, "#0")]:
         await page.evaluate(SELECT, ["generated", start_at, end_at])
         await expect(last_row).to_have_text(["firm-02", "50.0%", "model-2", servers])
     await rig.puppet.commit(session, rig.spell("four"))

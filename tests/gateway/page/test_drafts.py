@@ -55,7 +55,7 @@ async def test_the_export_holds_the_clause_and_its_provenance_but_no_precedent(r
     assert "Secret" not in str((paragraphs, rows))
     assert rows["Ending"] == ["Incomplete: the length limit cut it off."]
     assert (rows["Session"], rows["Earlier session"], rows["Seed"]) == ([session], [parent], [str(2**53 - 1)])
-    assert rows["firm-02"] == ["50.0%", "0, 3", "model-2"]
+    assert rows["firm-02"] == ["50.0%", "#0, #3", "model-2"]
 
 
 async def test_an_export_before_the_end_says_so(rig: Rig) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from enbanc.domain.health import Point
+from enbanc.gateway.metrics import paused
 from enbanc.wire.feed import Status
 
 _SERVER_TOTALS = "bytes_in", "answers", "waited_s", "stalls"
@@ -80,11 +81,6 @@ def merge(intervals: Iterable[Interval]) -> Interval:
         for firm, counts in interval.firms.items():
             whole.firms[firm].update(counts)
     return whole
-
-
-def paused(statuses: Iterable[Status]) -> int:
-    """A coordinator that lacks a firm of any roster counts all its sessions, so this errs high."""
-    return sum(status.sessions if any(status.silent.values()) else len(status.paused) for status in statuses)
 
 
 def _ratio(part: float, whole: float) -> float | None:

@@ -6,7 +6,8 @@ import msgspec
 
 from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
-from enbanc.gateway.page.readings import Interval, merge, paused
+from enbanc.gateway.metrics import paused
+from enbanc.gateway.page.readings import Interval, merge
 from enbanc.wire.feed import ServerStatus, Status
 
 _RECENT = 12

@@ -55,8 +55,9 @@ def _blank(session: Session, author: str) -> Document:
     for level in (1, 2):
         heading = word.styles[f"Heading {level}"]
         heading.font.color.rgb, heading.paragraph_format.space_after = RGBColor(0, 0, 0), Pt(8)
-    grid = word.styles["Table Grid"]
-    grid.paragraph_format.space_after = Pt(0)
+    cell = word.styles["No Spacing"]
+    cell.font.name, cell.font.size = body.font.name, Pt(9)
+    cell.paragraph_format.space_before = cell.paragraph_format.space_after = Pt(1)
     return word
 
 
@@ -107,7 +108,9 @@ def _firms(record: Passages) -> list[tuple[str, ...]]:
     rows: list[tuple[str, ...]] = [("Firm", "Weight", "Servers", "Model")]
     for seat, member in enumerate(record.firms):
         servers = sorted({passage.servers[seat] for passage in record.passages})
-        rows.append((member.firm, f"{member.weight / total:.1%}", ", ".join(map(str, servers)), member.model))
+        rows.append(
+            (member.firm, f"{member.weight / total:.1%}", ", ".join(f"#{n}" for n in servers), member.model)
+        )
     return rows
 
 
@@ -115,13 +118,14 @@ def _table(
     word: Document, inches: Sequence[float], rows: Iterable[Sequence[str]], *, header: bool = False
 ) -> None:
     table = word.add_table(0, len(inches), "Table Grid")
-    table.autofit = False
+    table.autofit, style = False, word.styles["No Spacing"]
     for column, width in zip(table.columns, inches, strict=True):
         column.width = Inches(width)
     for number, row in enumerate(rows):
         for cell, value in zip(table.add_row().cells, row, strict=True):
-            run = cell.paragraphs[0].add_run(_legible(value))
-            run.font.size, run.bold = Pt(9), header and number == 0
+            paragraph = cell.paragraphs[0]
+            paragraph.style = style
+            paragraph.add_run(_legible(value)).bold = header and number == 0
 
 
 def _legible(text: str) -> str:

@@ -8,6 +8,7 @@ import { inherited, start } from "./start.js";
 import { markState } from "./states.js";
 import { follow } from "./stream.js";
 
+const NEAR_END_PX = 40;
 const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
 const ENDINGS = {
   length: ["The length limit cut this clause off. Choose “Edit and continue” to carry on from here.", "wait"],
@@ -76,7 +77,7 @@ export class Draft {
   /** Appending to the one text node leaves the reader's selection alone. */
   #append(text, changes) {
     const page = document.scrollingElement;
-    const atEnd = page.scrollHeight - page.scrollTop - page.clientHeight < 40;
+    const atEnd = page.scrollHeight - page.scrollTop - page.clientHeight < NEAR_END_PX;
     this.#text.appendData(text);
     this.#update({ ...changes, text: this.#text.data });
     if (atEnd && getSelection().isCollapsed) page.scrollTop = page.scrollHeight;
@@ -90,7 +91,7 @@ export class Draft {
     byId("stop").hidden = Boolean(finish_reason);
     byId("draft-words").textContent = counted(countWords(byId("clause").textContent), "word");
     if (waiting_for.length) {
-      const why = "Every word needs every firm's model, so drafting will resume when all of them answer.";
+      const why = "Every word needs every firm's model. Drafting will resume by itself.";
       say(byId("draft-notice"), `Paused: waiting for ${listed(waiting_for)}. ${why}`, "wait");
     } else {
       const [message, tone] = ENDINGS[finish_reason] ?? [];
@@ -123,13 +124,13 @@ export class Draft {
   /** The new session is a sibling: its opening has the same origin as this one's. */
   async #reseed(session) {
     const { prompt, clause_start, parent } = session;
-    await this.#stop(session);
     const body = { ...inherited(session), prompt, clause_start, parent };
     const sibling = await start(this.#api, body).catch((error) => {
       if (error.param !== "parent") throw error;
       return start(this.#api, { ...body, parent: session.id }); // The parent has been deleted.
     });
     this.#on.started(sibling);
+    await this.#stop(session);
   }
 
   async #copy() {

@@ -3,9 +3,10 @@
 const LINE_END = /\r\n|[\r\n\v\f\x85\u2028\u2029]/;
 const GAP = "\n\n";
 
-/** Make line ends uniform, and drop trailing spaces and the blank lines at both ends. */
+/** Make line ends and accents uniform, and drop trailing spaces and the blank lines at both ends. */
 export function tidy(text) {
-  const lines = text.toWellFormed().replaceAll("\ufeff", "").split(LINE_END).map((line) => line.trimEnd());
+  const plain = text.toWellFormed().replaceAll("\ufeff", "").normalize("NFC");
+  const lines = plain.split(LINE_END).map((line) => line.trimEnd());
   return lines.slice(lines.findIndex(Boolean), lines.findLastIndex(Boolean) + 1).join("\n");
 }
 

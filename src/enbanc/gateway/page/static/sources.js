@@ -1,7 +1,7 @@
 // The panel that says which firms' models produced the draft, or the selected part of it.
 
 import { sessionPath } from "./api.js";
-import { byId, counted, element, number, percent } from "./dom.js";
+import { byId, counted, element, percent } from "./dom.js";
 import { countWords } from "./prompt.js";
 
 const QUOTE = 110;
@@ -78,7 +78,7 @@ export class Sources {
         element("th", { scope: "row" }, firm),
         element("td", {}, bar, percent(weight / total)),
         element("td", { className: "fingerprint", title: model }, model.slice(0, 8)),
-        element("td", {}, servers.map((server) => number(server)).join(", ")),
+        element("td", {}, servers.map((server) => `#${server}`).join(", ")),
       );
     });
     byId("sources-firms").replaceChildren(...(within.length ? rows : []));

@@ -25,7 +25,7 @@ const figureCell = (value, format) => element("td", { className: "figure" }, sho
 const row = (name, ...cells) => element("tr", {}, element("th", { scope: "row" }, name), ...cells);
 
 function toned(className, tone, text, title = "") {
-  const made = element(className === "badge" ? "span" : "p", { className, title }, text);
+  const made = element("span", { className, title }, text);
   made.dataset.tone = tone;
   return made;
 }
@@ -40,7 +40,7 @@ function figure({ recent, history }, [name, label, format]) {
     "figure",
     { className: "card" },
     element("figcaption", {}, label, element("output", { ariaLive: "off" }, shown(recent[name], format))),
-    axis(format(top)),
+    axis(top ? format(top) : "\u00a0"),
     chart(values, top, `${label}, at most ${format(top)}`),
     axis(clock(history[0]?.at ?? recent.at), "now"),
   );
@@ -48,7 +48,7 @@ function figure({ recent, history }, [name, label, format]) {
 
 function firmRow(firm, slowest, now) {
   const servers = firm.servers.map((server) =>
-    badge(server.state, `${server.number}`, server.detail || `serving ${counted(server.coordinators, "coordinator")}`),
+    badge(server.state, `#${server.number}`, server.detail || `serving ${counted(server.coordinators, "coordinator")}`),
   );
   return row(
     firm.name,
