@@ -1,9 +1,21 @@
 """One line an event on stderr. Prompts, output text and keys are never passed to it."""
 
+import contextlib
 import logging
+import os
 import sys
 
 import structlog
+
+
+class _Stderr:
+    """A log that cannot be written, as on a full disk, must not stop the node."""
+
+    def write(self, line: str) -> None:
+        with contextlib.suppress(OSError):
+            os.write(2, f"{line}\n".encode(errors="backslashreplace"))
+
+    debug = info = warning = error = critical = write
 
 
 def configure(node: str) -> None:
@@ -23,5 +35,5 @@ def configure(node: str) -> None:
             *render,
         ],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=lambda *_: _Stderr(),
     )

@@ -45,7 +45,7 @@ def test_the_last_one_alive_takes_everything() -> None:
 
 def test_the_first_to_find_the_store_again_gives_the_others_time() -> None:
     bench = Bench()
-    bench.nodes["b"].store_failed()
+    bench.nodes["b"].store_returned()
     assert bench.rounds("b", 2 * DEAD_ROUNDS) == {"a": 300}
     assert bench.rounds("b", SETTLE) == {"b": 300}
 

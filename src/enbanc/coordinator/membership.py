@@ -8,7 +8,7 @@ from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.ownership import Ownership
 from enbanc.coordinator.sessions import Sessions
-from enbanc.store import Lease, Store, Unavailable
+from enbanc.store import Lease, Store
 
 _CUT_OFF_S = 1.0
 _log = structlog.get_logger()
@@ -25,6 +25,7 @@ class Membership:
         self._intake = intake
         self._ownership = Ownership(name)
         self._beat_at = 0.0
+        self._late = False
         self._namesake = ""
 
     @property
@@ -38,17 +39,10 @@ class Membership:
         return any(set(self._ownership.heirs(roster)) - {self._name} for roster in self._sessions.rosters())
 
     async def round(self) -> None:
-        try:
-            await self._round()
-        except Unavailable:
-            self._ownership.store_failed()
-            raise
-
-    async def _round(self) -> None:
         ownership, registry, now = self._ownership, self._store.registry, time.monotonic()
         note = ownership.note({roster: panel.reach(now) for roster, panel in self._links.panels.items()})
         await registry.heartbeat(self._name, self.address, draining=self.draining, note=note)
-        self._beat_at = time.monotonic()
+        self._beat()
         held = self._sessions.epochs()
         leases = await self._store.ledger.leases()
         self._reconcile(held, leases)
@@ -65,6 +59,13 @@ class Membership:
             self._intake.want(lease.session for lease in claims)
         for name, beats in ownership.forgotten():
             await registry.remove(name, beats=beats)
+
+    def _beat(self) -> None:
+        now = time.monotonic()
+        late, self._beat_at = now - self._beat_at > _CUT_OFF_S, now
+        if late and not self._late:  # only once, or a store that is always slow would protect the dead
+            self._ownership.store_returned()
+        self._late = late
 
     def _reconcile(self, before: dict[str, int], leases: list[Lease]) -> None:
         """Catch up with what no nudge told us. Only what we held `before` reading can be judged lost."""

@@ -72,7 +72,7 @@ class Ownership:
             lacking = msgspec.msgpack.decode(peer.note, type=Lacking) if peer.note else {}
             self._peers[peer.name] = _Peer(peer.beats, silent, peer.draining, lacking)
 
-    def store_failed(self) -> None:
+    def store_returned(self) -> None:
         """The others may need longer than we do to find the store again."""
         self._peers = {
             name: peer._replace(silent=-_GRACE_ROUNDS) if peer.silent < DEAD_ROUNDS else peer
