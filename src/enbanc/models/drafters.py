@@ -1,11 +1,62 @@
 """Drafters: the only models that a coordinator opens. They can change the speed, never the text."""
 
+import time
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
+import numpy as np
+
+from enbanc.decoding.arrays import F32, I32, Batch, Lists
 from enbanc.models.backends import load
 from enbanc.models.base import Model
+from enbanc.models.ngram.model import NgramModel
+
+_LONGEST_WAIT_S = 0.3
 
 
 def load_drafter(folder: Path) -> Model:
     """The drafter in `folder`. Raises ModelError."""
-    return load(folder)
+    model = load(folder)
+    return model if isinstance(model, NgramModel) else Hurried(model)
+
+
+class Hurried(Model):
+    """Keeps a slow drafter from holding up the coordinator, as a network reading a long prompt would.
+
+    The caller waits at most half of its time, and only briefly at a stretch. A late guess is an empty
+    list. The work goes on in the background, and so warms the drafter's cache for later.
+    """
+
+    def __init__(self, model: Model, longest_wait_s: float = _LONGEST_WAIT_S) -> None:
+        self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
+        self._model = model
+        self._thread = ThreadPoolExecutor(1, "drafter")
+        self._late: Future[Lists] | None = None
+        self._allowance_s = self._longest_wait_s = longest_wait_s
+        self._returned_at = time.monotonic()
+
+    def probabilities(self, handle: int, prefix: I32) -> F32:
+        return self._thread.submit(self._model.probabilities, handle, prefix).result()
+
+    def forget(self, handle: int) -> None:
+        self._thread.submit(self._model.forget, handle)
+
+    def score(self, batch: Batch) -> Lists:
+        if self._late is None or self._late.done():
+            called_at = time.monotonic()
+            allowance_s = min(self._longest_wait_s, self._allowance_s + called_at - self._returned_at)
+            guesses = self._thread.submit(self._model.score, _own_copy(batch))
+            in_time = wait([guesses], max(allowance_s, 0)).done
+            self._returned_at = time.monotonic()
+            self._allowance_s = allowance_s - (self._returned_at - called_at)
+            if in_time:
+                return guesses.result()
+            self._late = guesses
+        return Lists(
+            np.zeros(len(batch.asks) + 1, np.int64), np.zeros(0, np.int64), np.zeros(len(batch.asks))
+        )
+
+
+def _own_copy(batch: Batch) -> Batch:
+    """The caller edits its arrays once it has stopped waiting."""
+    return Batch(batch.tokens.copy(), batch.asks.copy())

@@ -26,6 +26,8 @@ _PROFILE_HANDLE = -1
 
 
 class TransformersModel(Model):
+    read_tokens = _FORWARD_TOKENS
+
     def __init__(self, folder: Path) -> None:
         self.vocabulary = load_tokenizer(folder).vocabulary
         self._budget = _cache_budget()
