@@ -55,6 +55,8 @@ def generate(
             session = client.get(resume)
         else:
             text = _read(prompt, file)
+            if not text.strip():
+                raise ClientError(f"{file or 'the prompt'} is empty; give the models some words to continue")
             session = client.start(
                 prompts.tidy(text) if tidy else text,
                 max_tokens=max_tokens,

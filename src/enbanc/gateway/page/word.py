@@ -55,9 +55,6 @@ def _blank(session: Session, author: str) -> Document:
     for level in (1, 2):
         heading = word.styles[f"Heading {level}"]
         heading.font.color.rgb, heading.paragraph_format.space_after = RGBColor(0, 0, 0), Pt(8)
-    cell = word.styles["No Spacing"]
-    cell.font.name, cell.font.size = body.font.name, Pt(9)
-    cell.paragraph_format.space_before = cell.paragraph_format.space_after = Pt(1)
     return word
 
 
@@ -118,14 +115,16 @@ def _table(
     word: Document, inches: Sequence[float], rows: Iterable[Sequence[str]], *, header: bool = False
 ) -> None:
     table = word.add_table(0, len(inches), "Table Grid")
-    table.autofit, style = False, word.styles["No Spacing"]
+    table.autofit = False
     for column, width in zip(table.columns, inches, strict=True):
         column.width = Inches(width)
     for number, row in enumerate(rows):
         for cell, value in zip(table.add_row().cells, row, strict=True):
+            # Giving a paragraph a style searches all the styles, which would be most of the time taken.
             paragraph = cell.paragraphs[0]
-            paragraph.style = style
-            paragraph.add_run(_legible(value)).bold = header and number == 0
+            paragraph.paragraph_format.space_after = Pt(0)
+            run = paragraph.add_run(_legible(value))
+            run.font.size, run.bold = Pt(9), header and number == 0
 
 
 def _legible(text: str) -> str:
