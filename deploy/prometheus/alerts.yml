@@ -1,0 +1,72 @@
+# docs/runbook.md has a section for each alert. All gateways report the same things, so the rules
+# combine them, and one fault is one alert.
+groups:
+  - name: enbanc
+    rules:
+      - alert: FirmSilent
+        expr: min by (firm) (enbanc_firm_silent) == 1
+        for: 20s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.firm }} does not answer, so all drafting is paused."}
+
+      - alert: NoCoordinator
+        expr: max(enbanc_coordinators) == 0
+        for: 20s
+        labels: {severity: page}
+        annotations: {summary: "No gateway hears a coordinator."}
+
+      - alert: NoGateway
+        expr: max(up{job="enbanc"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No gateway can be scraped. A scrape needs the store, so check that too."}
+
+      - alert: NothingCommitted
+        expr: >-
+          max(enbanc_sessions) > 0 and sum(rate(enbanc_engine_committed_total[1m])) == 0
+          unless max(enbanc_firm_silent) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Sessions are open and every firm answers, but no token is committed."}
+
+      - alert: SessionsPaused
+        expr: max(enbanc_sessions_paused) > 0 unless max(enbanc_firm_silent) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Sessions are paused although every firm answers."}
+
+      - alert: RedundancyLost
+        expr: >-
+          min(up{job="enbanc"}) == 0
+          or max(enbanc_coordinators) < max(max_over_time(enbanc_coordinators[1d]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A gateway or a coordinator is down."}
+
+      - alert: ServerLost
+        expr: >-
+          max by (firm, server) (max_over_time(enbanc_server_up[1d])) == 1
+          unless max by (firm, server) (enbanc_server_up) == 1
+          unless on (firm) min by (firm) (enbanc_firm_silent) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.firm }}/{{ $labels.server }} has stopped serving."}
+
+      - alert: FirmSlow
+        expr: >-
+          sum by (firm) (rate(enbanc_server_wait_seconds_total[5m]))
+          / sum by (firm) (rate(enbanc_server_answers_total[5m])) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.firm }} takes {{ $value | humanizeDuration }} to answer."}
+
+      - alert: RequestsRefused
+        expr: sum(rate(enbanc_http_requests_total{status="429"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "New sessions are being refused for lack of room."}
+
+      - alert: CertificateExpiring
+        expr: min by (name) (enbanc_certificate_expiry_seconds) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.name }} expires within 14 days."}
