@@ -32,7 +32,7 @@ def test_a_sheet_reads_the_same_however_it_was_saved(tmp_path: Path, text: str) 
         (b"name,firm,name\n", "two columns"),
         (b"name,firm\nDoe, Jane,a", "line 2: more cells"),
         (b"name,firm\nAda,a\nTotal", "line 3: the firm is empty"),
-        (b'name,firm\nAda,"a\nBob,b\n', "one line"),
+        (b'name,firm\nAda,"a\nBob,b\n', "line break"),
     ],
 )
 def test_a_doubtful_sheet_is_refused_with_its_cause(tmp_path: Path, content: bytes, cause: str) -> None:

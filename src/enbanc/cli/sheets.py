@@ -67,6 +67,7 @@ def _people(path: Path, header: list[str], rows: _Rows) -> Iterator[tuple[str, s
                 raise SheetError(f"{path}, line {line}: the {column} is empty; fill it in or delete the line")
             if len(cell) > 200 or any(unicodedata.category(character) == "Cc" for character in cell):
                 raise SheetError(
-                    f"{path}, line {line}: the {column} must be one line of at most 200 characters"
+                    f"{path}, line {line}: the {column} has a line break, a tab or a control character, "
+                    f"or is over 200 characters long"
                 )
         yield name, firm

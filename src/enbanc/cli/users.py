@@ -92,6 +92,8 @@ def admin(
 
     async def issue() -> str:
         async with await open_store(store) as opened:
+            if not await opened.accounts.users():
+                remote.note("this store has no users yet; if you expected some, check --store")
             user = await opened.accounts.add_user(name, "consortium", admin=True)
             return await opened.accounts.add_key(user.id)
 

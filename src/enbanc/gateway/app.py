@@ -27,6 +27,8 @@ def build(gateway: Gateway) -> web.Application:
 async def _count(request: web.Request, handler: Handler) -> web.StreamResponse:
     response = await handler(request)
     request.app[GATEWAY].metrics.requests.labels(_route(request), response.status).inc()
+    if request.method != "GET" and request.path.startswith("/v1/admin/") and response.status < 300:
+        structlog.get_logger().info("admin action", route=_route(request), **request.match_info)
     return response
 
 
