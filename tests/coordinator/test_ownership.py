@@ -80,3 +80,12 @@ def test_sessions_of_nobody_or_of_an_unlisted_coordinator_are_taken() -> None:
     bench = Bench()
     bench.owners = {"x": None, "y": "long gone"}
     assert bench.rounds("abc", 1).keys() <= set("abc")
+
+
+def test_a_gateways_word_saves_the_wait_and_lapses_with_the_next_heartbeat() -> None:
+    bench = Bench()
+    bench.rounds("a", 1)
+    assert [bench.nodes[name].gone("a") for name in "abcc"] == [False, True, True, False]
+    assert "a" not in bench.rounds("bc", 1)
+    bench.owners = dict.fromkeys(bench.owners, "a")
+    assert bench.rounds("abc", 1) == {"a": 300}

@@ -1,5 +1,6 @@
 """A coordinator's round with the store: heartbeat, see who else lives, take over, let go."""
 
+import asyncio
 import time
 
 import structlog
@@ -18,6 +19,8 @@ class Membership:
     def __init__(self, name: str, store: Store, links: Links, sessions: Sessions, intake: Intake) -> None:
         self.address = ""
         self.draining = False
+        self.hurry = asyncio.Event()
+        """Set when the next round should not wait."""
         self._name = name
         self._store = store
         self._links = links
@@ -37,6 +40,10 @@ class Membership:
     def awaiting_heirs(self) -> bool:
         """Whether we hold sessions that another coordinator could take."""
         return any(set(self._ownership.heirs(roster)) - {self._name} for roster in self._sessions.rosters())
+
+    def gone(self, name: str) -> None:
+        if self._ownership.gone(name):
+            self.hurry.set()
 
     async def round(self) -> None:
         ownership, registry, now = self._ownership, self._store.registry, time.monotonic()

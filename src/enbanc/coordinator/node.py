@@ -26,7 +26,7 @@ from enbanc.store import Store, Unavailable
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.credentials import Credentials
-from enbanc.wire.feed import Audit, Cancel, Commits, Nudge, Status, ToCoordinator
+from enbanc.wire.feed import Audit, Cancel, Commits, Gone, Nudge, Status, ToCoordinator
 
 _TICK_S = 0.25
 _REVIEW_S = 0.5
@@ -78,7 +78,7 @@ class Coordinator:
                 self._start(job)
             self._start(_repeat(0, self._intake.adopt))
             self._start(_repeat(_REVIEW_S, self._review))
-            self._start(_repeat(ROUND_S, self._membership.round))
+            self._start(_repeat(ROUND_S, self._membership.round, self._membership.hurry))
             await stop.wait()
             await self._drain()
             firms.close()
@@ -174,6 +174,8 @@ class Coordinator:
             case Cancel(session):
                 self._sessions.drop([session])
                 self._work.set()
+            case Gone(name):
+                self._membership.gone(name)
             case Audit(session):
                 self._start(self._audit(gateway, session))
 
@@ -214,11 +216,14 @@ async def _listen(
         raise ConfigError(f"{key}: cannot listen on {where} ({error}); choose another address") from None
 
 
-async def _repeat(period_s: float, job: Callable[[], Awaitable[None]]) -> NoReturn:
+async def _repeat(
+    period_s: float, job: Callable[[], Awaitable[None]], hurry: asyncio.Event | None = None
+) -> NoReturn:
     """Run `job` over and over, through any outage of the store."""
-    complaint = ""
+    complaint, hurry = "", hurry or asyncio.Event()
     while True:
         began = time.monotonic()
+        hurry.clear()
         try:
             await job()
             complaint = ""
@@ -226,4 +231,6 @@ async def _repeat(period_s: float, job: Callable[[], Awaitable[None]]) -> NoRetu
             if str(error) != complaint:
                 _log.warning("the store is unavailable", reason=str(error))
             complaint = str(error)
-        await asyncio.sleep(max(0.0, began + period_s - time.monotonic()))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(max(0.0, began + period_s - time.monotonic())):
+                await hurry.wait()

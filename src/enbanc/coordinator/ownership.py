@@ -49,6 +49,7 @@ class Ownership:
         self._lacked_at = 0
         self._shunned: Lacking = {}
         self._shunned_until = 0
+        self._gone: set[str] = set()
 
     @property
     def shunned(self) -> bool:
@@ -69,8 +70,17 @@ class Ownership:
         for peer in listed:
             known = before.get(peer.name)
             silent = known.silent + 1 if known and known.beats == peer.beats else 0
+            silent = max(silent, DEAD_ROUNDS) if peer.name in self._gone else silent
             lacking = msgspec.msgpack.decode(peer.note, type=Lacking) if peer.note else {}
             self._peers[peer.name] = _Peer(peer.beats, silent, peer.draining, lacking)
+        self._gone.clear()
+
+    def gone(self, name: str) -> bool:
+        """Take a gateway's word for a death, until that coordinator beats again. True if it is news."""
+        news = name != self._name and name in self._willing() and name not in self._gone
+        if news:
+            self._gone.add(name)
+        return news
 
     def store_returned(self) -> None:
         """The others may need longer than we do to find the store again."""

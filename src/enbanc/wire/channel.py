@@ -88,6 +88,9 @@ class Channel(asyncio.Protocol, Generic[_Message]):
     def on_close(self, reason: str) -> None:
         pass
 
+    def on_nobody(self) -> None:
+        """The machine that we dialled answered that no process listens there."""
+
     def send(self, message: msgspec.Struct) -> None:
         self.write(encode(message))
 
@@ -211,6 +214,8 @@ async def connect(target: str, channel: Channel[Any]) -> str:
             )
         return await channel.ended
     except OSError as error:
+        if isinstance(error, ConnectionRefusedError):
+            channel.on_nobody()
         return str(error) or "no answer"
     finally:
         channel.close("shutting down")
@@ -220,8 +225,9 @@ async def dial(target: str, make: Callable[[], Channel[Any]]) -> NoReturn:
     """Keep a channel to `target` open until cancelled."""
     last = ""
     while True:
+        began = time.monotonic()
         reason = await connect(target, make())
         if reason != last:
             _log.warning("no connection; trying again", to=target, reason=reason)
         last = reason
-        await asyncio.sleep(_REDIAL_S)
+        await asyncio.sleep(max(0.0, began + _REDIAL_S - time.monotonic()))

@@ -103,5 +103,11 @@ class Finding(msgspec.Struct, tag=6):
     """The firms that kept the audit from finishing."""
 
 
+class Gone(msgspec.Struct, tag=7):
+    """Nothing listens at this coordinator's address any more, so there is no need to wait for its silence."""
+
+    coordinator: str
+
+
 ToGateway = Commits | Status | Finding | Revocations
-ToCoordinator = Nudge | Cancel | Audit
+ToCoordinator = Nudge | Cancel | Audit | Gone

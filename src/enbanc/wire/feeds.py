@@ -3,13 +3,14 @@
 import asyncio
 import random
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import NoReturn
 
 import msgspec
 
 from enbanc.wire.channel import Channel, Guard, dial
 from enbanc.wire.credentials import Credentials, Role
-from enbanc.wire.feed import Audit, Cancel, Commit, Commits, Finding, Nudge, Status, ToGateway
+from enbanc.wire.feed import Audit, Cancel, Commit, Commits, Finding, Gone, Nudge, Status, ToGateway
 from enbanc.wire.link import Revocations
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
@@ -35,6 +36,8 @@ class Feeds:
         self.on_status = on_status
         self.on_gap = on_gap
         self.live: dict[_Feed, Status] = {}
+        self.names: dict[str, str] = {}
+        """Who was last heard at each address."""
         self._dialers: dict[str, asyncio.Task[NoReturn]] = {}
 
     def follow(self, addresses: Iterable[str]) -> None:
@@ -42,8 +45,9 @@ class Feeds:
         wanted = set(addresses)
         for address in self._dialers.keys() - wanted:
             self._dialers.pop(address).cancel()
+            self.names.pop(address, None)
         for address in wanted - self._dialers.keys():
-            self._dialers[address] = asyncio.create_task(dial(address, lambda: _Feed(self)))
+            self._dialers[address] = asyncio.create_task(dial(address, partial(_Feed, self, address)))
 
     async def close(self) -> None:
         dialers = list(self._dialers.values())
@@ -110,12 +114,18 @@ class Feeds:
 
 
 class _Feed(Channel[ToGateway]):
-    def __init__(self, feeds: Feeds) -> None:
+    def __init__(self, feeds: Feeds, address: str) -> None:
         guard = Guard(feeds.credentials, (Role.COORDINATOR,)) if feeds.credentials else None
         super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 22)
         self.chosen = 0
         self.audits: dict[str, asyncio.Future[Finding]] = {}
         self._feeds = feeds
+        self._address = address
+
+    def on_nobody(self) -> None:
+        if name := self._feeds.names.pop(self._address, None):
+            for feed in self._feeds.live:
+                feed.send(Gone(name))
 
     def on_message(self, message: ToGateway) -> None:
         feeds = self._feeds
@@ -125,6 +135,7 @@ class _Feed(Channel[ToGateway]):
             case Status():
                 new = self not in feeds.live
                 feeds.live[self], self.chosen = message, 0
+                feeds.names[self._address] = message.coordinator
                 feeds.on_status()
                 if new:
                     feeds.on_gap()
