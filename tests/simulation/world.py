@@ -94,7 +94,8 @@ class World:
         mine = [
             each.session for each in at_once(self.store.ledger.leases()) if each.owner == coordinator.name
         ]
-        coordinator.sessions.drop([session for session in coordinator.sessions.held if session not in mine])
+        coordinator.sessions.tick(self.now)
+        coordinator.sessions.surrender([each for each in coordinator.sessions.held if each not in mine])
         for session in mine:
             coordinator.sessions.adopt(
                 at_once(self.store.sessions.read(session)), coordinator.panel, self.now
