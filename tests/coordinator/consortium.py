@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -99,7 +100,7 @@ class Consortium:
 
     async def install(self, relayed: list[int]) -> None:
         await self.run("ca", "init")
-        self._env["ENBANC_KEY"] = (await self.run("users", "admin")).strip()
+        self._env["ENBANC_KEY"] = re.findall(r"^enb-\S+", await self.run("users", "admin"), re.MULTILINE)[0]
         for name in (*COORDINATORS, "gateway"):
             role = "gateway" if name == "gateway" else "coordinator"
             await self.run("ca", "issue", role, name, "--out", name)
