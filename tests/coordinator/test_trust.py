@@ -123,3 +123,13 @@ async def test_a_kit_works_once_and_is_no_licence_to_answer(court: Court, tmp_pa
 async def test_an_expired_kit_says_so(court: Court, tmp_path: Path) -> None:
     with pytest.raises(ConfigError, match="expired; ask the operator"):
         await enrol(court.authority.invite("a", [court.address], days=-0.5), tmp_path / "firm")
+
+
+def test_an_authority_restored_from_an_old_backup_revives_nobody(court: Court) -> None:
+    first, second = (court.issue(Role.FIRM, name).identity.grant for name in "ab")
+    court.authority.revoke("a")
+    published = court.authority.revocations()
+    (court.authority.folder / "crl.pem").unlink()
+    court.authority.revoke("b")
+    court.authority.absorb(published)
+    assert court.authority.revoked() == {first, second}

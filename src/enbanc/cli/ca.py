@@ -44,7 +44,9 @@ def issue(
                 "a store node's certificate needs --host, once for each address it is dialled by"
             )
         Authority(folder).issue(Role(role), name, out, hosts=host or ())
-    typer.echo(f'Copy {out} to {name}, and set identity = "THAT FOLDER" in its settings.')
+    typer.echo(
+        f"Copy the folder {out} to the machine of {name}, and name it in the `identity` setting there."
+    )
 
 
 @app.command()
@@ -89,18 +91,20 @@ def revoke(
 ) -> None:
     """Revoke certificates for good. Their connections end within seconds."""
 
-    async def publish(revocations: bytes) -> None:
+    async def publish(authority: Authority) -> None:
         try:
             async with await open_store(store) as opened:
                 if not await opened.rosters.all():
                     raise StoreError("it holds no roster, so it is not the one that the cluster uses")
-                await opened.registry.put(REVOCATIONS_DOCUMENT, revocations)
+                if published := await opened.registry.get(REVOCATIONS_DOCUMENT):
+                    authority.absorb(published)
+                await opened.registry.put(REVOCATIONS_DOCUMENT, authority.revocations())
         except StoreError as error:
             raise ConfigError(f"not in force yet; run this again. --store: {error}") from None
 
     with plainly():
         authority = Authority(folder)
         revoked = authority.revoke(which)
-        uvloop.run(publish(authority.revocations()))
+        uvloop.run(publish(authority))
     for grant in revoked:
         typer.echo(f"Revoked {f'{grant.grant:040x}'[:12]}, issued to {grant.name}.")

@@ -4,6 +4,7 @@ It has two roots. One signs the operator's nodes, and its key never leaves the f
 only firms, and coordinators hold it, so that firms can join and renew with nobody's help.
 """
 
+import contextlib
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -87,6 +88,12 @@ class Authority:
         revoked = self.revoked() | {grant.grant for grant in chosen}
         write_private(self.folder / REVOCATIONS, self._root.revocations(revoked))
         return chosen
+
+    def absorb(self, published: bytes) -> None:
+        """Add what an earlier list revoked, in case this folder has come back from an old backup."""
+        with contextlib.suppress(ValueError):  # the list of an authority that this one has replaced
+            revoked = self.revoked() | revoked_grants(published, self._root.certificate)
+            write_private(self.folder / REVOCATIONS, self._root.revocations(revoked))
 
     def _grant(self, role: Role, name: str, days: float, hosts: Sequence[str] = ()) -> tuple[bytes, bytes]:
         if not (1 <= len(name.encode()) <= 64 and name.isprintable()):
