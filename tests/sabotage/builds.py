@@ -68,7 +68,10 @@ def coordinator_is_not_fenced(patch: Patch) -> None:
 
 
 def coordinator_accepts_stale_answers(patch: Patch) -> None:
-    """A list counts for whichever node now has its number, whatever prefix it was scored for."""
+    """A list counts for whichever node now has its number, whatever prefix it was scored for.
+
+    The true list would then contradict it and pause the session, so that second guard goes too.
+    """
     from enbanc.coordinator.engine import answers
     from enbanc.wire.scores import DIGEST_MASK
 
@@ -76,7 +79,8 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
 
     def taking(self: answers.Answers, *arguments: Any) -> Any:
         tables[:] = [self._editor]
-        return take(self, *arguments)
+        contradicted, withheld = take(self, *arguments)
+        return contradicted[:0], withheld
 
     def renewing(payload: bytes) -> Any:
         (head, scores), (editor,) = decode(payload), tables

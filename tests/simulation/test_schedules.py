@@ -48,7 +48,7 @@ def test_a_crash_at_every_step(crash: Fault) -> None:
         ("acknowledges_before_the_write", "told of unsaved tokens"),
         ("blends_one_firm_too_few", "without a firm|differs from the reference"),
         ("is_not_fenced", "former owner has committed"),
-        ("accepts_stale_answers", "without a firm|differs from the reference|honest firm was blamed"),
+        ("accepts_stale_answers", "without a firm|differs from the reference"),
     ],
 )
 def test_a_broken_build_is_caught(monkeypatch: pytest.MonkeyPatch, build: str, complaint: str) -> None:
