@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
-import random
 import shutil
 import signal
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
@@ -31,7 +31,7 @@ class Trio:
         self.root = root
         self._ports = Ports()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.nodes = [f"{HOST}:{self._reserve()}" for _ in range(NODES)]
+        self.nodes = [f"{HOST}:{self._ports.reserve_run(PORTS)}" for _ in range(NODES)]
         self.authority = Authority.create(root / "authority")
         self.identity = self.issue(Role.COORDINATOR, "coordinator-0")
         self.address = postgres_address(self.nodes, self.identity)
@@ -64,6 +64,13 @@ class Trio:
     def tree(self, index: int) -> list[psutil.Process]:
         node = psutil.Process(self._processes[index].pid)
         return [node, *node.children(recursive=True)]
+
+    def program(self, index: int, part_of_command: str) -> psutil.Process:
+        for process in self.tree(index):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if part_of_command in " ".join(process.cmdline()):
+                    return process
+        raise LookupError(part_of_command)
 
     def signal(self, index: int, number: int) -> None:
         for _ in range(2):  # the second pass catches what was forked during the first
@@ -119,15 +126,27 @@ class Trio:
     async def roles(self) -> list[str | None]:
         return [status and status.role for status in await survey(self.nodes, self.identity)]
 
-    async def healthy(self) -> tuple[int, int, int]:
-        """Waits for a primary and two standbys that have caught up, and returns them in that order."""
+    async def wait_for(self, condition: Callable[[list[str | None]], bool]) -> list[str | None]:
         async with asyncio.timeout(120):
-            while sorted(map(str, roles := await self.roles())) != ["primary", "standby", "standby"]:  # noqa: ASYNC110
+            while not condition(roles := await self.roles()):  # noqa: ASYNC110
                 await asyncio.sleep(0.1)
+        return roles
+
+    async def healthy(self) -> tuple[int, ...]:
+        """Waits for a primary and two standbys that have caught up, and returns them in that order."""
+        roles = await self.wait_for(
+            lambda roles: sorted(map(str, roles)) == ["primary", "standby", "standby"]
+        )
         return tuple(sorted(range(NODES), key=roles.__getitem__))
 
-    def _reserve(self) -> int:
-        while True:
-            first = random.SystemRandom().randrange(17000, 32000)
-            with contextlib.suppress(OSError):
-                return min(self._ports.reserve(first + offset) for offset in range(PORTS))
+    async def votes(self, *indexes: int) -> None:
+        """Waits until these nodes have voted in the same recess."""
+        async with asyncio.timeout(120):
+            while True:
+                statuses = await survey([self.nodes[index] for index in indexes], self.identity)
+                recesses = {
+                    each and each.vote and each.role == "voting" and each.vote.recess for each in statuses
+                }
+                if len(recesses) == 1 and all(recesses):
+                    return
+                await asyncio.sleep(0.1)

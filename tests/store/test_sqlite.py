@@ -41,6 +41,7 @@ async def test_every_acknowledged_token_survives_a_kill(tmp_path: Path) -> None:
         writer = await start_writer(path, session.id, count)
         for _ in range(rng.randint(1, 80)):
             acknowledged = await writer.stdout.readline()
+        writer.send_signal(signal.SIGSTOP)
         for child in psutil.Process(writer.pid).children():
             child.kill()
         writer.kill()

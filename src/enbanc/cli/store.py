@@ -3,16 +3,20 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from datetime import datetime
+from pathlib import Path
 from typing import Annotated
 
 import typer
+from rich.console import Console
+from rich.progress import Progress, SpinnerColumn, TextColumn
 
 from enbanc import log
 from enbanc.cli.node import configured, serve
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.node import run
 from enbanc.replica.status import survey
-from enbanc.store import StoreError
+from enbanc.store import StoreError, backups
 from enbanc.store.postgres.servers import parse_address
 
 app = typer.Typer(
@@ -52,3 +56,69 @@ def status(store: _Address) -> None:
         typer.echo(f"{address}  {each.role if each else 'no answer'}{lag}")
     if sorted(each.role for each in statuses if each) != ["primary", "standby", "standby"]:
         raise typer.Exit(1)
+
+
+@app.command()
+def backup(
+    file: Annotated[Path, typer.Argument(help="The file to write. It holds every prompt and text.")],
+    store: _Address,
+    removals_only: Annotated[
+        bool, typer.Option("--removals-only", help="Leave sessions out: a small file, to take often.")
+    ] = False,
+) -> None:
+    """Back up a store of either kind into one file, while it serves."""
+    with _reporting(), _counting() as progress:
+        asyncio.run(backups.back_up(store, file, removals_only=removals_only, progress=progress))
+    typer.echo(f"Wrote {file} ({file.stat().st_size / 1e6:,.1f} MB).")
+
+
+@app.command()
+def restore(
+    file: Annotated[Path, typer.Argument(help="A backup.")],
+    store: Annotated[str, typer.Option(help="The address of an empty store of either kind.")],
+    removals: Annotated[
+        str | None, typer.Option(help="The old store, or its newest backup of either kind.")
+    ] = None,
+    revive_deleted: Annotated[
+        bool, typer.Option("--revive-deleted", help="Go on without --removals, and revoke every key.")
+    ] = False,
+) -> None:
+    """Restore a backup, and repeat the deletions and revocations made since it was taken."""
+    with _reporting(), _counting() as progress:
+        if not (removals or revive_deleted):
+            raise StoreError(
+                "sessions deleted and keys revoked since the backup would come back. Name the old store or a "
+                "later backup with --removals. If there is none, pass --revive-deleted."
+            )
+        done = asyncio.run(backups.restore(file, store, removals=removals, progress=progress))
+    typer.echo(f"Restored {done.sessions:,} sessions as of {_when(done.taken_at)}.")
+    if removals:
+        typer.echo(f"Repeat any deletion or revocation made after {_when(done.removals_at)}.")
+    else:
+        typer.echo("Sessions deleted since then are back: delete them again.")
+        typer.echo("Every key is revoked: begin with `enbanc users admin`.")
+    typer.echo(f"{done.live_keys:,} keys are valid.")
+
+
+@app.command()
+def move(
+    origin: Annotated[str, typer.Argument(help="The SQLite store's file or address.")],
+    store: Annotated[str, typer.Option(help="The address of the new, empty store.")],
+) -> None:
+    """Move an installation from SQLite to PostgreSQL. The old file is kept, but can no longer be served."""
+    with _reporting(), _counting() as progress:
+        asyncio.run(backups.move(origin, store, progress=progress))
+    typer.echo("Moved. Start the gateways and coordinators on the new address; open sessions will carry on.")
+
+
+@contextlib.contextmanager
+def _counting() -> Iterator[backups.Progress]:
+    console = Console(stderr=True)
+    columns = SpinnerColumn(), TextColumn("{task.completed:,} sessions copied")
+    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as display:
+        task = display.add_task("", total=None)
+        yield lambda sessions: display.advance(task, sessions)
+
+
+def _when(moment: float) -> str:
+    return datetime.fromtimestamp(moment).astimezone().isoformat(" ", "seconds")

@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
-import os
 import re
 import shlex
 import shutil
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from enbanc.files import sync_folder
 from enbanc.replica.programs import Process, ProgramFailed, Programs
 from enbanc.wire import address
 
@@ -149,9 +149,7 @@ class Disk:
         self._incoming.rename(self.data)
         self._rewinding.unlink(missing_ok=True)
         self._rewind_failed.unlink(missing_ok=True)
-        folder = os.open(self.data.parent, os.O_RDONLY)
-        os.fsync(folder)
-        os.close(folder)
+        sync_folder(self.data.parent)
         await asyncio.to_thread(shutil.rmtree, self.run / "discarded", ignore_errors=True)
 
     async def _postgres(self, program: str, *arguments: str | Path) -> str:

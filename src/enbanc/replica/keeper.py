@@ -14,7 +14,8 @@ from enbanc.replica.status import POLL_S
 from enbanc.wire import address
 
 _STUCK_S = 20.0
-_RECOVERY_S = 600.0
+"""How long a running standby may neither receive nor replay, while there is a primary."""
+_STARTING_S = 300.0
 
 log = structlog.get_logger()
 
@@ -94,11 +95,10 @@ class Keeper:
         moved_at, lsn = time.monotonic(), 0
         while process.poll() is None and self._disk.exists and not self._disk.rewind_failed:
             reading = self._member.reading
-            following = reading and (reading.timeline or reading.lsn != lsn)
+            following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
             if following or self._disk.rewinding or self._member.working_primary() is None:
                 moved_at, lsn = time.monotonic(), reading.lsn if reading else lsn
-            recovering = not reading and (self._disk.data / "postmaster.pid").exists()
-            if time.monotonic() - moved_at > (_RECOVERY_S if recovering else _STUCK_S):
+            if time.monotonic() - moved_at > (_STUCK_S if reading else _STARTING_S):
                 log.warning("the database cannot follow the primary")
                 return False
             await asyncio.sleep(POLL_S)

@@ -61,6 +61,12 @@ class Member:
                 return index
         return None
 
+    def streams_from_primary(self) -> bool:
+        """A standby whose log has diverged can stream too, but only an older timeline."""
+        primary = self.working_primary()
+        theirs = None if primary is None else self._peers.current().get(primary)
+        return bool(self.reading and theirs and self.reading.timeline == theirs.position.timeline)
+
     def all_empty(self) -> bool:
         return bool(self.term and election.all_empty(self.term, self._ballots()))
 
@@ -176,11 +182,7 @@ class Member:
             return "primary" if self.reading and self.reading.primary else "promoting"
         if self.term and self.term.in_recess:
             return "voting"
-        return (
-            "standby"
-            if self._proven and self.reading and self.reading.timeline and not self.reading.primary
-            else "catching up"
-        )
+        return "standby" if self._proven and self.streams_from_primary() else "catching up"
 
     def _probe(self, index: int) -> Probe:
         return Probe(self._config.nodes[index], self._disk, self._config.failover_after_s)

@@ -11,6 +11,7 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
+from enbanc.replica import revocations
 from enbanc.replica.config import NODES, Port, StoreConfig
 from enbanc.replica.disk import Disk
 from enbanc.replica.etcd import Etcd, EtcdError
@@ -20,6 +21,7 @@ from enbanc.replica.programs import Process, ProgramFailed
 from enbanc.replica.status import POLL_S, Peers, Status, https, publishing
 from enbanc.store import StoreError
 from enbanc.wire import address
+from enbanc.wire.credentials import Credentials, Role
 
 log = structlog.get_logger()
 
@@ -28,6 +30,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
     folder, identity = Path.cwd() / config.data_dir, Path.cwd() / config.identity
     host, port = address.split(config.node)
     async with contextlib.AsyncExitStack() as stack:
+        credentials = Credentials(identity, Role.STORE)
         client = await stack.enter_async_context(https(identity, config.failover_after_s / 2))
         try:
             bind = config.bind or str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0])
@@ -42,7 +45,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
         except OSError as error:
             raise StoreError(f"cannot start as {config.node} in {folder}: {error}") from None
         async with asyncio.TaskGroup() as tasks:
-            running = [tasks.create_task(peers.poll()), tasks.create_task(node.run(identity))]
+            running = [tasks.create_task(peers.poll()), tasks.create_task(node.run(credentials))]
             await stop.wait()
             for task in running:
                 task.cancel()
@@ -61,14 +64,14 @@ class Node:
     def status(self) -> Status:
         return replace(self._serving(), founders=self._seat.founders) if self._serving else self._seat
 
-    async def run(self, identity: Path) -> None:
+    async def run(self, credentials: Credentials) -> None:
         """Whatever goes wrong with etcd, the cure is to start afresh."""
         reaping = asyncio.create_task(self._reap())
         try:
             while True:
                 try:
-                    self._disk.prepare(identity)
-                    await self._serve(await self._join())
+                    self._disk.prepare(credentials.folder)
+                    await self._serve(await self._join(), credentials)
                 except* (Estranged, ProgramFailed, OSError) as failure:
                     log.warning("starting afresh", reason=repr(failure.exceptions[0]))
                 finally:
@@ -101,7 +104,7 @@ class Node:
                 return ()
         return None
 
-    async def _serve(self, etcd: Process) -> None:
+    async def _serve(self, etcd: Process, credentials: Credentials) -> None:
         member = Member(self._config, self._disk, self._etcd, self._peers)
         keeper = Keeper(self._config, self._bind, self._disk, member, etcd)
         self._serving = lambda: (
@@ -110,6 +113,7 @@ class Node:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
             tasks.create_task(keeper.run())
+            tasks.create_task(revocations.enforce(self._config.node, credentials, self._disk))
             while etcd.poll() is None:  # noqa: ASYNC110
                 await asyncio.sleep(POLL_S)
             raise ProgramFailed(f"etcd ended with status {etcd.returncode}")

@@ -28,9 +28,10 @@ _ACCESS = [
     "hostssl enbanc enbanc all cert clientname=DN map=enbanc",
     "hostssl all,replication postgres all cert clientname=DN map=enbanc",
 ]
+# The role is the last part of a subject, so nothing in a name can pass for it.
 _ROLES = [
-    'enbanc "/(^|,)O=(coordinator|gateway|store)(,|$)" enbanc',
-    'enbanc "/(^|,)O=store(,|$)" postgres',
+    'enbanc "/,O=(coordinator|gateway|store)$" enbanc',
+    'enbanc "/,O=store$" postgres',
 ]
 
 

@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from enbanc.store.base import Store
+from enbanc.store.copying import CLOSED
 from enbanc.store.database import Database
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.schema import migrate
@@ -18,7 +19,10 @@ async def open_store(address: str | Path, *, patience_s: float = 0) -> Store:
         while True:
             try:
                 await migrate(database)
-                return Store(database)
+                store = Store(database)
+                if reason := await store.registry.get(CLOSED):
+                    raise StoreError(f"{address} cannot be used: {reason.decode()}")
+                return store
             except Unavailable:
                 if time.monotonic() >= deadline:
                     raise

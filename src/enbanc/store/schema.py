@@ -95,18 +95,18 @@ MIGRATIONS: Sequence[Migration] = (_INITIAL, _COORDINATOR_NOTES)
 async def migrate(database: Database, migrations: Sequence[Migration] = MIGRATIONS) -> None:
     """Brings the schema up to date. Any number of processes may do so at once."""
     await database.define(["CREATE TABLE IF NOT EXISTS migrations (version INTEGER PRIMARY KEY)"])
-    while (version := await _version(database)) < len(migrations):
+    while (found := await version(database)) < len(migrations):
         try:
-            await database.define([f"INSERT INTO migrations VALUES ({version + 1})", *migrations[version]])
+            await database.define([f"INSERT INTO migrations VALUES ({found + 1})", *migrations[found]])
         except StoreError as error:
-            if isinstance(error, Unavailable) or await _version(database) == version:
+            if isinstance(error, Unavailable) or await version(database) == found:
                 raise
-    if version > len(migrations):
+    if found > len(migrations):
         raise StoreError(
-            f"the store's schema is version {version}, but this enbanc knows only {len(migrations)}: "
+            f"the store's schema is version {found}, but this enbanc knows only {len(migrations)}: "
             "upgrade enbanc"
         )
 
 
-async def _version(database: Database) -> int:
+async def version(database: Database) -> int:
     return len(await database.read("SELECT version FROM migrations"))

@@ -65,6 +65,22 @@ def tls(identity: Path, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.S
 
 
 async def dial(node: str, identity: Path, user: str = "enbanc") -> Connection:
+    """asyncpg leaks when it is cancelled while connecting, so an unwanted attempt is left to finish."""
+    attempt = asyncio.create_task(_connect(node, identity, user))
+    try:
+        await asyncio.wait([attempt])
+    except asyncio.CancelledError:
+        attempt.add_done_callback(_discard)
+        raise
+    return attempt.result()
+
+
+def _discard(attempt: asyncio.Task[Connection]) -> None:
+    if not attempt.cancelled() and attempt.exception() is None:
+        attempt.result().terminate()
+
+
+async def _connect(node: str, identity: Path, user: str) -> Connection:
     host, port = address.split(node)
     connection = await asyncpg.connect(
         host=host,

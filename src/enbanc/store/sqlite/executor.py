@@ -50,7 +50,7 @@ class Executor:
         if sqlite3.sqlite_version_info < OLDEST_SQLITE:
             raise sqlite3.NotSupportedError(f"SQLite {sqlite3.sqlite_version} is too old; 3.35 is needed")
         self._writes = writes
-        self._turns = os.open(f"{path}-lock", os.O_CREAT | os.O_RDWR, 0o600)
+        self._turns = os.open(f"{path}-lock" if writes else os.devnull, os.O_CREAT | os.O_RDWR, 0o600)
         self._connection = sqlite3.connect(path, timeout=5, isolation_level=None)
         self._connection.executescript("PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16000")
         if writes:

@@ -1,0 +1,43 @@
+"""Shuts revoked certificates out of PostgreSQL and etcd, without a restart."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from cryptography import x509
+
+from enbanc.replica.disk import Disk
+from enbanc.store.postgres.servers import LOST, dial, glance
+from enbanc.wire.credentials import REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials
+
+_CHECK_S = 2.0
+_PUBLISHED = f"SELECT (SELECT content FROM documents WHERE name = '{REVOCATIONS_DOCUMENT}')"
+_EJECT = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_ssl WHERE client_serial IN ({})"
+
+
+async def enforce(node: str, credentials: Credentials, disk: Disk) -> None:
+    """Follows the list in the node's identity folder, and the one that coordinators publish in the store."""
+    enforced = b""
+    while True:
+        await asyncio.sleep(_CHECK_S)
+        credentials.refresh()
+        with contextlib.suppress(*LOST):
+            if published := await _ask(node, disk.identity, "enbanc", _PUBLISHED):
+                credentials.learn(published)
+        if (newest := credentials.revocations) != enforced:
+            with contextlib.suppress(*LOST):
+                disk.write("crl.new", newest.decode()).replace(disk.identity / REVOCATIONS)
+                await _ask(node, disk.identity, "postgres", "SELECT pg_reload_conf()")
+                await asyncio.sleep(_CHECK_S / 2)  # a connection made before the reload must not be missed
+                serials = ", ".join(["-1", *(str(e.serial_number) for e in x509.load_pem_x509_crl(newest))])
+                await _ask(node, disk.identity, "postgres", _EJECT.format(serials))
+                enforced = newest
+
+
+async def _ask(node: str, identity: Path, user: str, sql: str) -> bytes | None:
+    connection = await dial(node, identity, user)
+    try:
+        [answer] = await glance(connection, sql, _CHECK_S)
+        return answer if isinstance(answer, bytes) else None
+    finally:
+        connection.terminate()

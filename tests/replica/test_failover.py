@@ -1,0 +1,77 @@
+"""One node at a time fails under load. `loaded` fails a test if anything acknowledged or shown is lost."""
+
+import asyncio
+import signal
+
+import psutil
+import pytest
+
+from tests.replica.load import loaded
+from tests.replica.trio import Trio
+
+pytestmark = pytest.mark.heavy
+
+
+@pytest.mark.parametrize("role", [0, 1], ids=["primary", "standby"])
+async def test_commits_go_on_without_a_frozen_node(trio: Trio, role: int) -> None:
+    victim = (await trio.healthy())[role]
+    async with loaded(trio.address) as load:
+        trio.signal(victim, signal.SIGSTOP)
+        await load.advance()
+        trio.signal(victim, signal.SIGCONT)
+        await load.advance()
+        await trio.healthy()
+
+
+async def test_a_deposed_primary_that_still_runs_can_commit_nothing(trio: Trio) -> None:
+    """Only its supervisors freeze, so nothing tells PostgreSQL to step down while clients use it."""
+    primary, *_ = await trio.healthy()
+    supervisors = [process for process in trio.tree(primary) if process.name() != "postgres"]
+    async with loaded(trio.address) as load:
+        for process in supervisors:
+            process.suspend()
+        await trio.wait_for(lambda roles: "primary" in roles)
+        await load.advance()
+        trio.signal(primary, signal.SIGCONT)
+        assert (await trio.healthy())[0] != primary
+
+
+async def test_a_primary_that_returns_at_once_with_an_old_disk_does_not_resume(trio: Trio) -> None:
+    primary, *_ = await trio.healthy()
+    async with loaded(trio.address) as load:
+        trio.snapshot(primary)
+        await load.advance(30)
+        await trio.healthy()
+        trio.kill(primary)
+        trio.swap_disk(primary, "old")
+        trio.start(primary)
+        await load.advance()
+        await trio.healthy()
+
+
+async def test_a_crash_of_postgres_alone_is_survived(trio: Trio) -> None:
+    primary, *_ = await trio.healthy()
+    async with loaded(trio.address) as load:
+        trio.program(primary, "bin/postgres").kill()
+        await load.advance()
+        await trio.healthy()
+
+
+async def test_a_killed_node_takes_its_programs_with_it(trio: Trio) -> None:
+    _, standby, _ = await trio.healthy()
+    node, *programs = trio.tree(standby)
+    assert {"etcd", "postgres"} <= {program.name() for program in programs}
+    node.kill()
+    async with asyncio.timeout(60):
+        while any(map(_alive, programs)):  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+    trio.kill(standby)
+    trio.start(standby)
+    await trio.healthy()
+
+
+def _alive(process: psutil.Process) -> bool:
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False

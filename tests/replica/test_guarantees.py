@@ -1,0 +1,104 @@
+"""What a running store node will not do."""
+
+import asyncio
+import contextlib
+import signal
+from pathlib import Path
+
+import asyncpg
+import pytest
+
+from enbanc.store import Store, Unavailable, open_store
+from enbanc.store.postgres.database import PostgresDatabase
+from enbanc.store.postgres.servers import LOST, Servers, dial, glance
+from enbanc.wire.authority import Authority
+from enbanc.wire.credentials import REVOCATIONS_DOCUMENT, Role
+from tests.replica.trio import HOST, Trio
+from tests.store.samples import ROSTER, accepts, append, create, tokens
+
+pytestmark = pytest.mark.heavy
+
+WAITING = "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'enbanc'"
+
+
+async def test_a_visible_row_is_neither_acknowledged_nor_shown_until_it_is_on_two_disks(trio: Trio) -> None:
+    primary, *standbys = await trio.healthy()
+    admin = await dial(trio.nodes[primary], trio.issue(Role.STORE, "admin"), "postgres")
+    peek = await dial(trio.nodes[primary], trio.identity)
+    impatient = Store(PostgresDatabase(Servers(trio.nodes, trio.identity), patience_s=1))
+    async with await open_store(trio.address) as store, impatient:
+        await store.rosters.add(ROSTER)
+        session = await create(store)
+        for standby in standbys:
+            trio.program(standby, "walreceiver").suspend()
+        appending = asyncio.create_task(accepts(store, append(session, 0, [7])))
+        async with asyncio.timeout(60):
+            while not await peek.fetchval("SELECT count FROM live WHERE id = $1", session.id):
+                await admin.execute(f"SELECT pg_cancel_backend(pid) {WAITING}")
+        with pytest.raises(Unavailable):
+            await impatient.sessions.read(session.id)
+        assert not appending.done()
+        for standby in standbys:
+            trio.signal(standby, signal.SIGCONT)
+        assert await appending
+        assert await tokens(store, session) == [7]
+    admin.terminate()
+    peek.terminate()
+
+
+async def test_a_caller_that_gives_up_does_not_cancel_its_commit(trio: Trio) -> None:
+    primary, *standbys = await trio.healthy()
+    peek = await dial(trio.nodes[primary], trio.identity)
+    async with await open_store(trio.address) as store:
+        for standby in standbys:
+            trio.program(standby, "walreceiver").suspend()
+        writing = asyncio.create_task(store.registry.put("note", b"1"))
+        async with asyncio.timeout(60):
+            while not await peek.fetchval(f"SELECT count(*) {WAITING}"):  # noqa: ASYNC110
+                await asyncio.sleep(0.02)
+        writing.cancel()
+        await asyncio.sleep(1)
+        assert await peek.fetchval("SELECT count(*) FROM documents WHERE name = 'note'") == 0
+        for standby in standbys:
+            trio.signal(standby, signal.SIGCONT)
+    peek.terminate()
+
+
+async def test_only_the_consortiums_own_nodes_get_in(trio: Trio, tmp_path: Path) -> None:
+    node = trio.nodes[(await trio.healthy())[0]]
+    stranger = Authority.create(tmp_path / "authority").issue(Role.STORE, "x", tmp_path / "x", hosts=[HOST])
+    (stranger / "ca.pem").write_bytes((trio.identity / "ca.pem").read_bytes())
+    for identity, user in [
+        (trio.issue(Role.FIRM, "firm-00"), "enbanc"),
+        (stranger, "enbanc"),
+        (trio.issue(Role.GATEWAY, "x,O=store"), "postgres"),
+        (trio.identity, "postgres"),
+    ]:
+        with pytest.raises(LOST):
+            await dial(node, identity, user)
+    with pytest.raises(asyncpg.InvalidAuthorizationSpecificationError):
+        await asyncpg.connect(host=HOST, port=int(node.split(":")[1]), user="enbanc", ssl=False)
+
+
+async def test_a_revoked_gateway_is_thrown_out(trio: Trio) -> None:
+    node, gateway = trio.nodes[(await trio.healthy())[0]], trio.issue(Role.GATEWAY, "gateway-9")
+    connection = await dial(node, gateway)
+    trio.authority.revoke("gateway-9")
+    async with await open_store(trio.address) as store:
+        await store.registry.put(REVOCATIONS_DOCUMENT, trio.authority.revocations())
+        async with asyncio.timeout(60):
+            with contextlib.suppress(*LOST):
+                while await glance(connection, "SELECT 1", 60):  # noqa: ASYNC110
+                    await asyncio.sleep(0.1)
+        with pytest.raises(LOST):
+            await dial(node, gateway)
+        assert await store.registry.get(REVOCATIONS_DOCUMENT)
+
+
+async def test_a_refused_statement_leaves_no_prompt_in_the_log(trio: Trio) -> None:
+    await trio.healthy()
+    async with await open_store(trio.address) as store:
+        with pytest.raises(Exception, match="null") as refusal:
+            await store.database.write("INSERT INTO sessions (words) VALUES ($1)", "privileged")
+    assert "null" in trio.logs()
+    assert "privileged" not in trio.logs() + str(refusal.value)
