@@ -102,7 +102,7 @@ async def test_each_stream_only_grows_as_a_prefix_and_shows_no_draft(
         bodies = [request(number, max_tokens=400, temperature=2, k=1) for number in range(4)]
         transcripts = await user.begin(bodies)
         views = []
-        for node in ("firm-00/0", "gateway-0", "firm-02/0"):
+        for node in ("firm-00/0", "firm-02/0", "gateway-0"):
             await progress(transcripts, 10)
             views += [(transcript, await user.session(transcript)) for transcript in transcripts]
             await asyncio.to_thread(cluster.kill, node)
