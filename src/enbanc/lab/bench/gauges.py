@@ -74,10 +74,10 @@ def _read_processes(cluster: Cluster, counters: dict[_Series, float]) -> dict[st
     """Add each node's CPU seconds to `counters`, and return the resident megabytes by role."""
     nodes = cluster.manifest.processes
     roles = {node.pid: node.role for node in nodes}
-    # The only children that nodes have are those that run the store's queries.
-    for process in psutil.process_iter(["ppid"]):
-        if process.info["ppid"] in roles:
-            roles.setdefault(process.pid, "store")
+    # All that nodes start belongs to the store: SQLite's executors, or PostgreSQL and its managers.
+    parents = {process.pid: process.info["ppid"] for process in psutil.process_iter(["ppid"])}
+    while children := [pid for pid, parent in parents.items() if parent in roles and pid not in roles]:
+        roles |= dict.fromkeys(children, "store")
     resident = Counter[str]()
     for pid, role in roles.items():
         with contextlib.suppress(psutil.Error):
