@@ -55,10 +55,11 @@ def _show(report: Report) -> None:
         console.print(
             f"All {sum(firm.share is not None for firm in report.firms)} firms answer.", style="green"
         )
-    console.print(f"Roster {report.roster}. Figures cover the last {report.window_s:.0f} s.")
+    console.print(f"Roster {report.roster or 'not set'}. Figures cover the last {report.window_s:.0f} s.")
     for table in (_figures(report), _firms(report), _coordinators(report)):
-        console.print()
-        console.print(table)
+        if table.rows:
+            console.print()
+            console.print(table)
 
 
 def _figures(report: Report) -> Table:
