@@ -29,3 +29,40 @@ vocabulary. At K = 32 and T = 1 that is one token in six, and no clause survives
 ranked highly, so it is the better of the two plain modes. Both stay selectable.
 
 We did not build a tail shaped like the drafter's, since the text would then depend on the drafter.
+
+## Measured on each mode's own text
+
+The table above rebuilds lists along one given text. `enbanc study` (f11e8fa) lets each mode write its own text through the engine and
+measures there, which is what a lawyer would get. [docs/study.md](../docs/study.md) has all rows. At K = 32 and T = 1:
+
+| | Dropped | Skew | Junk | Accepted | Bytes a token |
+| --- | --- | --- | --- | --- | --- |
+| `renormalize` | 18.9% | 17.3% | 0.0% | 62.5% | 9,594 |
+| `uniform` | 44.3% | 32.8% | 40.4% | 49.1% | 12,774 |
+| `exact` | 0 | 0 | 3.5% | 78.6% | 2,491 |
+
+So "`uniform` is a little closer" was wrong in practice. On its own text it is twice as far off, and two tokens in five are junk, not one in six:
+a junk token leaves the n-grams with no context, their rows flatten, and more mass is dropped. `renormalize` hardly moves.
+
+Compression also costs rounds. `renormalize` at K = 8 decides 2.25 tokens a round against 3.98 under `exact`, and uploads more bytes a
+token than `exact` does. Only K = 1 and 4 undercut `exact`'s default in bytes, at a skew of 46% and 29%. That is why `exact` is the default.
+
+Our first definition of junk was a full-blend probability under one in a million. It found only 8% junk in `uniform` at K = 1, where 83% of
+the mass was spread blindly (160 tokens). We moved the line to 1/32,000, the chance of a blind pick, and show the full blend's own share beside it.
+
+SpecFed's three bounds held at all 76,800 positions, within the codes' rounding. We could read only the paper's abstract and the opening of its introduction, so
+the statements that we test are spelled out in the docs and not quoted from it.
+
+## Checking `exact`
+
+On the engine of d6c8ba0, 1,200,000 tokens at distinct prefixes matched the reference's blend of whole rows, 58,744 of them after a follow-up.
+We ran more than a million because three quarters of greedy text loops. The reference under `renormalize` at K = 32,000 costs about 10 ms a token
+against 2 ms for the engine and the whole-row reference together, so we compared 240,000 of the tokens with it as well. None differed.
+
+Real rows seldom come near a tie, so the million says little about rounding. Two one-off searches aimed at that. Over 96 million scores with the worst
+mantissas, the sweep's bound was never less than 0.013 octaves above the score. In 114,990 small cases with tied masses, tiny
+weights and often rows shaped to cancel the noise, passed through the wire's encoding, the proof decided 70,984 and was never wrong.
+
+A second reading of the same commit found three faults around the proof, none of which a run with one server a firm and constant stepping can show:
+a deferred follow-up that nothing woke, a server with a low disclosure cap failing a session that its twin could serve, and a twin's
+contradiction going unseen if it came after the decision.
