@@ -4,6 +4,7 @@ from pathlib import Path
 
 import aiohttp
 import pytest
+import structlog.testing
 
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.tokenizer import Tokenizer
@@ -22,6 +23,7 @@ async def rig(tmp_path: Path, tokenizer: Tokenizer) -> AsyncIterator[Rig]:
     members = tuple(Member(f"firm-0{seat}", seat + 1.0, f"model-{seat}") for seat in range(3))
     roster = Roster(members, tokenizer.vocabulary, 32768)
     async with AsyncExitStack() as stack:
+        stack.enter_context(structlog.testing.capture_logs())  # or they would mix with a command's output
         store = await stack.enter_async_context(await open_store(tmp_path / "store.db"))
         await store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
         await store.rosters.add(roster)

@@ -9,6 +9,7 @@ import pytest
 from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https
 from enbanc.gateway.node import serving
+from enbanc.store import Unavailable
 from tests.gateway.rig import Client, Rig, Stream, issue_certificate, until
 
 
@@ -76,3 +77,24 @@ async def test_a_drain_sends_resumable_streams_away_and_waits_for_the_others(
     assert (await rig.user.get(f"/v1/sessions/{session}"))["state"] == (
         "finished" if finishes else "cancelled"
     )
+
+
+async def test_a_gateway_cut_off_from_the_cluster_sends_clients_elsewhere(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def unreachable(*_: object, **__: object) -> None:
+        raise Unavailable("no route")
+
+    async def back() -> bool:
+        async with rig.user.request("GET", "/v1/me") as response:
+            return response.status == 200
+
+    session = await rig.user.create()
+    async with rig.user.stream(session) as stream:
+        monkeypatch.setattr(rig.store.database, "read", unreachable)
+        rig.puppet.crash()
+        assert await stream.rest() == []
+    assert (await rig.user.get(f"/v1/sessions/{session}/stream", 503))["error"]["code"] == "isolated"
+    await rig.user.get("/health")
+    monkeypatch.undo()
+    await until(back)

@@ -140,6 +140,8 @@ def _explain(problem: str) -> RequestError:
         name, detail = place["name"], problem[: place.start()][:200]
         if repr(ONE_LINE) in detail:
             detail = "expected one line of text, with no control characters"
+        elif detail.endswith("of length >= 1"):
+            detail = "must not be empty"
         elif name == "reconstruction":
             detail = f"expected one of {', '.join(Reconstruction)}"
         return RequestError(f"{place['path']}: {detail[:1].lower()}{detail[1:]}", name)

@@ -41,6 +41,13 @@ class Admission:
     def has_room(self, user: str) -> bool:
         return user not in self._queues and self._may_start(user)
 
+    def refuse_if_full(self, user: str) -> None:
+        """Raise if the user could neither start nor wait."""
+        config = self._config
+        full = len(self._queues.get(user, ())) >= config.queue_per_user or self.waiting >= config.max_queued
+        if full and not self.has_room(user):
+            raise self._refusal()
+
     @contextlib.asynccontextmanager
     async def place(self, user: str) -> AsyncIterator[None]:
         """Wait for the user's turn. Create the session inside the block."""
@@ -92,15 +99,13 @@ class Admission:
             del self._starting[user]
 
     async def _queue(self, user: str) -> None:
-        config = self._config
-        if len(self._queues.get(user, ())) >= config.queue_per_user or self.waiting >= config.max_queued:
-            raise self._refusal()
+        self.refuse_if_full(user)
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._queues.setdefault(user, deque()).append(turn)
         self.waiting += 1
         self._queued.set()
         try:
-            await asyncio.wait([turn], timeout=config.queue_wait_s)
+            await asyncio.wait([turn], timeout=self._config.queue_wait_s)
         except asyncio.CancelledError:
             if turn.done() and turn.result():
                 self._settle(user)

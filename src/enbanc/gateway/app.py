@@ -14,7 +14,7 @@ from enbanc.gateway.replies import ApiError, draining
 
 
 def build(gateway: Gateway) -> web.Application:
-    app = web.Application(middlewares=[_count, _explain, _turn_away, _outwait_store])
+    app = web.Application(middlewares=[_count, _explain, _outwait_store, _turn_away])
     app[GATEWAY] = gateway
     for module in (native, openai, admin, rosters, monitoring, openapi):
         app.add_routes(module.routes)
@@ -55,10 +55,15 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
 
 @web.middleware
 async def _turn_away(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """A draining gateway has stopped listening, but a client may still hold a connection."""
-    if not request.app[GATEWAY].hub.draining.is_set():
+    """Send clients to another gateway while this one is draining or cut off."""
+    gateway = request.app[GATEWAY]
+    if gateway.hub.draining:
+        response = draining().response()
+    elif gateway.coordinators.isolated and request.path.startswith(("/v1/", "/ready")):
+        message = "this gateway cannot reach the store or any coordinator"
+        response = ApiError(503, "isolated", message, retry_after=1).response()
+    else:
         return await handler(request)
-    response = draining().response()
     response.force_close()
     return response
 

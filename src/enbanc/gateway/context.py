@@ -40,7 +40,7 @@ class Gateway:
         self.hub = Hub(store)
         self.coordinators = Coordinators(store, self.catalog, self.hub, config.identity)
         self.admission = Admission(config, store)
-        self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators.feeds)
+        self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
         self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission)
         self.intake = Intake(
             config, store, self.catalog, self.coordinators, self.admission, self.sessions, self.metrics

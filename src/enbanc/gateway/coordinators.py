@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Callable
 from typing import NoReturn
 
+import structlog
+
 from enbanc.domain.session import Session
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.hub import Hub
@@ -14,6 +16,8 @@ from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feeds import Feeds
 
 _POLL_S = 0.25
+_ISOLATED_BEATS = 5
+"""Polls' worth of silence from the store and every coordinator. Beats, so that a freeze is not silence."""
 _RESTART_S = 10.0
 """How long a new session waits for any coordinator at all. A restart takes less."""
 
@@ -28,6 +32,12 @@ class Coordinators:
         self._roster = ""
         self._lacking: object = None
         self._changed = asyncio.Event()
+        self._quiet_beats = 0
+
+    @property
+    def isolated(self) -> bool:
+        """Whether this gateway is cut off from the whole cluster, so that clients should try another."""
+        return self._quiet_beats >= _ISOLATED_BEATS
 
     @property
     def able(self) -> int:
@@ -55,10 +65,19 @@ class Coordinators:
             while True:
                 with contextlib.suppress(StoreError, ApiError):
                     self.feeds.follow(found.address for found in await self._store.registry.coordinators())
+                    self._quiet_beats = 0
                     self._roster = (await self._catalog.current()).id
                 await asyncio.sleep(_POLL_S)
         finally:
             await self.feeds.close()
+
+    async def beat(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_POLL_S)
+            self._quiet_beats += 1
+            if self._quiet_beats == _ISOLATED_BEATS:
+                structlog.get_logger().warning("cut off from the store and from every coordinator")
+                self._hub.wake_all()
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -69,6 +88,8 @@ class Coordinators:
 
     def _on_status(self) -> None:
         self._changed.set()
+        if any(not feed.quiet_s for feed in self.feeds.live):
+            self._quiet_beats = 0
         lacking = [(status.silent, status.paused) for status in self.feeds.statuses]
         if lacking != self._lacking:
             self._lacking = lacking

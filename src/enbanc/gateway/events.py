@@ -1,9 +1,8 @@
 """What one reader of a session is told, whichever protocol carries it."""
 
-import asyncio
 import math
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 
 import msgspec
 
@@ -56,15 +55,15 @@ async def events(
     feeds: Feeds,
     after: int,
     heartbeat_s: float,
-    leave: asyncio.Event,
+    leave: Callable[[], bool],
 ) -> AsyncGenerator[Event, None]:
-    """The session from output token `after` to its end, or until `leave` is set.
+    """The session from output token `after` to its end, or until it is time to `leave`.
 
     Nothing is queued for the reader: whatever was committed while it was busy is one event.
     """
     said: list[str] = []
     spoke_at, resumed_at = time.monotonic(), -math.inf
-    while not leave.is_set():
+    while not leave():
         if text.count < after:
             text.feed(tail.tokens[text.count : after])
         start = text.count

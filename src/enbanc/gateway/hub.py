@@ -65,9 +65,9 @@ class Hub:
     def __init__(self, store: Store) -> None:
         self.store_reads = 0
         """How often the store had something for a reader that no feed had brought."""
-        self.draining = asyncio.Event()
+        self.draining = False
         """Once set, readers that can resume on another gateway leave."""
-        self.closing = asyncio.Event()
+        self.closing = False
         """Once set, all readers leave."""
         self._store = store
         self._tails: dict[str, Tail] = {}

@@ -61,6 +61,7 @@ class Intake:
             raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
         if key and (earlier := await self._store.sessions.by_idempotency_key(user.id, key)):
             return earlier, False
+        self._admission.refuse_if_full(user.id)  # before paying to tokenize
         began = time.monotonic()
         new = await self._draw_up(user, request)
         async with self._admission.place(user.id):

@@ -15,10 +15,11 @@ from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
-from enbanc.store import Store, open_store
+from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
 
 _BACKLOG = 4096
+_STORE_TRY_S = 3.0
 _LAST_REPLIES_S = 2.0
 _MOST_FILES = 65536
 _ALLOCATIONS_PER_COLLECTION = 50_000
@@ -27,7 +28,11 @@ _ALLOCATIONS_PER_COLLECTION = 50_000
 
 async def run(config: GatewayConfig, stop: asyncio.Event) -> None:
     _allow_many_connections()
-    async with await open_store(config.store) as store, serving(config, store) as url:
+    https.configure(config)  # A mistake here should not wait for the store.
+    store = await _wait_for_store(config.store, stop)
+    if store is None:
+        return
+    async with store, serving(config, store) as url:
         structlog.get_logger().info("serving", url=url)
         gc.freeze()
         gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
@@ -42,6 +47,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     runner = await _listen(gateway, secure)
     chores = [
         gateway.coordinators.discover(),
+        gateway.coordinators.beat(),
         gateway.hub.sweep(),
         gateway.hub.repair(),
         gateway.admission.count(),
@@ -60,6 +66,18 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
             await _drain(gateway, runner)
             for task in tasks:
                 task.cancel()
+
+
+async def _wait_for_store(url: str, stop: asyncio.Event) -> Store | None:
+    """At boot the store may well come up after the gateway. None if we are told to stop first."""
+    while not stop.is_set():
+        try:
+            return await open_store(url, patience_s=_STORE_TRY_S)
+        except Unavailable as error:
+            structlog.get_logger().warning("waiting for the store", reason=str(error))
+        except StoreError as error:
+            raise ConfigError(f"store: {error}") from None
+    return None
 
 
 async def _listen(gateway: Gateway, secure: https.Https | None) -> web.AppRunner:
@@ -88,12 +106,12 @@ async def _drain(gateway: Gateway, runner: web.AppRunner) -> None:
     for site in runner.sites:
         await site.stop()
     gateway.admission.close()
-    hub.draining.set()
+    hub.draining = True
     hub.wake_all()
     deadline = time.monotonic() + gateway.config.drain_s
     while hub.readers and gateway.coordinators.feeds.statuses and time.monotonic() < deadline:  # noqa: ASYNC110
         await asyncio.sleep(0.05)
-    hub.closing.set()
+    hub.closing = True
     hub.wake_all()
     await runner.cleanup()
     await gateway.intake.close()

@@ -8,22 +8,25 @@ from enbanc.config import GatewayConfig
 from enbanc.domain.request import RequestError
 from enbanc.domain.session import Session, Transcript
 from enbanc.gateway.catalog import Catalog
+from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.events import Event, events
 from enbanc.gateway.hub import Hub, Tail
 from enbanc.gateway.replies import ApiError, no_such_session
 from enbanc.store import Store, User
-from enbanc.wire.feeds import Feeds
 
 Events = AsyncGenerator[Event, None]
 
 
 class Sessions:
-    def __init__(self, config: GatewayConfig, store: Store, catalog: Catalog, hub: Hub, feeds: Feeds) -> None:
+    def __init__(
+        self, config: GatewayConfig, store: Store, catalog: Catalog, hub: Hub, coordinators: Coordinators
+    ) -> None:
         self._config = config
         self._store = store
         self._catalog = catalog
         self._hub = hub
-        self._feeds = feeds
+        self._coordinators = coordinators
+        self._feeds = coordinators.feeds
         self._streams: Counter[str] = Counter()
 
     async def get(self, user: User, session_id: str) -> Session:
@@ -83,7 +86,10 @@ class Sessions:
 
     async def _events(self, session: Session, tail: Tail, after: int, *, resumable: bool) -> Events:
         text = await self._catalog.text_stream(session)
-        leave = self._hub.draining if resumable else self._hub.closing
+
+        def leave() -> bool:
+            return self._hub.draining or self._coordinators.isolated if resumable else self._hub.closing
+
         return events(session, tail, text, self._feeds, after, self._config.heartbeat_s, leave)
 
     def _closed(self, session_id: str) -> None:
