@@ -17,7 +17,7 @@ from enbanc.domain.health import Report
 app = typer.Typer()
 
 _BARS = "▁▂▃▄▅▆▇█"
-_COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red"}
+_COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red", "unseated": "dim"}
 _FIGURES = {
     "sessions": ("Open sessions", "{:,}"),
     "paused": ("Paused", "{:,}"),

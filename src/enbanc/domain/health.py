@@ -4,8 +4,9 @@ from typing import Literal
 
 import msgspec
 
-FirmState = Literal["serving", "degraded", "silent"]
-"""A degraded firm answers, but has a server that does not. A silent one pauses sessions."""
+FirmState = Literal["serving", "degraded", "silent", "unseated"]
+"""A degraded firm answers, but has a server that does not. A silent one pauses sessions.
+An unseated one is connected, but no session can use it."""
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True):

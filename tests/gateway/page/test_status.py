@@ -77,6 +77,11 @@ def test_lesser_faults_are_named_too() -> None:
     ]
 
 
+def test_a_firm_that_waits_for_a_seat_is_no_problem() -> None:
+    found = after([status(server("a"), server("b"), server("c", state="refused", detail="not in roster"))])
+    assert (found.firms[-1].state, found.firms[-1].share, found.problems) == ("unseated", None, [])
+
+
 def test_no_coordinator_is_a_problem() -> None:
     assert "no coordinator" in after([]).problems[0]
 

@@ -63,6 +63,8 @@ def _firm(
     state: FirmState = "serving"
     if all(lacking):
         state = "silent"
+    elif name not in weights and not any(server.coordinators for server in servers):
+        state = "unseated"
     elif any(lacking) or not servers or any(server.state != "serving" for server in servers):
         state = "degraded"
     return Firm(
