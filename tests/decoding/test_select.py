@@ -48,11 +48,10 @@ def test_a_list_is_the_head_of_the_sorted_row(shape, size, k, heat, reach, seed)
     scores = every_score(row, mix(seed, 9), heat)
     scores[BANNED] = 0
     head = np.argsort(-scores, kind="stable")[:k]
-    head = head[
-        (scores[head] > 0) & (scores[head] >= (np.sqrt(np.sort(scores)[-2:].prod()) / reach if reach else 0))
-    ]
+    least = np.sqrt(np.sort(scores)[-2:].prod()) / reach if reach else 0
+    head = head[(scores[head] > 0) & (scores[head] >= least)]
     assert (lists.entries[: lists.ends[1]] >> 16).tolist() == sorted(head)
-    assert lists.cutoffs[0] == np.delete(scores, head).max()
+    assert lists.cutoffs[0] == max(np.delete(scores, head).max(), least / 1.25)
 
 
 def test_no_table_entry_is_near_a_rounding_tie():

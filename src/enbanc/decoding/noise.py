@@ -41,12 +41,14 @@ def mix(state: int, value: int) -> int:
     return int(np.int64(x ^ (x >> np.uint64(31))))
 
 
-def _draw(_context: Any, _position_key: Any, _token: Any) -> Any:
+STRIDE = 0x9E3779B1
+
+
+def _scramble(_context: Any, _position_key: Any, _spread: Any) -> Any:
     def emit(_context: Any, ir: Any, _signature: Any, arguments: Any) -> Any:
-        key, token = arguments
-        word = token.type
-        low, high = ir.trunc(key, word), ir.trunc(ir.lshr(key, key.type(32)), word)
-        x = ir.add(ir.mul(token, word(0x9E3779B1)), low)
+        key, x = arguments
+        word = x.type
+        high = ir.trunc(ir.lshr(key, key.type(32)), word)
         x = ir.mul(ir.add(ir.xor(x, ir.lshr(x, word(16))), high), word(0x21F0AAAD))
         x = ir.mul(ir.xor(x, ir.lshr(x, word(15))), word(0x735A2D97))
         return ir.lshr(x, word(1))
@@ -54,8 +56,8 @@ def _draw(_context: Any, _position_key: Any, _token: Any) -> Any:
     return int32(int64, uint32), emit
 
 
-draw = intrinsic(_draw)
-"""31 uniform bits for (position key, token), inside a kernel.
+scramble = intrinsic(_scramble)
+"""A token's draw, 31 uniform bits, from the position key and `position_key + token * STRIDE`.
 
 Spelled in LLVM's terms because Numba widens all arithmetic to 64 bits, which halves a sweep's speed.
 """
@@ -63,7 +65,7 @@ Spelled in LLVM's terms because Numba widens all arithmetic to 64 bits, which ha
 
 @kernel
 def boost(position_key: int, token: int, heat: int) -> float:
-    odd = np.float64(2 * np.int64(draw(position_key, token)) + 1)
+    odd = np.float64(2 * np.int64(scramble(position_key, position_key + token * STRIDE)) + 1)
     cell = (np.float64(odd).view(np.int64) >> 42) - (1023 << 10)
     steps = (np.int64(_GUMBEL[cell]) * heat) >> 16
     octave = np.int64(((steps >> 12) + 1023 - 23) << 52).view(np.float64)

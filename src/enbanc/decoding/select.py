@@ -11,15 +11,17 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records
-from enbanc.decoding.codes import code_of, mass_of
-from enbanc.decoding.noise import boost, draw, mix
+from enbanc.decoding.codes import UNIT, code_of, mass_of
+from enbanc.decoding.noise import STRIDE, boost, mix, scramble
 from enbanc.decoding.nucleus import checked, restrict
 from enbanc.jit import kernel
 
 _COLUMNS = 1024
-_OCTAVE = 1 << 16
+_OCTAVE = 1 << 22
 _SLACK = _OCTAVE // 10  # reading a float's bits as its logarithm is at most 0.087 octaves short
-_NOTHING = -(1 << 30)
+_NOTHING = -(1 << 31)
+_NEAR_MISS = 1.25  # with a reach, the cut-off is never more than this factor below it
+_LINE = 64
 
 
 class Scratch(NamedTuple):
@@ -33,11 +35,17 @@ class Scratch(NamedTuple):
     spare: F64
 
 
+def _aligned(size: int, value: int) -> I32:
+    """Vector stores cost double when they straddle cache lines."""
+    memory = np.full(size + _LINE, value, np.int32)
+    return memory[-memory.ctypes.data % _LINE // memory.itemsize :][:size]
+
+
 def new_scratch(size: int) -> Scratch:
     padded = -(-size // _COLUMNS) * _COLUMNS
     return Scratch(
-        bounds=np.full(padded, _NOTHING, np.int32),
-        peaks=np.empty(_COLUMNS, np.int32),
+        bounds=_aligned(padded, _NOTHING),
+        peaks=_aligned(_COLUMNS, _NOTHING),
         columns=np.empty(_COLUMNS, np.int32),
         found=np.empty(padded + 1, np.int64),
         scores=np.empty(padded),
@@ -74,37 +82,55 @@ def nth_largest(values: F64, count: int, n: int) -> float:
 
 @kernel
 def _sweep(row: F32, key: int, heat: int, bounds: I32, peaks: I32) -> None:
-    """Bound log2 of each score, using E >= u, and keep the peak of each column of the bounds."""
+    """Bound each score, using E >= u, on the scale of `_as_bound`. Keep the peak of each column."""
     bits = row.view(np.int32)
-    shift = np.int32((40 - 127) * _OCTAVE + (127 + 31) * heat + _SLACK)
     if heat:
+        spread = np.uint32(key)
         for token in range(len(row)):
-            log_uniform = np.float32(draw(key, token)).view(np.int32) >> 17
-            bounds[token] = (bits[token] >> 7) - (np.int32(log_uniform * np.int32(heat)) >> 6) + shift
+            log_uniform = np.float32(scramble(key, spread)).view(np.int32) >> 17
+            bounds[token] = (bits[token] >> 1) - np.int32(log_uniform * np.int32(heat))
+            spread = np.uint32(spread + np.uint32(STRIDE))
     else:
         for token in range(len(row)):
-            bounds[token] = (bits[token] >> 7) + shift
-    peaks[:] = _NOTHING
-    for first in range(0, len(bounds), _COLUMNS):
+            bounds[token] = bits[token] >> 1
+    for column in range(_COLUMNS):
+        peaks[column] = bounds[column]
+    for first in range(_COLUMNS, len(bounds), _COLUMNS):
         line = bounds[first : first + _COLUMNS]
         for column in range(_COLUMNS):
             peaks[column] = max(peaks[column], line[column])
 
 
 @kernel
-def _likely_floor(peaks: I32, wanted: int, spare: F64) -> int:
-    """A bound that at least `wanted` tokens reach, and not many more."""
+def _as_bound(score: float, heat: int) -> int:
+    """A bound that every token with at least this score reaches. Bounds are logarithms, shifted."""
+    logarithm = (np.float64(score).view(np.int64) >> 30) - 1023 * _OCTAVE
+    return int(logarithm - (40 - 127) * _OCTAVE - (127 + 31) * heat * (_OCTAVE // UNIT) - _SLACK)
+
+
+@kernel
+def _likely_floor(peaks: I32, wanted: int, reach: int, folded: I32, spare: F64) -> int:
+    """A bound that the list's tokens and the next one should reach, and not many more."""
     if wanted > _COLUMNS:
         return _NOTHING
     width = 32
     while width < min(2 * wanted, _COLUMNS):
         width *= 2
-    spare[:width] = _NOTHING
-    for first in range(0, _COLUMNS, width):
+    for column in range(width):
+        folded[column] = peaks[column]
+    for first in range(width, _COLUMNS, width):
         line = peaks[first : first + width]
         for column in range(width):
-            spare[column] = max(spare[column], np.float64(line[column]))
-    return int(nth_largest(spare, width, wanted)) - 2 * _SLACK
+            folded[column] = max(folded[column], line[column])
+    best = second = _NOTHING
+    for column in range(width):
+        spare[column] = folded[column]
+        best, second = max(best, folded[column]), max(second, min(best, folded[column]))
+    floor = (best + second) // 2 - int(np.log2(reach * _NEAR_MISS) * _OCTAVE) if reach else _NOTHING
+    above = 0
+    for column in range(width):
+        above += folded[column] >= floor
+    return (floor if above < wanted else int(nth_largest(spare, width, wanted))) - 3 * _SLACK
 
 
 @kernel
@@ -143,27 +169,33 @@ def _nth_score(scratch: Scratch, count: int, n: int) -> float:
 
 
 @kernel
+def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, float]:
+    """Among the tokens gathered: the least score within reach, and the score that ranks after `k`."""
+    best = second = 0.0
+    for score in scratch.scores[:count]:
+        best, second = max(best, score), max(second, min(best, score))
+    return np.sqrt(best * second) / reach if reach else 0.0, _nth_score(scratch, count, k + 1)
+
+
+@kernel
 def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lists, index: int) -> None:
     """Write list number `index`, after those before it. This may overwrite `row`."""
     restrict(row, banned, ask["top_p"])
-    k, heat = ask["k"], ask["heat"]
+    k, heat, reach = ask["k"], ask["heat"], ask["reach"]
     key = mix(ask["key"], ask["trunk_size"] + ask["branch_size"])
     _sweep(row, key, heat, scratch.bounds, scratch.peaks)
-    floor = _likely_floor(scratch.peaks, k + 1, scratch.spare)
+    floor = _likely_floor(scratch.peaks, k + 1, reach, scratch.columns, scratch.spare)
     count = _gather(row, key, heat, floor, scratch)
-    runner_up = _nth_score(scratch, count, k + 1)
-    safe_floor = int((np.float64(runner_up).view(np.int64) >> 36) - 1023 * _OCTAVE)
+    least, runner_up = _limits(scratch, count, k, reach)
+    safe_floor = _as_bound(max(least / _NEAR_MISS, runner_up), heat)
     if safe_floor < floor:
         count = _gather(row, key, heat, safe_floor, scratch)
-        runner_up = _nth_score(scratch, count, k + 1)
+        least, runner_up = _limits(scratch, count, k, reach)
 
-    found, scores = scratch.found, scratch.scores
-    best, second, ties = 0.0, 0.0, k
+    found, scores, ties = scratch.found, scratch.scores, k
     for at in range(count):
-        best, second = max(best, scores[at]), max(second, min(best, scores[at]))
         ties -= scores[at] > runner_up
-    least = np.sqrt(best * second) / ask["reach"] if ask["reach"] else 0.0
-    end, cutoff = lists.ends[index], 0.0
+    end, cutoff = lists.ends[index], least / _NEAR_MISS
     for at in range(count):
         score = scores[at]
         ties -= score == runner_up
