@@ -13,7 +13,7 @@ from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.work import LEVELS
 
-_HEAD = struct.Struct("<qq8sIII")
+_HEAD = struct.Struct("<qq8sIHII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
 
 _TINY = 16
@@ -32,6 +32,8 @@ class Head(NamedTuple):
     model: bytes
     number: int
     """Counts this mirror's answers, so that a gap shows."""
+    price: int = 0
+    """What one more node costs, in 1/65536 of a token: see coordinator/engine/budget.py."""
 
 
 class Columns(NamedTuple):

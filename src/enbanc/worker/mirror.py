@@ -3,13 +3,14 @@
 import numpy as np
 
 from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.decoding.codes import UNIT
 from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, Open, Work
+from enbanc.wire.work import ADD, ADVANCE, Open, Work
 
 
 @kernel
@@ -32,8 +33,8 @@ class Mirror:
         self.forest = Forest()
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
 
-    def follow(self, work: Work) -> None:
-        """Make the coordinator's changes, which must be the next in order."""
+    def follow(self, work: Work) -> int:
+        """Make the coordinator's changes, which must be the next in order. Counts the decided tokens."""
         if work.serial != self._head.serial + 1:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
@@ -46,6 +47,7 @@ class Mirror:
         self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
         self._head = self._head._replace(serial=work.serial)
+        return int(np.count_nonzero(edits[:, 0] == ADVANCE))
 
     def handles(self) -> I64:
         slots = self.forest.slots
@@ -67,8 +69,8 @@ class Mirror:
         """Every node that can be scored now and has not been, parents first. They count as scored."""
         return _unscored(self.forest.nodes, self.forest.slots)
 
-    def next_head(self) -> Head:
-        self._head = self._head._replace(number=self._head.number + 1)
+    def next_head(self, price: float) -> Head:
+        self._head = self._head._replace(number=self._head.number + 1, price=int(min(price, 0.99) * UNIT))
         return self._head
 
     def _open(self, opening: Open) -> None:

@@ -71,7 +71,7 @@ class Worker:
             while sum(uplink.congested() for uplink in self._uplinks()):  # noqa: ASYNC110
                 await asyncio.sleep(0.002)
             started = self._pacer.now()
-            work = self.scorer.next_pass()
+            work = self.scorer.next_pass(time.monotonic())
             if work is None:
                 self.asked.clear()
                 await self.asked.wait()

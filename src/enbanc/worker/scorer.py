@@ -11,9 +11,10 @@ from enbanc.wire.forest import Forest
 from enbanc.wire.work import Open, Terms, Work
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
+from enbanc.worker.price import Meter
 
-READ_TOKENS = 8192
-"""The most prompt that one pass reads, so that a long one delays nobody for long."""
+READ_S, MAX_READ = 0.06, 8192
+"""A pass reads prompts for about this long, or twice as long as it scores, so nobody waits much."""
 ORPHAN_PASSES = 2000
 """How long the cache of a session outlives its coordinator's connection."""
 
@@ -26,6 +27,8 @@ class Scorer:
         self._orphans: dict[tuple[Model, int], tuple[int, I32]] = {}
         self._over: list[tuple[Model, int]] = []
         self._passes = 0
+        self._meter, self._decided = Meter(), 0
+        self._running: tuple[Pass, float] | None = None
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
@@ -43,7 +46,7 @@ class Scorer:
             raise ProtocolError("edits came before a snapshot")
         before = mirror.forest.slots["size"] > 0
         try:
-            mirror.follow(work)
+            self._decided += mirror.follow(work)
         except ProtocolError:
             self._orphan(feed)
             raise
@@ -54,10 +57,16 @@ class Scorer:
         for opening in work.opens:
             self._inherit(mirror, opening)
 
-    def next_pass(self) -> Pass | None:
-        """Fix the tokens of the next pass, if there is anything to do."""
+    def next_pass(self, now: float = 0.0) -> Pass | None:
+        """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
+        token_s = self._meter.token_s
+        allowance = max(min(int(READ_S / token_s), MAX_READ), 16) if token_s else MAX_READ
+        if self._running:
+            last, started = self._running
+            self._meter.record(last.tokens, started, now, self._decided)
+            allowance, self._running = max(allowance, 2 * last.scored), None
         work = Pass()
-        reading = self._read_prompts(work)
+        reading = self._read_prompts(work, allowance)
         for feed, mirror in self._mirrors.items():
             chosen = mirror.claim()
             if len(chosen) or feed in reading:
@@ -65,17 +74,18 @@ class Scorer:
         if not work.shares:
             return None
         self._passes += 1
+        self._running = work, now
         work.forgets = self._expired()
         return work
 
-    def _read_prompts(self, work: Pass) -> set[int]:
-        """Spend the reading budget, on the shortest prompts first. Returns the feeds that wait for it."""
+    def _read_prompts(self, work: Pass, allowance: int) -> set[int]:
+        """Spend the allowance on the shortest prompts first. Returns the feeds that wait for it."""
         waiting = []
         for feed, mirror in self._mirrors.items():
             unread = mirror.unread()
             waiting += [(int(unread[slot]), feed, int(slot)) for slot in np.flatnonzero(unread)]
         for unread_size, feed, slot in sorted(waiting):
-            size = min(unread_size, READ_TOKENS - work.read)
+            size = min(unread_size, allowance - work.read)
             if size == 0:
                 break
             mirror = self._mirrors[feed]
@@ -93,7 +103,7 @@ class Scorer:
         batch = forest.batch(chosen)
         nodes = forest.nodes[chosen]
         batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
-        head = mirror.next_head()
+        head = mirror.next_head(self._meter.price)
         return Share(
             feed, mirror.model, head, chosen, nodes["digest"], nodes["level"].astype(np.int64), batch
         )

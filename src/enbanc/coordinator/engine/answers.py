@@ -6,7 +6,7 @@ import numpy as np
 
 from enbanc.coordinator.engine.trees import Editor, Trees
 from enbanc.decoding.arrays import F64, I32, I64, Lists, Records
-from enbanc.decoding.codes import MAX_CODE, WHOLE, entry_mass, entry_token
+from enbanc.decoding.codes import MAX_CODE, UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import within
 from enbanc.domain.roster import Roster
@@ -29,6 +29,8 @@ class Source:
     """The most entries that it discloses at one position: to a session, and to an audit."""
     mirror: int
     answers: int = 0
+    serial: int = 0
+    price: float = 0.0
     heard_at: float | None = None
     """None until its snapshot has been sent."""
 
@@ -48,14 +50,12 @@ def _well_formed(lists: Lists, size: int, banned: I32) -> bool:
             total += entry_mass(lists.entries[at])
         if total > WHOLE + WHOLE // 64 or not 0 <= lists.cutoffs[index] < np.inf:
             return False
-        if lists.cutoffs[index] and lists.ends[index + 1] - lists.ends[index] >= size - len(banned):
-            return False
     return True
 
 
 @kernel
 def _classify(
-    trees: Trees, entries: I64, scores: Columns, serial: int, firm: int, caps: I64, kinds: I64
+    trees: Trees, entries: I64, scores: Columns, serial: int, firm: int, caps: I64, words: int, kinds: I64
 ) -> bool:
     """Say what each list is to the table. False if any does not answer what its node asked."""
     ends, listed, cutoffs = scores.lists
@@ -73,6 +73,8 @@ def _classify(
         allowed = min(asked(slot, level), caps[slot["audit"]])
         if count > allowed or (count < allowed and cutoff and not (slot["reach"] and level == 1)):
             return False
+        if cutoff and count >= words and not slot["reach"]:
+            return False
         kinds[index] = _FITS
         if allowed < slot["k"] and cutoff and not slot["reach"]:
             kinds[index] = _WITHHELD
@@ -88,14 +90,15 @@ def _classify(
 
 
 @kernel
-def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, server: int) -> None:
+def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, units: int, server: int) -> None:
     """Keep each firm's longest list."""
     ends = scores.lists.ends
     for index in range(len(kinds)):
-        if kinds[index] != _FITS:
-            continue
         cell, mark = trees.cells[scores.nodes[index], firm], trees.marks[scores.nodes[index]]
+        if kinds[index] != _FITS or mark["verdict"] >= 0:
+            continue
         mark["heard"] += cell["count"] < 0
+        mark["weight"] += units * (cell["count"] < 0)
         mark["news"] |= scores.levels[index] > cell["level"] or ends[index + 1] - ends[index] > cell["count"]
         cell["level"] = max(cell["level"], scores.levels[index])
         if ends[index + 1] - ends[index] > cell["count"]:
@@ -107,7 +110,7 @@ def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, serv
 def _oldest_debts(nodes: Records, marks: Records, cells: Records) -> F64:
     oldest = np.full(cells.shape[1], np.inf)
     for node in range(len(nodes)):
-        if nodes[node]["size"] and (marks[node]["heard"] < len(oldest) or nodes[node]["level"] > 1):
+        if nodes[node]["size"] and marks[node]["verdict"] < 0:
             for firm in range(len(oldest)):
                 if cells[node, firm]["level"] < nodes[node]["level"]:
                     oldest[firm] = min(oldest[firm], marks[node]["asked_at"])
@@ -121,6 +124,8 @@ class Answers:
         self._size = roster.vocabulary.size
         self._banned = np.array(roster.vocabulary.banned, np.int32)
         self._models = [model_tag(member.model) for member in roster.members]
+        self._words = self._size - len(self._banned)
+        self._units = roster.units()
         self._arena = Arena(np.int64)
 
     @property
@@ -141,13 +146,13 @@ class Answers:
             raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
         if not _well_formed(scores.lists, self._size, self._banned):
             raise ProtocolError("a list is not part of a distribution")
-        if not _classify(editor.trees(), self.entries, scores, head.serial, source.firm, source.caps, kinds):
+        if not _classify(editor.trees(), self.entries, scores, head.serial, source.firm, source.caps, self._words, kinds):
             raise ProtocolError("a list does not answer what was asked")
-        source.answers += 1
+        source.answers, source.serial, source.price = head.number, head.serial, head.price / UNIT
         listed = scores.lists.entries
         start = self._arena.take(len(listed), self._runs)
         self.entries[start : start + len(listed)] = listed
-        _file(editor.trees(), scores, kinds, start, source.firm, source.server)
+        _file(editor.trees(), scores, kinds, start, source.firm, self._units[source.firm], source.server)
         self._counters["lists"] += len(kinds)
         self._counters["entries"] += len(scores.lists.entries)
         self._counters["stale"] += int(np.count_nonzero(kinds == _STALE))

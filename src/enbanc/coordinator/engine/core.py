@@ -8,11 +8,13 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.coordinator.engine.answers import Answers, Source
-from enbanc.coordinator.engine.drafting import draft
+from enbanc.coordinator.engine.budget import Budget
+from enbanc.coordinator.engine.drafting import tend
 from enbanc.coordinator.engine.events import Decided, Halted, Reason, Step
-from enbanc.coordinator.engine.trees import Editor
+from enbanc.coordinator.engine.trees import PLAN, Editor
+from enbanc.coordinator.engine.tuning import T
 from enbanc.coordinator.engine.verdicts import Verdicts
-from enbanc.decoding.arrays import F64, I64
+from enbanc.decoding.arrays import F64, I64, Records
 from enbanc.decoding.blend import EXACT, RENORMALIZE
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
@@ -20,7 +22,18 @@ from enbanc.domain.settings import Settings
 from enbanc.models.base import Model
 from enbanc.wire.work import Terms
 
-COUNTERS = ("tokens", "drafted", "accepted", "rounds", "nodes", "lists", "entries", "stale", "follow_ups")
+COUNTERS = (
+    "tokens",
+    "drafted",
+    "accepted",
+    "rounds",
+    "nodes",
+    "lists",
+    "entries",
+    "stale",
+    "follow_ups",
+    "drafter_positions",
+)
 
 FIRST_LIST, REACH = 32, 15
 """Under `exact`, a first list is at most this long, and holds scores within this factor of its best."""
@@ -32,13 +45,12 @@ LONG_LIST = 1024
 
 class Arrival(NamedTuple):
     terms: Terms
-    rule: Rule
     prefix: I64
-    done: int
+    plan: Records
 
 
 class Engine:
-    def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 8) -> None:
+    def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24) -> None:
         self.counters = dict.fromkeys(COUNTERS, 0)
         self._roster = roster
         self._drafter = drafter if drafter and drafter.vocabulary == roster.vocabulary else None
@@ -53,6 +65,9 @@ class Engine:
         self._names: dict[int, str] = {}
         self._halted: list[Halted] = []
         self._debts: F64 | None = None
+        self._units, self._awaited, self._sent_at, self._held = roster.units(), 0, -np.inf, False
+        self._budget = Budget(self._window)
+        self._news, self._due = False, -np.inf
 
     @property
     def sessions(self) -> int:
@@ -83,7 +98,13 @@ class Engine:
             )
         else:
             terms = Terms(handle, room, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit))
-        self._arrivals[session] = Arrival(terms, rule, np.array(prefix, np.int64), done)
+        plan = np.zeros((), PLAN)
+        plan["mode"], plan["key"], plan["heat"] = rule.mode, rule.key, rule.heat
+        plan["prompt"], plan["started"] = len(prefix) - done, started
+        if self._drafter and not audit:
+            plan["longest_run"], plan["draft_limit"] = self._draft_tokens, min(room, self._drafter.context)
+        self._arrivals[session] = Arrival(terms, np.array(prefix, np.int64), plan)
+        self._news = True
 
     def close(self, session: str) -> None:
         self._arrivals.pop(session, None)
@@ -91,10 +112,12 @@ class Engine:
             del self._names[slot]
             if self._editor.forest.slots[slot]["size"]:
                 self._editor.close(slot)
+            self._news = True
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
         caps = np.array([max_entries, max_entries if audits else 0])
         self._sources[link] = Source(firm, server, caps, mirror=secrets.randbits(63))
+        self._news = True
 
     def detach(self, link: int) -> None:
         self._sources.pop(link, None)
@@ -104,7 +127,7 @@ class Engine:
         contradicted, withheld = self._answers.take(source, payload)
         if source.heard_at is not None:
             source.heard_at = now
-        self._debts = None
+        self._debts, self._news = None, True
         for slot in contradicted:
             self._halt(slot, source.firm, "contradiction")
         for slot in withheld:
@@ -112,20 +135,28 @@ class Engine:
             self._halt(slot, source.firm, "audit_refused" if refused else "disclosure_cap")
 
     def step(self, now: float) -> Step:
-        self._editor.set_time(now)
-        decided: list[Decided] = []
-        if self._round_is_over():
-            decided = self._verdicts.advance(self._names)
-            for run in decided:
-                if not self._editor.forest.slots[self._slots[run.session]]["size"]:
-                    self.close(run.session)
-            for slot, firm in self._verdicts.withheld():
-                self._halt(slot, firm, "disclosure_cap")
-            self._admit()
-            if self._drafter and self._slots:
-                draft(self._editor, self._drafter, self._draft_tokens, self._window)
-            self.counters["nodes"] += int(np.count_nonzero(self._editor.forest.nodes["size"]))
+        """Act on all that has happened. Under load, steps are spaced so that each carries a batch."""
+        units = self._units
+        heard = sum(units[firm] for firm in {s.firm for s in self._sources.values() if s.serial >= self._awaited})
+        fire = heard >= T.clock * sum(units) or now >= self._sent_at + 0.3
+        if not (T.clock and fire and self._held) and (now < self._due or not self._news):
+            return Step([], [], [], self._due if self._news else self._sent_at + 0.3 if self._held else None)
+        editor, price = self._editor, self._price()
+        editor.set_time(now)
+        decided = self._decide()
+        self._admit()
+        tokens = sum(len(run.tokens) for run in decided)
+        self._budget.set_bars(editor.forest.slots, editor.plans, price, tokens, now)
+        if fire or (T.pre and heard >= T.pre * T.clock * sum(units)):
+            self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter)
         halted, self._halted, self._debts = self._halted, [], None
+        self._news, self._due = False, now + min(T.tick, T.tick / 4 + price * T.tick * 10)
+        self._held = not fire
+        if not fire:
+            return Step([], decided, halted, self._sent_at + 0.3)
+        if editor.added:
+            self._awaited, self._sent_at = editor.serial, now
+        self.counters["nodes"] += editor.added
         return Step(self._send(now), decided, halted, None)
 
     def owed_since(self, link: int) -> float | None:
@@ -136,9 +167,18 @@ class Engine:
         asked_at = float(self._debts[source.firm])
         return None if asked_at == np.inf or source.heard_at is None else max(asked_at, source.heard_at)
 
-    def _round_is_over(self) -> bool:
-        live = self._editor.forest.nodes["size"] > 0
-        return bool((self._editor.marks["heard"][live] == len(self._roster.members)).all())
+    def _price(self) -> float:
+        prices = sorted(source.price for source in self._sources.values())
+        return prices[len(prices) * 3 // 4] if prices else 0.0
+
+    def _decide(self) -> list[Decided]:
+        decided, slots = self._verdicts.advance(self._names), self._editor.forest.slots
+        for run in decided:
+            if not slots[self._slots[run.session]]["size"]:
+                self.close(run.session)
+        for slot, firm in self._verdicts.withheld():
+            self._halt(slot, firm, "disclosure_cap")
+        return decided
 
     def _admit(self) -> None:
         slots = self._editor.forest.slots

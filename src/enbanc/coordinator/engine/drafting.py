@@ -1,54 +1,167 @@
-"""Grows a chain of the drafter's guesses from each root."""
+"""Grows and prunes the trees.
+
+Each node has a probability of lying on the final text: the product of the chances along its path.
+The chances come from the drafter at first, then from the blend of the firms that have answered,
+and last from the verdict. A node is sent to the firms once its probability reaches its session's
+bar, and withdrawn when it falls well below. Chains, branches, running ahead of a stalled firm and
+rolling back are all this one rule.
+"""
 
 import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from enbanc.coordinator.engine.trees import Editor, Trees, sprout
+from enbanc.coordinator.engine.odds import DRAFTER_SURPRISE, GUESSES, firms_surprise, set_odds
+from enbanc.coordinator.engine.trees import Editor, Trees, edit, spare_nodes, sprout
+from enbanc.coordinator.engine.tuning import T
+from enbanc.coordinator.engine.verdicts import Verdicts, verdict_at
 from enbanc.decoding.arrays import I64, Batch, Lists
-from enbanc.decoding.codes import entry_token
+from enbanc.decoding.blend import Blend, Sweep, tally
+from enbanc.decoding.codes import entry_mass, entry_token
+from enbanc.decoding.noise import boost, mix
 from enbanc.jit import kernel
 from enbanc.models.base import Model
+from enbanc.wire.forest import NONE, child_of, following
+from enbanc.wire.work import DROP
+
+MAX_AHEAD = 128
+"""How many tokens a session may run ahead of its last decided one."""
 
 _THREADS = min(4, os.cpu_count() or 1)
-_THREAD_SHARE = 32
+_THREAD_SHARE = 48
 _pool = ThreadPoolExecutor(_THREADS, "draft")
 
 
 @kernel
-def _extend(trees: Trees, tips: I64, guesses: Lists) -> None:
+def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, quorum: float) -> None:
+    """Bring a node's chances up to date with the lists that have come."""
+    node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
+    if verdict_at(trees, blend, sweep, entries, number) >= 0:
+        mark["chances"][:] = 0
+        mark["guesses"][:] = NONE
+        mark["guesses"][0], mark["chances"][0], mark["missing"] = mark["verdict"], 1, 0
+        return
+    if mark["heard"] < len(cells):
+        mark["news"] = 0
+    missing = max(1 - mark["weight"] / blend.units.sum(), 0.005)
+    if missing <= min(1 - quorum, mark["missing"] * 0.7 if mark["missing"] < 1 else 1.0):
+        plan = trees.plans[node["slot"]]
+        count, _, _ = tally(blend, entries, cells, plan["mode"], mix(plan["key"], node["size"]), plan["heat"])
+        set_odds(mark, blend.tokens, blend.scores, count, missing, firms_surprise(missing))
+        mark["missing"] = missing
+
+
+@kernel
+def _branch(trees: Trees, number: int) -> None:
+    """Give a node every child that is likely enough."""
+    node, mark = trees.nodes[number], trees.marks[number]
+    plan, run = trees.plans[node["slot"]], mark["run"] + 1 if mark["missing"] == 1 else 0
+    for rank in range(GUESSES):
+        token, likely = mark["guesses"][rank], mark["likely"] * mark["chances"][rank]
+        if likely < plan["bar"] or plan["nodes"] >= plan["quota"] or not spare_nodes(trees):
+            break
+        if child_of(trees.nodes, number, token) == NONE:
+            child = trees.marks[sprout(trees, number, token)]
+            child["likely"], child["run"], child["drafted"] = likely, run, run > 0
+            plan["nodes"] += 1
+
+
+@kernel
+def _wants_draft(mark: np.void, plan: np.void, size: int) -> bool:
+    worth_it = mark["likely"] * (1 - 2 * DRAFTER_SURPRISE) >= plan["bar"] and plan["nodes"] < plan["quota"]
+    unknown = mark["missing"] == 1 and mark["guess"] == NONE
+    return bool(worth_it and unknown and mark["run"] < plan["longest_run"] and size + 1 < plan["draft_limit"])
+
+
+@kernel
+def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, quorum: float, keep: float) -> I64:
+    """Walk every tree from its root, pruning and branching. Returns the nodes for the drafter."""
+    nodes, marks = trees.nodes, trees.marks
+    tips, count = np.empty(len(nodes), np.int64), 0
+    for index in range(len(trees.slots)):
+        slot, plan = trees.slots[index], trees.plans[index]
+        if slot["size"] == 0:
+            continue
+        number, limit, seen, ahead = slot["root"], min(slot["room"], slot["size"] + MAX_AHEAD), 0, 0.0
+        marks[number]["likely"], marks[number]["run"] = 1, 0
+        while number != NONE:
+            node, mark = nodes[number], marks[number]
+            if mark["news"]:
+                _weigh(trees, blend, sweep, entries, number, quorum)
+            child, wanted = node["child"], 0
+            for rank in range(GUESSES):
+                wanted += mark["likely"] * mark["chances"][rank] >= plan["bar"]
+            while child != NONE:
+                likely, sibling = 0.0, nodes[child]["sibling"]
+                for rank in range(GUESSES):
+                    if mark["guesses"][rank] == nodes[child]["token"]:
+                        likely = mark["likely"] * mark["chances"][rank]
+                marks[child]["likely"] = likely
+                marks[child]["run"] = mark["run"] + 1 if mark["missing"] == 1 else 0
+                wanted -= likely >= plan["bar"]
+                if likely < plan["bar"] * keep:
+                    edit(trees, DROP, child, 0, 0)
+                child = sibling
+            if node["size"] + 1 < limit:
+                if wanted:
+                    _branch(trees, number)
+                elif _wants_draft(mark, plan, node["size"]):
+                    tips[count] = number
+                    count += 1
+            seen, ahead = seen + 1, ahead + mark["likely"]
+            number = following(nodes, slot["root"], number)
+        plan["nodes"], plan["ahead"] = seen, ahead
+    return tips[:count]
+
+
+@kernel
+def _extend(trees: Trees, blend: Blend, tips: I64, lists: Lists) -> I64:
+    """Branch on the drafter's lists. Returns the new nodes that are worth drafting from in turn."""
+    further, count = np.empty(len(tips) * GUESSES, np.int64), 0
     for index in range(len(tips)):
-        listed = guesses.ends[index + 1] > guesses.ends[index]
-        token = entry_token(guesses.entries[guesses.ends[index]]) if listed else 0
-        trees.marks[tips[index]]["guess"] = token
-        tips[index] = sprout(trees, tips[index], token)
+        node, mark = trees.nodes[tips[index]], trees.marks[tips[index]]
+        plan, size = trees.plans[node["slot"]], lists.ends[index + 1] - lists.ends[index]
+        key = mix(plan["key"], node["size"])
+        for at in range(size):
+            entry = lists.entries[lists.ends[index] + at]
+            blend.tokens[at] = entry_token(entry)
+            blend.scores[at] = entry_mass(entry) * boost(key, entry_token(entry), plan["heat"])
+        set_odds(mark, blend.tokens, blend.scores, size, 1.0, DRAFTER_SURPRISE)
+        mark["guess"] = max(mark["guesses"][0], 0)
+        _branch(trees, tips[index])
+        child = node["child"]
+        while child != NONE:
+            if _wants_draft(trees.marks[child], plan, node["size"] + 1):
+                further[count] = child
+                count += 1
+            child = trees.nodes[child]["sibling"]
+    return further[:count]
 
 
 def _score(drafter: Model, batch: Batch) -> list[Lists]:
     """Every firm waits while the drafter runs, so a large batch is split between threads."""
     threads = min(_THREADS, len(batch.asks) // _THREAD_SHARE) if drafter.thread_safe else 1
-    first, *rest = (Batch(batch.tokens, asks) for asks in np.array_split(batch.asks, max(threads, 1)))
+    if threads < 2:
+        return [drafter.score(batch)]
+    first, *rest = (Batch(batch.tokens, asks) for asks in np.array_split(batch.asks, threads))
     others = _pool.map(drafter.score, rest)
     return [drafter.score(first), *others]
 
 
-def draft(editor: Editor, drafter: Model, depth: int, window: int) -> None:
-    """Draft up to `depth` tokens for each session, within its even share of `window` entries."""
-    slots = np.flatnonzero(editor.forest.slots["size"])
-    rows, plans = editor.forest.slots[slots], editor.plans[slots]
-    room = np.minimum(rows["room"], drafter.context) - rows["size"] - 1
-    depths = np.minimum(room, window // (len(slots) * rows["k"]) - 1) * (1 - rows["audit"])
-    depths[editor.forest.nodes["child"][rows["root"]] >= 0] = 0
-    tips = rows["root"].copy()
-    for level in range(depth):
-        going = depths > level
-        tips, depths, plans = tips[going], depths[going], plans[going]
-        if not len(tips):
-            break
-        batch = editor.forest.batch(tips)
-        batch.asks["k"], batch.asks["key"], batch.asks["heat"] = 1, plans["key"], plans["heat"]
-        trees, done = editor.trees(len(tips)), 0
-        for guesses in _score(drafter, batch):
-            _extend(trees, tips[done : done + len(guesses.cutoffs)], guesses)
-            done += len(guesses.cutoffs)
+def tend(editor: Editor, verdicts: Verdicts, drafter: Model | None) -> int:
+    """Fit every tree to its session's bar. Returns how many positions the drafter scored."""
+    trees = editor.trees(64 + 2 * len(editor.plans))
+    tips = _survey(trees, verdicts.blend, verdicts.sweep, verdicts.entries, T.quorum, T.keep)
+    scored = 0
+    while drafter and len(tips):
+        batch, plans = editor.forest.batch(tips), editor.plans[editor.forest.nodes["slot"][tips]]
+        asks = batch.asks
+        asks["k"], asks["reach"], asks["key"], asks["heat"] = GUESSES, 0, plans["key"], plans["heat"]
+        trees, further = editor.trees(len(tips) * GUESSES), []
+        scored += len(tips)
+        for lists in _score(drafter, batch):
+            further.append(_extend(trees, verdicts.blend, tips[: len(lists.cutoffs)], lists))
+            tips = tips[len(lists.cutoffs) :]
+        tips = np.concatenate(further)
+    return scored

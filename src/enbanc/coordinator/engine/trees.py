@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.coordinator.engine.odds import GUESSES
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
-from enbanc.decoding.rule import Rule
 from enbanc.jit import kernel
 from enbanc.wire import varint
 from enbanc.wire.arena import grown
@@ -18,10 +18,17 @@ MARK = np.dtype(
         ("born", np.int64),  # the serial of the work that first named the node
         ("asked_at", np.float64),
         ("heard", np.int32),  # how many firms have given a list
-        ("guess", np.int32),  # the drafter's choice here
+        ("weight", np.int32),  # and their units
         ("news", np.int32),  # whether a list has come since the node was last weighed
         ("verdict", np.int32),  # the token, once every firm's list decides it
         ("dropped", np.float64),
+        ("likely", np.float64),  # the probability that the node lies on the final text
+        ("missing", np.float32),  # the share of the weight that the chances were made without
+        ("guesses", np.int32, GUESSES),
+        ("chances", np.float32, GUESSES),
+        ("guess", np.int32),  # the drafter's choice here
+        ("run", np.int32),  # how many tokens in a row, up to this node, rest on the drafter alone
+        ("drafted", np.int32),  # whether the drafter found the node before the firms did
     ]
 )
 """What the coordinator knows of a node."""
@@ -29,7 +36,21 @@ MARK = np.dtype(
 CELL = np.dtype([*SPAN, ("level", np.int32), ("server", np.int32)])
 """One firm's list for one node, the level that it answers, and the server that sent it."""
 
-PLAN = np.dtype([("mode", np.int64), ("key", np.int64), ("heat", np.int64), ("prompt", np.int64)])
+PLAN = np.dtype(
+    [
+        ("mode", np.int64),
+        ("key", np.int64),
+        ("heat", np.int64),
+        ("prompt", np.int64),
+        ("started", np.float64),
+        ("longest_run", np.int64),  # of the drafter's guesses
+        ("draft_limit", np.int64),  # the length of text that the drafter can reach
+        ("bar", np.float64),  # how likely a node must be to be added
+        ("quota", np.int64),  # the most nodes
+        ("nodes", np.int64),
+        ("ahead", np.float64),  # how many of the nodes are expected to lie on the final text
+    ]
+)
 """What the coordinator knows of a slot."""
 
 CURSOR = np.dtype([("serial", np.int64), ("now", np.float64), ("edits", np.int64), ("taken", np.int64)])
@@ -59,15 +80,23 @@ def edit(trees: Trees, kind: int, node: int, first: int, second: int) -> None:
 
 
 @kernel
+def spare_nodes(trees: Trees) -> int:
+    return int(len(trees.free) - trees.cursor[0]["taken"])
+
+
+@kernel
 def _new_node(trees: Trees) -> int:
     cursor = trees.cursor[0]
-    if cursor["taken"] == len(trees.free):
+    if not spare_nodes(trees):
         raise AssertionError("no room was made for this node")
     node = trees.free[cursor["taken"]]
     cursor["taken"] += 1
     mark = trees.marks[node]
     mark["born"], mark["asked_at"], mark["heard"], mark["guess"] = cursor["serial"], cursor["now"], 0, NONE
     mark["news"], mark["verdict"], mark["dropped"] = 0, NONE, 0
+    mark["weight"], mark["missing"], mark["drafted"] = 0, 1, 0
+    for rank in range(GUESSES):
+        mark["guesses"][rank], mark["chances"][rank] = NONE, 0
     for cell in trees.cells[node]:
         cell["count"], cell["level"] = -1, 0
     return int(node)
@@ -100,6 +129,11 @@ class Editor:
         """Of the work that is being put together."""
         return int(self._cursor[0]["serial"])
 
+    @property
+    def added(self) -> int:
+        """How many nodes it adds."""
+        return int(self._cursor[0]["taken"])
+
     def set_time(self, now: float) -> None:
         self._cursor["now"] = now
 
@@ -111,12 +145,12 @@ class Editor:
         own = self.marks, self.cells, self.plans, self._free, self._journal, self._cursor
         return Trees(forest.nodes, forest.slots, forest.tokens, *own)
 
-    def open(self, terms: Terms, rule: Rule, prefix: I64, done: int) -> int:
+    def open(self, terms: Terms, prefix: I64, plan: Records) -> int:
         if not self._free_slots:
             self._widen(len(self.forest.nodes), len(self.forest.slots) * 3 // 2 + 4)
         slot, root = self._free_slots.pop(), _new_node(self.trees(1))
         self.forest.open(slot, root, terms, prefix)
-        self.plans[slot] = rule.mode, rule.key, rule.heat, len(prefix) - done
+        self.plans[slot] = plan
         self._opens.append(Open.of(slot, root, terms, prefix))
         return slot
 

@@ -57,8 +57,10 @@ def _follow_up(trees: Trees, number: int) -> None:
 def verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) -> int:
     """The node's token, or a negative number unless every firm has answered and the answers decide it."""
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
-    if mark["verdict"] == NONE and mark["news"] and mark["heard"] == len(cells):
+    if mark["news"] and mark["heard"] == len(cells):
         mark["news"], plan = 0, trees.plans[node["slot"]]
+        if mark["verdict"] != NONE:
+            return int(mark["verdict"])
         if plan["mode"] == EXACT:
             mark["verdict"] = prove(blend, entries, cells, mix(plan["key"], node["size"]), plan["heat"])
             if mark["verdict"] == UNPROVEN:
@@ -98,7 +100,7 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
             child = child_of(trees.nodes, root, token)
             if child == NONE:
                 child = sprout(trees, root, token)
-            verdict["ends_round"] = trees.marks[child]["born"] != trees.marks[root]["born"]
+            verdict["ends_round"] = not trees.marks[child]["drafted"]
             edit(trees, ADVANCE, child, 0, 0)
     return count
 
@@ -106,14 +108,18 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
 class Verdicts:
     def __init__(self, roster: Roster, editor: Editor, answers: Answers, counters: dict[str, int]) -> None:
         self._editor, self._answers, self._counters = editor, answers, counters
-        self._blend, self._sweep = new_blend(roster)
+        self.blend, self.sweep = new_blend(roster)
+
+    @property
+    def entries(self) -> I64:
+        return self._answers.entries
 
     def advance(self, names: dict[int, str]) -> list[Decided]:
         """Move each trunk as far as it is decided, and close the slots that are full."""
         trees = self._editor.trees(len(names))
         verdicts = np.empty(len(trees.nodes), _VERDICT)
         servers = np.empty(trees.cells.shape, np.uint8)
-        count = _advance(trees, self._blend, self._sweep, self._answers.entries, verdicts, servers)
+        count = _advance(trees, self.blend, self.sweep, self._answers.entries, verdicts, servers)
         if count == 0:
             return []
         verdicts = verdicts[:count]
@@ -122,7 +128,7 @@ class Verdicts:
         tokens, dropped, firms = (
             verdicts["token"].tolist(),
             verdicts["dropped"].tolist(),
-            len(self._blend.units),
+            len(self.blend.units),
         )
         panel, ends = servers[:count].tobytes(), [*starts[1:].tolist(), count]
         runs = zip(
@@ -144,7 +150,7 @@ class Verdicts:
         editor, slots = self._editor, self._editor.forest.slots
         stuck = np.flatnonzero((slots["size"] > 0) & (editor.marks["verdict"][slots["root"]] == _WITHHELD))
         cutoffs = editor.cells["cutoff"][slots["root"][stuck]]
-        return list(zip(stuck.tolist(), np.argmax(cutoffs * self._blend.units, axis=1).tolist(), strict=True))
+        return list(zip(stuck.tolist(), np.argmax(cutoffs * self.blend.units, axis=1).tolist(), strict=True))
 
     def _count(self, verdicts: Records) -> None:
         counters = self._counters
