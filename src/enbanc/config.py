@@ -65,7 +65,7 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
     feed: Annotated[str, _help("The host:port to serve gateways on.", extra=_ADDRESS)] = "127.0.0.1:0"
     advertise: Annotated[str | None, _help("The host by which gateways reach the feed.")] = None
     drafter: Annotated[str | None, _help("The drafter's folder.", extra=_PATH)] = None
-    draft_tokens: Annotated[int, _help("The most tokens to draft ahead, 0 to 64.", ge=0, le=64)] = 8
+    draft_tokens: Annotated[int, _help("The most tokens to draft ahead, 0 to 64.", ge=0, le=64)] = 24
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a firm's link.", ge=1)] = 4.0
 
 

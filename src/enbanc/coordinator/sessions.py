@@ -184,7 +184,8 @@ class Sessions:
         draft.parked = False
         session, tokens = draft.session, draft.tokens
         engine = draft.panel.engine
-        engine.open(session.id, session.prompt + tokens, len(tokens), session.settings, draft.started)
+        prefix, user = session.prompt + tokens, hash(session.user)
+        engine.open(session.id, prefix, len(tokens), session.settings, draft.started, user=user)
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
         draft.finish_reason, draft.failure = reason, failure

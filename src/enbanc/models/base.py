@@ -20,6 +20,8 @@ class Model(ABC):
     fingerprint: str
     vocabulary: Vocabulary
     context: int
+    read_tokens = 8192
+    """The most prompt to read in one pass."""
     thread_safe = False
     """Whether several threads may call `score` at once."""
 

@@ -4,8 +4,8 @@ from collections import deque
 
 import numpy as np
 
-_PASSES = 48
-_RECENT = 16
+_PASSES = 64
+_FEWEST_PAIRS = 16
 
 
 class Meter:
@@ -24,8 +24,7 @@ class Meter:
         # The median slope between pairs of passes (Theil-Sen) takes no notice of stalls.
         more, longer = sizes[:, None] - sizes, seconds[:, None] - seconds
         apart = more > max(np.std(sizes), sizes.mean() / 16)
-        slope = float(np.median(longer[apart] / more[apart])) if apart.sum() >= _RECENT else at_most / 2
+        slope = float(np.median(longer[apart] / more[apart])) if apart.sum() >= _FEWEST_PAIRS else at_most / 2
         self.token_s = min(max(slope, at_most / 1000), at_most)
-        ends, totals = ends[-_RECENT:], totals[-_RECENT:]
         if ends[-1] > ends[0]:
             self.price = float(self.token_s * (totals[-1] - totals[0]) / (ends[-1] - ends[0]))

@@ -13,7 +13,7 @@ from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
 from enbanc.worker.price import Meter
 
-READ_S, MAX_READ = 0.06, 8192
+READ_S = 0.06
 """A pass reads prompts for about this long, or twice as long as it scores, so nobody waits much."""
 ORPHAN_PASSES = 2000
 """How long the cache of a session outlives its coordinator's connection."""
@@ -60,7 +60,8 @@ class Scorer:
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         token_s = self._meter.token_s
-        allowance = max(min(int(READ_S / token_s), MAX_READ), 16) if token_s else MAX_READ
+        most = min((model.read_tokens for model in self._models.values()), default=0)
+        allowance = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
         if self._running:
             last, started = self._running
             self._meter.record(last.tokens, started, now, self._decided)

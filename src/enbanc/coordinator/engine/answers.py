@@ -1,5 +1,6 @@
 """The table of answers: one list for each node and firm. Nothing enters it unchecked."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -57,7 +58,10 @@ def _well_formed(lists: Lists, size: int, banned: I32) -> bool:
 def _classify(
     trees: Trees, entries: I64, scores: Columns, serial: int, firm: int, caps: I64, words: int, kinds: I64
 ) -> bool:
-    """Say what each list is to the table. False if any does not answer what its node asked."""
+    """Say what each list is to the table. False if any does not answer what its node asked.
+
+    The first row of `caps` is the server's own, and the rest are its firm's.
+    """
     ends, listed, cutoffs = scores.lists
     for index in range(len(kinds)):
         number, count = scores.nodes[index], ends[index + 1] - ends[index]
@@ -70,13 +74,16 @@ def _classify(
         slot, level, cutoff = trees.slots[node["slot"]], scores.levels[index], cutoffs[index]
         if node["digest"] & DIGEST_MASK != scores.digests[index] or level > node["level"]:
             return False
-        allowed = min(asked(slot, level), caps[slot["audit"]])
+        allowed = min(asked(slot, level), caps[0, slot["audit"]])
         if count > allowed or (count < allowed and cutoff and not (slot["reach"] and level == 1)):
             return False
         if cutoff and count >= words and not slot["reach"]:
             return False
         kinds[index] = _FITS
-        if allowed < slot["k"] and cutoff and not slot["reach"]:
+        cut_short = count == allowed < asked(slot, level) and cutoff > 0
+        if cut_short and (caps[:, slot["audit"]].max() > allowed or cell["count"] > count):
+            kinds[index] = _STALE  # another server of the firm discloses more
+        elif cut_short and not slot["reach"]:
             kinds[index] = _WITHHELD
         elif cell["count"] >= 0:
             old, new = entries[cell["start"] :][: cell["count"]], listed[ends[index] : ends[index + 1]]
@@ -132,7 +139,7 @@ class Answers:
     def entries(self) -> I64:
         return self._arena.data
 
-    def take(self, source: Source, payload: bytes) -> tuple[I64, I64]:
+    def take(self, source: Source, payload: bytes, sources: Iterable[Source]) -> tuple[I64, I64]:
         """File a server's answer, or none of it if any part is wrong.
 
         Returns the slots for which it contradicts the firm's earlier answer, and those for which the
@@ -146,7 +153,10 @@ class Answers:
             raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
         if not _well_formed(scores.lists, self._size, self._banned):
             raise ProtocolError("a list is not part of a distribution")
-        if not _classify(editor.trees(), self.entries, scores, head.serial, source.firm, source.caps, self._words, kinds):
+        caps = np.array([source.caps, *(twin.caps for twin in sources if twin.firm == source.firm)])
+        if not _classify(
+            editor.trees(), self.entries, scores, head.serial, source.firm, caps, self._words, kinds
+        ):
             raise ProtocolError("a list does not answer what was asked")
         source.answers, source.serial, source.price = head.number, head.serial, head.price / UNIT
         listed = scores.lists.entries

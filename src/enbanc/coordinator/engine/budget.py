@@ -10,9 +10,15 @@ import math
 
 import numpy as np
 
-from enbanc.coordinator.engine.tuning import T
-from enbanc.decoding.arrays import Records
+from enbanc.decoding.arrays import F64, Records
 
+MARKUP = 2.2
+"""A node also costs the time to draft and upload it, and each token gained brings more prompts to read."""
+STEEPNESS = 2.0
+"""Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
+BARS = (0.005, 0.55)
+FAIR_SHARE = 0.16
+"""A user who holds more than this share of the sessions gets smaller trees."""
 MAX_NODES = 512
 """In one session's tree."""
 _PRICE_FLOOR = 1e-4
@@ -28,21 +34,38 @@ class Budget:
         self._tokens = 0.0
         self._session_seconds = 0.0
 
-    def set_bars(self, slots: Records, plans: Records, price: float, decided: int, now: float) -> None:
-        live = np.flatnonzero(slots["size"])
-        passed, self._now = now - (now if self._now is None else self._now), now
+    def note(self, sessions: int, decided: int, now: float) -> None:
+        """Keep a fading average of how fast a session goes."""
+        passed, self._now = min(now - (now if self._now is None else self._now), _MEMORY_S), now
         fading = math.exp(-passed / _MEMORY_S)
         self._tokens = self._tokens * fading + decided
-        self._session_seconds = self._session_seconds * fading + len(live) * min(passed, _MEMORY_S)
+        self._session_seconds = self._session_seconds * fading + sessions * passed
+
+    def set_bars(self, slots: Records, plans: Records, prices: list[float], now: float) -> None:
+        live = np.flatnonzero(slots["size"])
         if not len(live):
             return
-        room, k, ahead = slots["room"][live], slots["k"][live], plans["ahead"][live]
-        # In tokens at the usual rate: the time so far, the text to draft, and the wait for the last firm.
-        rate = (self._tokens + 1) / (self._session_seconds + 1)
-        spent = np.maximum(now - plans["started"][live], 0) * rate
-        left = np.maximum(room - slots["size"][live] - ahead, 0) + T.tail * ahead.mean()
-        speeds = (room - plans["prompt"][live]) / (spent + left + 1)
-        price = max(price, len(live) * _PRICE_FLOOR)
-        bars = T.kappa * price * (speeds / speeds.mean()) ** T.gamma * np.maximum(k / _ORDINARY_K, 1)
-        quotas = np.minimum(self._window // (len(live) * k), MAX_NODES) * (1 - slots["audit"][live])
-        plans["bar"][live], plans["quota"][live] = np.clip(bars, T.floor, T.ceil), quotas
+        price = max(sorted(prices)[len(prices) * 3 // 4] if prices else 0, len(live) * _PRICE_FLOOR)
+        shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now))
+        _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
+        shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
+        bars = MARKUP * price * shares.mean() / shares
+        k = slots["k"][live]
+        plans["bar"][live] = np.clip(bars * np.maximum(k / _ORDINARY_K, 1), *BARS)
+        plans["quota"][live] = np.minimum(self._window // (len(live) * k), MAX_NODES) * (
+            1 - slots["audit"][live]
+        )
+
+    def _haste(self, slots: Records, plans: Records, now: float) -> F64:
+        """How much faster than usual each session must go from here to finish as fast as the others.
+
+        Time is counted in tokens at the usual rate.
+        """
+        spent = np.maximum(now - plans["started"], 0) * (self._tokens + 1) / (self._session_seconds + 1)
+        spent += 2 * plans["ahead"].mean()  # the wait for the last firm, at the end
+        left = np.maximum(slots["room"] - slots["size"] - plans["ahead"], 1)
+        left += 2 * np.sqrt(left)  # and some bad luck on the way
+        length = slots["room"] - plans["prompt"]
+        speeds = length / (spent + left)
+        allowed = length / np.quantile(speeds, 0.4) - spent
+        return np.clip(left / np.maximum(allowed, 1e-9), 0.5, 1.7)

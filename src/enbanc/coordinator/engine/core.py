@@ -9,10 +9,10 @@ import numpy as np
 
 from enbanc.coordinator.engine.answers import Answers, Source
 from enbanc.coordinator.engine.budget import Budget
+from enbanc.coordinator.engine.clock import Clock
 from enbanc.coordinator.engine.drafting import tend
 from enbanc.coordinator.engine.events import Decided, Halted, Reason, Step
 from enbanc.coordinator.engine.trees import PLAN, Editor
-from enbanc.coordinator.engine.tuning import T
 from enbanc.coordinator.engine.verdicts import Verdicts
 from enbanc.decoding.arrays import F64, I64, Records
 from enbanc.decoding.blend import EXACT, RENORMALIZE
@@ -37,6 +37,8 @@ COUNTERS = (
 
 FIRST_LIST, REACH = 32, 15
 """Under `exact`, a first list is at most this long, and holds scores within this factor of its best."""
+REST_S = 0.005
+"""Between steps that only take in news, so that each handles a batch."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
@@ -65,9 +67,13 @@ class Engine:
         self._names: dict[int, str] = {}
         self._halted: list[Halted] = []
         self._debts: F64 | None = None
-        self._units, self._awaited, self._sent_at, self._held = roster.units(), 0, -np.inf, False
+        self._clock = Clock(roster.units())
         self._budget = Budget(self._window)
-        self._news, self._due = False, -np.inf
+        self._news = False
+        """Whether anything has happened since the last step that acted."""
+        self._held = False
+        """Whether that step's edits are waiting for the clock."""
+        self._rested_at = -np.inf
 
     @property
     def sessions(self) -> int:
@@ -82,6 +88,7 @@ class Engine:
         started: float,
         *,
         audit: bool = False,
+        user: int = 0,
     ) -> None:
         """Go on from `prefix`: the prompt and the `done` tokens already written."""
         self.close(session)
@@ -100,7 +107,7 @@ class Engine:
             terms = Terms(handle, room, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit))
         plan = np.zeros((), PLAN)
         plan["mode"], plan["key"], plan["heat"] = rule.mode, rule.key, rule.heat
-        plan["prompt"], plan["started"] = len(prefix) - done, started
+        plan["prompt"], plan["started"], plan["user"] = len(prefix) - done, started, user
         if self._drafter and not audit:
             plan["longest_run"], plan["draft_limit"] = self._draft_tokens, min(room, self._drafter.context)
         self._arrivals[session] = Arrival(terms, np.array(prefix, np.int64), plan)
@@ -110,6 +117,8 @@ class Engine:
         self._arrivals.pop(session, None)
         if (slot := self._slots.pop(session, None)) is not None:
             del self._names[slot]
+            if self._drafter:
+                self._drafter.forget(int(self._editor.forest.slots[slot]["handle"]))
             if self._editor.forest.slots[slot]["size"]:
                 self._editor.close(slot)
             self._news = True
@@ -124,7 +133,7 @@ class Engine:
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
         source = self._sources[link]
-        contradicted, withheld = self._answers.take(source, payload)
+        contradicted, withheld = self._answers.take(source, payload, self._sources.values())
         if source.heard_at is not None:
             source.heard_at = now
         self._debts, self._news = None, True
@@ -135,29 +144,23 @@ class Engine:
             self._halt(slot, source.firm, "audit_refused" if refused else "disclosure_cap")
 
     def step(self, now: float) -> Step:
-        """Act on all that has happened. Under load, steps are spaced so that each carries a batch."""
-        units = self._units
-        heard = sum(units[firm] for firm in {s.firm for s in self._sources.values() if s.serial >= self._awaited})
-        fire = heard >= T.clock * sum(units) or now >= self._sent_at + 0.3
-        if not (T.clock and fire and self._held) and (now < self._due or not self._news):
-            return Step([], [], [], self._due if self._news else self._sent_at + 0.3 if self._held else None)
-        editor, price = self._editor, self._price()
+        """Act on all that has happened: decide, admit, draft and, if the clock says so, send."""
+        editor, sources = self._editor, self._sources.values()
+        drafting, sending = self._clock.read(sources, now)
+        sending |= any(source.heard_at is None for source in sources)
+        if not ((self._news and now >= self._rested_at) or (self._held and sending)):
+            return Step([], [], [], self._wake_at())
         editor.set_time(now)
         decided = self._decide()
         self._admit()
-        tokens = sum(len(run.tokens) for run in decided)
-        self._budget.set_bars(editor.forest.slots, editor.plans, price, tokens, now)
-        if fire or (T.pre and heard >= T.pre * T.clock * sum(units)):
+        self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
+        if drafting or sending:
+            self._budget.set_bars(editor.forest.slots, editor.plans, [s.price for s in sources], now)
             self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter)
         halted, self._halted, self._debts = self._halted, [], None
-        self._news, self._due = False, now + min(T.tick, T.tick / 4 + price * T.tick * 10)
-        self._held = not fire
-        if not fire:
-            return Step([], decided, halted, self._sent_at + 0.3)
-        if editor.added:
-            self._awaited, self._sent_at = editor.serial, now
-        self.counters["nodes"] += editor.added
-        return Step(self._send(now), decided, halted, None)
+        self._news = bool(decided or halted) and self._verdicts.following_up()
+        self._held, self._rested_at = not sending, now + REST_S
+        return Step(self._send(now) if sending else [], decided, halted, self._wake_at())
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although its firm owes an answer."""
@@ -167,9 +170,9 @@ class Engine:
         asked_at = float(self._debts[source.firm])
         return None if asked_at == np.inf or source.heard_at is None else max(asked_at, source.heard_at)
 
-    def _price(self) -> float:
-        prices = sorted(source.price for source in self._sources.values())
-        return prices[len(prices) * 3 // 4] if prices else 0.0
+    def _wake_at(self) -> float | None:
+        times = [self._rested_at] * self._news + [self._clock.deadline] * self._held
+        return min(times, default=None)
 
     def _decide(self) -> list[Decided]:
         decided, slots = self._verdicts.advance(self._names), self._editor.forest.slots
@@ -192,6 +195,9 @@ class Engine:
             self._slots[session], self._names[slot] = slot, session
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
+        if added := self._editor.added():
+            self._clock.start(self._editor.serial, now)
+        self.counters["nodes"] += added
         changes, sends = self._editor.flush(), []
         for link, source in self._sources.items():
             if source.heard_at is None:

@@ -14,7 +14,6 @@ import numpy as np
 
 from enbanc.coordinator.engine.odds import DRAFTER_SURPRISE, GUESSES, firms_surprise, set_odds
 from enbanc.coordinator.engine.trees import Editor, Trees, edit, spare_nodes, sprout
-from enbanc.coordinator.engine.tuning import T
 from enbanc.coordinator.engine.verdicts import Verdicts, verdict_at
 from enbanc.decoding.arrays import I64, Batch, Lists
 from enbanc.decoding.blend import Blend, Sweep, tally
@@ -28,13 +27,18 @@ from enbanc.wire.work import DROP
 MAX_AHEAD = 128
 """How many tokens a session may run ahead of its last decided one."""
 
+KEEP = 0.2
+"""A node is withdrawn when it falls below this fraction of the bar."""
+REWEIGH = 0.7
+"""A node is weighed again when the missing weight has shrunk to this fraction. It starts at 1."""
+
 _THREADS = min(4, os.cpu_count() or 1)
 _THREAD_SHARE = 48
 _pool = ThreadPoolExecutor(_THREADS, "draft")
 
 
 @kernel
-def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, quorum: float) -> None:
+def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) -> None:
     """Bring a node's chances up to date with the lists that have come."""
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
     if verdict_at(trees, blend, sweep, entries, number) >= 0:
@@ -45,7 +49,7 @@ def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, 
     if mark["heard"] < len(cells):
         mark["news"] = 0
     missing = max(1 - mark["weight"] / blend.units.sum(), 0.005)
-    if missing <= min(1 - quorum, mark["missing"] * 0.7 if mark["missing"] < 1 else 1.0):
+    if missing <= mark["missing"] * REWEIGH:
         plan = trees.plans[node["slot"]]
         count, _, _ = tally(blend, entries, cells, plan["mode"], mix(plan["key"], node["size"]), plan["heat"])
         set_odds(mark, blend.tokens, blend.scores, count, missing, firms_surprise(missing))
@@ -75,7 +79,7 @@ def _wants_draft(mark: np.void, plan: np.void, size: int) -> bool:
 
 
 @kernel
-def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, quorum: float, keep: float) -> I64:
+def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64) -> I64:
     """Walk every tree from its root, pruning and branching. Returns the nodes for the drafter."""
     nodes, marks = trees.nodes, trees.marks
     tips, count = np.empty(len(nodes), np.int64), 0
@@ -88,7 +92,7 @@ def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, quorum: floa
         while number != NONE:
             node, mark = nodes[number], marks[number]
             if mark["news"]:
-                _weigh(trees, blend, sweep, entries, number, quorum)
+                _weigh(trees, blend, sweep, entries, number)
             child, wanted = node["child"], 0
             for rank in range(GUESSES):
                 wanted += mark["likely"] * mark["chances"][rank] >= plan["bar"]
@@ -100,7 +104,7 @@ def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, quorum: floa
                 marks[child]["likely"] = likely
                 marks[child]["run"] = mark["run"] + 1 if mark["missing"] == 1 else 0
                 wanted -= likely >= plan["bar"]
-                if likely < plan["bar"] * keep:
+                if likely < plan["bar"] * KEEP:
                     edit(trees, DROP, child, 0, 0)
                 child = sibling
             if node["size"] + 1 < limit:
@@ -122,13 +126,15 @@ def _extend(trees: Trees, blend: Blend, tips: I64, lists: Lists) -> I64:
     for index in range(len(tips)):
         node, mark = trees.nodes[tips[index]], trees.marks[tips[index]]
         plan, size = trees.plans[node["slot"]], lists.ends[index + 1] - lists.ends[index]
+        if size == 0:
+            continue  # a slow drafter has no guess yet
         key = mix(plan["key"], node["size"])
         for at in range(size):
             entry = lists.entries[lists.ends[index] + at]
             blend.tokens[at] = entry_token(entry)
             blend.scores[at] = entry_mass(entry) * boost(key, entry_token(entry), plan["heat"])
         set_odds(mark, blend.tokens, blend.scores, size, 1.0, DRAFTER_SURPRISE)
-        mark["guess"] = max(mark["guesses"][0], 0)
+        mark["guess"] = mark["guesses"][0]
         _branch(trees, tips[index])
         child = node["child"]
         while child != NONE:
@@ -152,7 +158,7 @@ def _score(drafter: Model, batch: Batch) -> list[Lists]:
 def tend(editor: Editor, verdicts: Verdicts, drafter: Model | None) -> int:
     """Fit every tree to its session's bar. Returns how many positions the drafter scored."""
     trees = editor.trees(64 + 2 * len(editor.plans))
-    tips = _survey(trees, verdicts.blend, verdicts.sweep, verdicts.entries, T.quorum, T.keep)
+    tips = _survey(trees, verdicts.blend, verdicts.sweep, verdicts.entries)
     scored = 0
     while drafter and len(tips):
         batch, plans = editor.forest.batch(tips), editor.plans[editor.forest.nodes["slot"][tips]]

@@ -42,6 +42,7 @@ PLAN = np.dtype(
         ("key", np.int64),
         ("heat", np.int64),
         ("prompt", np.int64),
+        ("user", np.int64),
         ("started", np.float64),
         ("longest_run", np.int64),  # of the drafter's guesses
         ("draft_limit", np.int64),  # the length of text that the drafter can reach
@@ -129,10 +130,9 @@ class Editor:
         """Of the work that is being put together."""
         return int(self._cursor[0]["serial"])
 
-    @property
     def added(self) -> int:
-        """How many nodes it adds."""
-        return int(self._cursor[0]["taken"])
+        """How many nodes it adds, and does not drop again."""
+        return int(np.count_nonzero(self.forest.nodes["size"][self._free[: self._cursor[0]["taken"]]]))
 
     def set_time(self, now: float) -> None:
         self._cursor["now"] = now

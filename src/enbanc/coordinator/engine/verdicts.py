@@ -145,6 +145,11 @@ class Verdicts:
             for slot, index, start, end in runs
         ]
 
+    def following_up(self) -> bool:
+        """Whether any root is in a follow-up, and so may be waiting for its turn to ask for more."""
+        forest = self._editor.forest
+        return bool((forest.nodes["level"][forest.slots["root"][forest.slots["size"] > 0]] > 1).any())
+
     def withheld(self) -> list[tuple[int, int]]:
         """The slots whose root even full lists did not prove, each with the firm that held back most."""
         editor, slots = self._editor, self._editor.forest.slots

@@ -1,0 +1,40 @@
+"""When the next batch goes out.
+
+A batch waits until most of the weight has answered the last one. That keeps the firms' passes in
+step, makes them few and full, and lets each draft start from a well-informed guess.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from enbanc.coordinator.engine.answers import Source
+
+QUORUM = 0.72
+"""The share of the weight that a batch waits for."""
+HEAD_START = 0.45
+"""The share at which drafting begins, so that little is left to draft at the quorum."""
+PATIENCE = 1.4
+"""Once half of the firms have answered, the rest get until this multiple of the time that took."""
+LONGEST_S = 0.5
+
+
+class Clock:
+    def __init__(self, units: list[int]) -> None:
+        self._shares = (np.array(units) / sum(units)).tolist()
+        self._awaited = 0
+        self._sent_at = self.deadline = -np.inf
+
+    def start(self, serial: int, now: float) -> None:
+        """Wait for the answers to the work of that serial."""
+        self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
+
+    def read(self, sources: Iterable[Source], now: float) -> tuple[bool, bool]:
+        """Whether it is time to draft, and whether it is time to send."""
+        heard = {source.firm for source in sources if source.serial >= self._awaited}
+        if 2 * len(heard) >= len(self._shares):
+            self.deadline = min(self.deadline, self._sent_at + PATIENCE * (now - self._sent_at))
+        share = sum(self._shares[firm] for firm in heard)
+        if share >= QUORUM:
+            self.deadline = -np.inf
+        return share >= HEAD_START or now >= self.deadline, now >= self.deadline
