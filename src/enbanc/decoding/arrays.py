@@ -48,4 +48,4 @@ class Lists(NamedTuple):
     entries: I64
     """Each is `token << 16 | code`."""
     cutoffs: F64
-    """For each list, a bound on the score of every token left out. Without a reach, it is the best of them."""
+    """For each list, a bound on the score of every token left out. Without a reach, their best score."""

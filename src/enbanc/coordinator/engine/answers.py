@@ -87,7 +87,7 @@ def _classify(
             kinds[index] = _WITHHELD
         elif cell["count"] >= 0:
             old, new = entries[cell["start"] :][: cell["count"]], listed[ends[index] : ends[index + 1]]
-            if len(old) == count:
+            if len(old) == count and cell["level"] == level:
                 agrees = (old == new).all() and cell["cutoff"] == cutoff
             else:
                 key, heat = mix(slot["key"], node["size"]), slot["heat"]
@@ -106,9 +106,8 @@ def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, unit
             continue
         mark["heard"] += cell["count"] < 0
         mark["weight"] += units * (cell["count"] < 0)
-        mark["news"] |= scores.levels[index] > cell["level"] or ends[index + 1] - ends[index] > cell["count"]
-        cell["level"] = max(cell["level"], scores.levels[index])
-        if ends[index + 1] - ends[index] > cell["count"]:
+        if (ends[index + 1] - ends[index], scores.levels[index]) > (cell["count"], cell["level"]):
+            mark["news"], cell["level"] = 1, scores.levels[index]
             cell["start"], cell["count"] = start + ends[index], ends[index + 1] - ends[index]
             cell["cutoff"], cell["server"] = scores.lists.cutoffs[index], server
 

@@ -68,4 +68,4 @@ class Budget:
         length = slots["room"] - plans["prompt"]
         speeds = length / (spent + left)
         allowed = length / np.quantile(speeds, 0.4) - spent
-        return np.clip(left / np.maximum(allowed, 1e-9), 0.5, 1.7)
+        return np.asarray(np.clip(left / np.maximum(allowed, 1e-9), 0.5, 1.7))
