@@ -9,7 +9,7 @@ scrape_configs:
   - job_name: enbanc
     scheme: https
     tls_config:
-      server_name: enbanc.example.org
+      server_name: drafting.example.org
     authorization:
       # The key of a user who drafts nothing: enbanc users add prometheus --firm operator
       credentials_file: enbanc.key

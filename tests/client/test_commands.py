@@ -10,6 +10,7 @@ from pathlib import Path
 
 import docx
 
+from enbanc.client import Client
 from enbanc.lab.cluster import Cluster
 from tests.gateway.rig import Rig
 
@@ -22,13 +23,13 @@ def run(cluster: Cluster, *arguments: object, stdin: bytes = b"") -> subprocess.
     return subprocess.run(command, input=stdin, capture_output=True, check=False)
 
 
-def test_an_argument_a_windows_file_and_stdin_give_the_reference(
+def test_an_argument_a_windows_file_and_stdin_give_the_same_text(
     shared_cluster: Cluster, tmp_path: Path
 ) -> None:
     saved = f"{PROMPT} \n".replace("\n", "\r\n").encode("utf-8-sig")
     (tmp_path / "prompt.txt").write_bytes(saved)
-    request = json.dumps({"prompt": PROMPT, "seed": 7, "max_tokens": 30}).encode()
-    expected = json.loads(run(shared_cluster, "reference", "--requests", "-", stdin=request).stdout)["text"]
+    client = Client(shared_cluster.url, shared_cluster.manifest.user_key)
+    expected = client.generate(PROMPT, seed=7, max_tokens=30).text
     generate = "generate", "--seed", 7, "--max-tokens", 30
     for source in ([PROMPT, "--docx", tmp_path / "out.docx"], ["--file", tmp_path / "prompt.txt"], []):
         result = run(shared_cluster, *generate, *source, stdin=saved)

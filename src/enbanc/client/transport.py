@@ -131,7 +131,7 @@ def _host(url: str) -> str:
         parts = urlsplit(url)
         if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:
             return parts.hostname
-    raise ClientError(f"{url!r} is not an address like https://enbanc.example.org")
+    raise ClientError(f"{url!r} is not an address like https://drafting.example.org")
 
 
 def _trusting(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:

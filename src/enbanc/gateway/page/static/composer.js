@@ -16,7 +16,7 @@ export class Composer {
   constructor(api, me, onStarted) {
     byId("disclosure-text").textContent = disclosure(me);
     for (const [name, words] of LENGTHS) {
-      const tokens = Math.min(words * TOKENS_A_WORD, me.limits.output_tokens);
+      const tokens = Math.min(Math.round(words * TOKENS_A_WORD), me.limits.output_tokens);
       const label = `${name}, about ${number(tokens / TOKENS_A_WORD)} words`;
       this.#fields.max_tokens.add(new Option(label, tokens, name === "Standard"));
     }

@@ -59,3 +59,5 @@ export async function signIn({ admin }) {
 }
 
 addEventListener("submit", (event) => event.preventDefault());
+// Going back after signing out must not revive a page that still holds the key in its memory.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
