@@ -12,7 +12,7 @@ so that the network and the stalls set the limit and our code does not.
 
 ## What we tried
 
-Slowest 1% in tokens/s. The first three rows are not comparable with each other beyond about a token a second,
+Slowest 1% in tokens/s. The rows are not comparable with each other beyond about a token a second,
 since machines and windows differ.
 
 | Version | K = 32 | 64 | 320 | Bytes a token at K = 32 | How measured |
