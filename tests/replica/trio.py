@@ -109,6 +109,7 @@ class Trio:
 
     def snapshot(self, index: int) -> None:
         """Copies the node's disk as a power cut would leave it."""
+        shutil.rmtree(self.root / f"old {index}", ignore_errors=True)
         self.signal(index, signal.SIGSTOP)
         shutil.copytree(self.folder(index), self.root / f"old {index}", ignore=shutil.ignore_patterns("etcd"))
         self.signal(index, signal.SIGCONT)

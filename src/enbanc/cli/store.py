@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -15,7 +16,7 @@ from enbanc import log
 from enbanc.cli.node import configured, serve
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.node import run
-from enbanc.replica.status import survey
+from enbanc.replica.status import Status, survey
 from enbanc.store import StoreError, backups
 from enbanc.store.postgres.servers import parse_address
 
@@ -23,6 +24,7 @@ app = typer.Typer(
     no_args_is_help=True, help="Run a node of the replicated store; back up, restore or move a store."
 )
 
+_RENEW_DAYS = 14
 _Address = Annotated[str, typer.Option("--store", envvar="ENBANC_STORE", help="The store's address.")]
 
 
@@ -46,15 +48,20 @@ def node(config: StoreConfig) -> None:
 
 @app.command()
 def status(store: _Address) -> None:
-    """Show each store node's role. Exits with 1 unless there are a primary and two standbys."""
+    """Show each store node. Exits with 1 unless all three are in service and their certificates will last."""
     with _reporting():
         nodes, identity = parse_address(store)
         statuses = asyncio.run(survey(nodes, identity))
-    newest = max((each.position.lsn for each in statuses if each), default=0)
+    heard = [each for each in statuses if each]
+    newest = max((each.position.lsn for each in heard), default=0)
     for address, each in zip(nodes, statuses, strict=True):
-        lag = f", {newest - each.position.lsn:,} bytes behind" if each and each.role == "standby" else ""
-        typer.echo(f"{address}  {each.role if each else 'no answer'}{lag}")
-    if sorted(each.role for each in statuses if each) != ["primary", "standby", "standby"]:
+        if each is None:
+            typer.echo(f"{address}  no answer")
+            continue
+        lag = f", {newest - each.position.lsn:,} bytes behind" if each.role == "standby" else ""
+        typer.echo(f"{address}  {each.role}{lag}; certificate good for {_days_left(each):.0f} days")
+    in_service = sorted(each.role for each in heard) == ["primary", "standby", "standby"]
+    if not in_service or min(map(_days_left, heard)) < _RENEW_DAYS:
         raise typer.Exit(1)
 
 
@@ -122,3 +129,7 @@ def _counting() -> Iterator[backups.Progress]:
 
 def _when(moment: float) -> str:
     return datetime.fromtimestamp(moment).astimezone().isoformat(" ", "seconds")
+
+
+def _days_left(node: Status) -> float:
+    return (node.expires_at - time.time()) / 86400

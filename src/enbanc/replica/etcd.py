@@ -85,7 +85,9 @@ class Etcd:
             }
         settings["client_crl_file"] = settings["peer_crl_file"] = str(disk.identity / "crl.pem")
         flags = (f"--{key.replace('_', '-')}={value}" for key, value in settings.items())
-        return programs.start(programs.etcd, *flags, env={"GOMAXPROCS": "2"})
+        # A peer is known by its certificate, from whichever of its addresses it happens to dial.
+        env = {"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true", "GOMAXPROCS": "2"}
+        return programs.start(programs.etcd, *flags, env=env)
 
     async def read(self) -> Record:
         """The present term, confirmed by a majority."""

@@ -94,11 +94,14 @@ class Member:
             try:
                 await self._act(await self._etcd.read())
                 excused_at = time.monotonic()
-            except EtcdError:
+            except EtcdError as error:
                 if len(self._peers.current()) < NODES - 1:
                     excused_at = time.monotonic()
                 if time.monotonic() - excused_at > _ESTRANGED_S:
-                    raise Estranged from None
+                    raise Estranged(
+                        f"etcd has no majority although both other nodes answer ({error}); "
+                        "check that all five ports of each node are open to the others"
+                    ) from None
             await asyncio.sleep(POLL_S)
 
     async def _act(self, record: Record) -> None:

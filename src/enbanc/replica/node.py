@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import functools
 import secrets
 import socket
 from collections.abc import Callable
@@ -39,7 +40,8 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
             others = {index: node for index, node in enumerate(config.nodes) if index != config.index}
             peers = Peers(client, others, config.failover_after_s)
             node = Node(config, bind, Disk(folder), Etcd(config, bind, client), peers)
-            await stack.enter_async_context(publishing(node.status, bind, port + Port.STATUS, identity))
+            status = functools.partial(node.status, credentials.identity.expires_at)
+            await stack.enter_async_context(publishing(status, bind, port + Port.STATUS, identity))
         except BlockingIOError:
             raise StoreError(f"another store node is using {folder}") from None
         except OSError as error:
@@ -61,8 +63,9 @@ class Node:
         self._seat = Status(name=config.name)
         self._serving: Callable[[], Status] | None = None
 
-    def status(self) -> Status:
-        return replace(self._serving(), founders=self._seat.founders) if self._serving else self._seat
+    def status(self, expires_at: float) -> Status:
+        status = self._serving() if self._serving else self._seat
+        return replace(status, founders=self._seat.founders, expires_at=expires_at)
 
     async def run(self, credentials: Credentials) -> None:
         """Whatever goes wrong with etcd, the cure is to start afresh."""
@@ -73,7 +76,7 @@ class Node:
                     self._disk.prepare(credentials.folder)
                     await self._serve(await self._join(), credentials)
                 except* (Estranged, ProgramFailed, OSError) as failure:
-                    log.warning("starting afresh", reason=repr(failure.exceptions[0]))
+                    log.warning("starting afresh", reason=_first_cause(failure))
                 finally:
                     self._seat, self._serving = Status(name=self._config.name), None
                     await self._disk.shut_down()
@@ -122,3 +125,7 @@ class Node:
         while True:
             self._disk.programs.reap()
             await asyncio.sleep(POLL_S / 2)
+
+
+def _first_cause(error: BaseException) -> str:
+    return _first_cause(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else str(error)

@@ -61,8 +61,8 @@ def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Pro
         "tags": {"nofailover": True},
         "watchdog": {"mode": "off"},
         "restapi": {
-            "listen": endpoint(config.node, Port.PATRONI, "127.0.0.1"),
-            "connect_address": endpoint(config.node, Port.PATRONI, "127.0.0.1"),
+            "listen": endpoint(config.node, Port.PATRONI, bind),
+            "connect_address": endpoint(config.node, Port.PATRONI),
             "cafile": authority,
             "certfile": certificate,
             "keyfile": key,

@@ -34,6 +34,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     suspects: str = ""
     """The term whose primary it has stopped hearing from."""
     vote: Vote | None = None
+    expires_at: float = 0.0
+    """When the certificate that it started with runs out."""
 
 
 def https(identity: Path, timeout_s: float) -> aiohttp.ClientSession:
