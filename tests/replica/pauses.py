@@ -50,8 +50,11 @@ async def measure(trio: Trio, runs: int) -> None:
             )
 
 
-def main(runs: int = 3, folder: Path | None = None) -> None:
-    with tempfile.TemporaryDirectory() as scratch, Trio(folder or Path(scratch)) as trio:
+def main(runs: int = 3, failover_after_s: float = 1.5, folder: Path | None = None) -> None:
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        Trio(folder or Path(scratch), failover_after_s=failover_after_s) as trio,
+    ):
         asyncio.run(measure(trio, runs))
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from enbanc.store import StoreError, open_store
+from enbanc.store import StoreError, Unavailable, open_store
 from tests.store.samples import ROSTER, accepts, append, create, tokens
 
 WRITER = """
@@ -78,6 +78,27 @@ async def test_appends_outlive_the_executor_process(tmp_path: Path) -> None:
             child.kill()
         assert await accepts(store, append(session, 0, [7]))
         assert await tokens(store, session) == [7]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
+async def test_a_full_disk_pauses_appends_and_refuses_new_sessions(tmp_path: Path) -> None:
+    others = set(psutil.Process().children())
+    async with await open_store(tmp_path / "store.db") as store:
+        await store.rosters.add(ROSTER)
+        session = await create(store)
+        [writer] = (
+            child for child in set(psutil.Process().children()) - others if "write" in child.cmdline()
+        )
+        room = writer.rlimit(psutil.RLIMIT_FSIZE)
+        writer.rlimit(psutil.RLIMIT_FSIZE, ((tmp_path / "store.db-wal").stat().st_size, room[1]))
+        with pytest.raises(Unavailable):
+            await create(store)
+        appending = asyncio.create_task(accepts(store, append(session, 0, [7])))
+        assert not (await asyncio.wait([appending], timeout=0.5))[0]
+        assert await tokens(store, session) == []
+        writer.rlimit(psutil.RLIMIT_FSIZE, room)
+        assert await appending
+        assert [each.count for each in await store.sessions.history("ann")] == [1]
 
 
 async def test_one_bad_write_does_not_spoil_its_group(tmp_path: Path) -> None:

@@ -60,7 +60,7 @@ class Disk:
         script = f"""#!/bin/sh
             [ "$1" = --help ] && exec {rewind} --help
             touch {marker} && sync {marker} "$(dirname {marker})" || exit
-            {rewind} "$@" && exec rm {marker}
+            {rewind} "$@" && rm {marker} && exec sync "$(dirname {marker})"
             touch {failed}; exit 1
         """
         self.write(self.careful_rewind.name, script).chmod(0o700)

@@ -32,7 +32,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
     host, port = address.split(config.node)
     async with contextlib.AsyncExitStack() as stack:
         credentials = Credentials(identity, Role.STORE)
-        client = await stack.enter_async_context(https(identity, config.failover_after_s / 2))
+        client = await stack.enter_async_context(https(identity, 2 * config.failover_after_s))
         try:
             bind = config.bind or str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0])
             folder.mkdir(parents=True, exist_ok=True)
