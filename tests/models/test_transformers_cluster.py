@@ -1,5 +1,8 @@
+import re
+
 import pytest
 
+from enbanc.lab.cluster import fetch
 from enbanc.lab.conditions import Conditions, Firm
 from tests.models.tiny import save_tiny
 from tests.promises.witness import Witness, request, until
@@ -27,3 +30,5 @@ async def test_a_cluster_of_networks_equals_the_reference_also_through_a_lost_ca
         cluster.kill("firm-01/0")
         await user.finish()
         await user.assert_right(transcripts)
+    metrics = fetch(f"{cluster.url}/metrics", cluster.manifest.admin_key).decode()
+    assert re.search(r"^enbanc_engine_accepted_total\S* [1-9]", metrics, re.MULTILINE)
