@@ -34,6 +34,7 @@ def standins(
     openings = [document[:_PROMPT_TOKENS] for document in documents if len(document) > _PROMPT_TOKENS]
     found = survey(models, drafter, openings[:prompts], tokens, temperature)
     print(f"models in {built.firms[0].parent}")
+    print(f"drafter in {built.drafter}")
     print(f"total variation from a firm to the blend: {found.disagreement:.3f}")
     print(f"first draft token accepted: {found.acceptance:.1%}")
     print(f"repeated 8-grams: {found.repeats:.1%}")
