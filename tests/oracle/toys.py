@@ -1,5 +1,6 @@
 """Small made-up models, with the shapes of distribution that break careless code."""
 
+import functools
 import zlib
 from collections.abc import Callable, Sequence
 
@@ -45,14 +46,18 @@ def constant(name: str, row: Sequence[float]) -> Toy:
 
 def chaotic(name: str, size: int, shape: str, *, banned_mass: bool = False) -> Toy:
     """A change to any token of the prefix gives an unrelated row."""
+    return Toy(
+        name,
+        size,
+        lambda prefix: _row(name, size, shape, banned_mass, prefix.astype(np.int32).tobytes()).copy(),
+    )
 
-    def row(prefix: I32) -> F32:
-        random = np.random.default_rng(zlib.crc32(name.encode() + prefix.astype(np.int32).tobytes()))
-        odds = SHAPES[shape](random, size - len(BANNED))
-        odds = np.concatenate((np.full(len(BANNED), odds.max() * banned_mass), odds))
-        return (odds / odds.sum()).astype(np.float32)
 
-    return Toy(name, size, row)
+@functools.lru_cache(1 << 15)
+def _row(name: str, size: int, shape: str, banned_mass: bool, prefix: bytes) -> F32:
+    odds = SHAPES[shape](np.random.default_rng(zlib.crc32(name.encode() + prefix)), size - len(BANNED))
+    odds = np.concatenate((np.full(len(BANNED), odds.max() * banned_mass), odds))
+    return (odds / odds.sum()).astype(np.float32)
 
 
 def roster_of(models: Sequence[Model], weights: Sequence[float]) -> Roster:

@@ -84,7 +84,7 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
 
     def renewing(payload: bytes) -> Any:
         (head, scores), (editor,) = decode(payload), tables
-        digests = np.take(editor.forest.nodes["digest"], scores.nodes, mode="clip") & DIGEST_MASK
+        digests = np.append(editor.forest.nodes["digest"], 0).take(scores.nodes, mode="clip") & DIGEST_MASK
         return head._replace(serial=editor.serial - 1), scores._replace(digests=digests)
 
     patch(answers.Answers, "take", taking)
