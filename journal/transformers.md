@@ -66,3 +66,12 @@ with the gateway. The fingerprint stays strict, and the example copies the file.
 **A drafter runs on the coordinator's loop.** At the reading speeds above, one long prompt would have blocked it for longer
 than the 4 s after which a link is dropped. A guess can never change the text, so a slow drafter now runs in a thread and
 a late guess is skipped (90eb6d3). This came from the figures, before it happened in a run.
+
+## The trial
+
+At 365640a, three fine-tunes from `examples/fine_tune.py` served a local cluster, with the base model drafting. Five sessions
+(one alone, then four at once; all three reconstructions; one prompt of 4,500 characters) equalled `enbanc reference` token
+for token, and none paused. The firms accepted 88 of 114 drafted tokens. The lone session wrote 60 tokens in 6.7 s, on a
+machine with more runnable processes than cores. The earlier run, whose drafter was refused, took 5.3 s. Those two are not a
+fair pair, but a drafter as large as the firms' models has nothing to gain on loopback. Before a pass's reading was limited
+to 256 tokens for networks, the long prompt made all four sessions report a pause.
