@@ -40,20 +40,37 @@ as the coordinator's.
 ## Measurements and wrong guesses
 
 A gateway process alone, fed by a scripted coordinator at 24,000 tokens/s for 6 s, on a shared
-machine, one run each:
+machine, one run each, from `b67641d` on:
 
 | Streams x tokens a commit x bursts a second | CPU | Feed to client, p50 / p99 |
 | --- | --- | --- |
 | 400 x 6 x 10 | 18% | 14 / 26 ms |
 | 3,000 x 2 x 4 | 87% | 131 / 246 ms |
-| The same, collecting garbage every 50,000 allocations | 63% | 92 / 181 ms |
+| The same, collecting garbage every 50,000 allocations (`6677318`) | 63% | 92 / 181 ms |
 
 - We expected the socket writes to dominate at 3,000. The profile put more time in `Event.set` and in
   decoding the feed's message, which do next to nothing but allocate: it was the garbage collector,
   started every 700 allocations. With the threshold raised, the write is the largest item.
 - We assumed that aiohttp's flow control would catch a client that reads nothing. The test for it
-  never saw the stream end: the kernel grew the send buffer and took all 30,000 tokens. A stream's
-  socket now has a fixed 32 KiB buffer.
+  never saw the stream end: the kernel grew the send buffer and took all 30,000 tokens. Our first
+  fix (`fde2f1f`) pinned `SO_SNDBUF` at 32 KiB, and was wrong too. Timing the routes later, a 1.3 MB
+  provenance answer took 21 ms once and 950 ms the next time. We blamed the busy machine, then the
+  code that builds the answer, where a rewrite gained nothing (29 ms against 27 for 24 firms). The
+  real cause: the connection had carried a stream in between and kept the small buffer. With
+  `TCP_NOTSENT_LOWAT`, which bounds only what is not yet sent, the same request took 15 ms.
 - Creating a session took 6 ms at the median, and 1.1 to 1.6 ms of the gateway's CPU together with
   opening its stream. That was cheap enough to look every key up in the store on every request, so
   there is no key cache and a revoked key fails at once.
+
+## Clients that cannot resume
+
+The OpenAI-compatible routes render the same events differently, and cost the same: 400 streams at
+24,000 tokens/s took 19-20% of a core there and 18-20% on the native route, in two alternating runs.
+aiperf 0.13 with 50 streams finished 195 chat requests with no error while one of two coordinators
+was killed, and 209 completions with no fault injected.
+
+What differs is who may be sent away. A native reader resumes anywhere, so a gateway that is draining
+ends its stream at once. A compatible one is kept to its end. Reading the code against the fault
+table showed one more case (`29fb5e5`): a gateway cut off from both the store and the coordinators
+would have gone on sending heartbeats, so its clients would never have tried another. It now ends
+native streams after about a second of that.

@@ -12,8 +12,8 @@ from enbanc.gateway.events import Event
 
 HEARTBEAT = b": waiting\n\n"
 _NEVER_BLOCKS = 8192
-_SEND_BUFFER = 32768
-"""Left alone, the kernel grows it to megabytes for a client that does not read."""
+_MOST_UNSENT = 32768
+"""Bytes in the kernel. Left alone, it takes megabytes for a client that does not read."""
 _HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
 
 
@@ -29,7 +29,7 @@ async def send(
     transport = request.transport
     if transport is None or transport.is_closing():
         return response
-    transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER)
+    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MOST_UNSENT)
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
         try:
