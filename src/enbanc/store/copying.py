@@ -70,7 +70,7 @@ async def copy_sessions(source: Database, target: Database, progress: Callable[[
         await target.write(
             """UPDATE live SET epoch = batch.epoch + 1, count = batch.count, dropped = batch.dropped,
                                sealed = batch.sealed, tail = batch.tail
-               FROM {batch} WHERE live.id = batch.id""",
+               FROM {batch} WHERE live.id {is_batch_id}""",
             batch=Batch(
                 f"id TEXT, {_MOVING}, sealed INTEGER, tail {{blob}}",
                 [(row[0], *row[len(fixed) : -1]) for row in rows],

@@ -77,7 +77,7 @@ class Ledger:
         """Hands sessions to another coordinator, or to nobody, on the same condition as `claim`."""
         await self._database.write(
             """UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {batch}
-               WHERE live.id = batch.id AND live.epoch = batch.epoch""",
+               WHERE live.id {is_batch_id} AND live.epoch = batch.epoch""",
             owner,
             batch=Batch("id TEXT, epoch INTEGER", [(lease.session, lease.epoch) for lease in leases]),
         )
@@ -120,7 +120,7 @@ _APPEND = """
     UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {blob}),
                     dropped = live.dropped + batch.dropped,
                     finish_reason = batch.finish_reason, failure = batch.failure, words = batch.words
-    FROM {batch} WHERE live.id = batch.id AND live.epoch = batch.epoch AND live.count = batch.start
+    FROM {batch} WHERE live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start
     RETURNING live.id
 """
 

@@ -24,7 +24,7 @@ _OUTPUT = """
     CROSS JOIN sessions AS s CROSS JOIN pages
     WHERE s.id = batch.id AND pages.session = s.number AND pages.stop > $1
     UNION ALL
-    SELECT live.id, live.sealed, live.tail FROM {batch} CROSS JOIN live WHERE live.id = batch.id
+    SELECT live.id, live.sealed, live.tail FROM {batch} CROSS JOIN live WHERE live.id {is_batch_id}
     ORDER BY 2
 """
 

@@ -20,6 +20,7 @@ _DIALECT = {
     "blob": "BLOB",
     "no_bytes": "x''",
     "serial": "INTEGER PRIMARY KEY AUTOINCREMENT",
+    "is_batch_id": "= batch.id",
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
 }
