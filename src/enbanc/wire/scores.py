@@ -33,7 +33,7 @@ class Head(NamedTuple):
     number: int
     """Counts this mirror's answers, so that a gap shows."""
     price: int = 0
-    """What one more node costs, in 1/65536 of a token: see coordinator/engine/budget.py."""
+    """The delay that one more node in a pass causes, summed over all sessions, in 1/65536 s."""
 
 
 class Columns(NamedTuple):

@@ -69,6 +69,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
     opens: list[Open]
     edits: bytes
+    in_step: bool = False
+    """Whether this coordinator asks to share its passes with the others, and to be waited for."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -10,7 +10,7 @@ from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, ADVANCE, Open, Work
+from enbanc.wire.work import ADD, Open, Work
 
 
 @kernel
@@ -33,8 +33,8 @@ class Mirror:
         self.forest = Forest()
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
 
-    def follow(self, work: Work) -> int:
-        """Make the coordinator's changes, which must be the next in order. Counts the decided tokens."""
+    def follow(self, work: Work) -> None:
+        """Make the coordinator's changes, which must be the next in order."""
         if work.serial != self._head.serial + 1:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
@@ -47,7 +47,6 @@ class Mirror:
         self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
         self._head = self._head._replace(serial=work.serial)
-        return int(np.count_nonzero(edits[:, 0] == ADVANCE))
 
     def handles(self) -> I64:
         slots = self.forest.slots

@@ -1,6 +1,7 @@
 """A firm's server: it dials every coordinator and merges their requests into passes."""
 
 import asyncio
+import contextlib
 import gc
 import itertools
 import sys
@@ -70,6 +71,10 @@ class Worker:
         while True:
             while sum(uplink.congested() for uplink in self._uplinks()):  # noqa: ASYNC110
                 await asyncio.sleep(0.002)
+            while wait_s := self.scorer.linger(time.monotonic()):
+                self.asked.clear()
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self.asked.wait(), wait_s)
             started = self._pacer.now()
             work = self.scorer.next_pass(time.monotonic())
             if work is None:

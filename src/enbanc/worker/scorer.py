@@ -9,12 +9,15 @@ from enbanc.models.flat import FlatModel
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
 from enbanc.wire.work import Open, Terms, Work
+from enbanc.worker.gathering import Gathering
+from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
-from enbanc.worker.price import Meter
 
 READ_S = 0.06
 """A pass reads prompts for about this long, or twice as long as it scores, so nobody waits much."""
+READ_PATIENCE = 100
+"""For each token that a session has yet to write, its prompt lets this many of later ones go first."""
 ORPHAN_PASSES = 2000
 """How long the cache of a session outlives its coordinator's connection."""
 
@@ -26,8 +29,9 @@ class Scorer:
         self._mirrors: dict[int, Mirror] = {}
         self._orphans: dict[tuple[Model, int], tuple[int, I32]] = {}
         self._over: list[tuple[Model, int]] = []
-        self._passes = 0
-        self._meter, self._decided = Meter(), 0
+        self._passes = self._scored = self._read = 0
+        self._gathering = Gathering()
+        self._meter = Meter()
         self._running: tuple[Pass, float] | None = None
 
     def attach(self, feed: int, model: Model) -> None:
@@ -46,10 +50,11 @@ class Scorer:
             raise ProtocolError("edits came before a snapshot")
         before = mirror.forest.slots["size"] > 0
         try:
-            self._decided += mirror.follow(work)
+            mirror.follow(work)
         except ProtocolError:
             self._orphan(feed)
             raise
+        self._gathering.note(feed, wait_for_it=work.in_step and len(mirror.handles()) > 0)
         slots = mirror.forest.slots[: len(before)]
         self._over += [
             (mirror.model, int(handle)) for handle in slots["handle"][before & (slots["size"] == 0)]
@@ -57,17 +62,20 @@ class Scorer:
         for opening in work.opens:
             self._inherit(mirror, opening)
 
+    def linger(self, now: float) -> float:
+        """How much longer to wait for other coordinators before the next pass."""
+        self._end_pass(now)
+        return self._gathering.linger(now, self._meter.usual_s)
+
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         token_s = self._meter.token_s
         most = min((model.read_tokens for model in self._models.values()), default=0)
         allowance = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        if self._running:
-            last, started = self._running
-            self._meter.record(last.tokens, started, now, self._decided)
-            allowance, self._running = max(allowance, 2 * last.scored), None
+        self._end_pass(now)
+        self._gathering.begin()
         work = Pass()
-        reading = self._read_prompts(work, allowance)
+        reading = self._read_prompts(work, max(allowance, 2 * self._scored))
         for feed, mirror in self._mirrors.items():
             chosen = mirror.claim()
             if len(chosen) or feed in reading:
@@ -79,13 +87,21 @@ class Scorer:
         work.forgets = self._expired()
         return work
 
+    def _end_pass(self, now: float) -> None:
+        if self._running:
+            last, started = self._running
+            self._meter.record(last.tokens, now - started)
+            self._scored, self._running = last.scored, None
+
     def _read_prompts(self, work: Pass, allowance: int) -> set[int]:
-        """Spend the allowance on the shortest prompts first. Returns the feeds that wait for it."""
+        """Spend the allowance on the prompts that are due first. Returns the feeds that wait for it."""
         waiting = []
         for feed, mirror in self._mirrors.items():
-            unread = mirror.unread()
-            waiting += [(int(unread[slot]), feed, int(slot)) for slot in np.flatnonzero(unread)]
-        for unread_size, feed, slot in sorted(waiting):
+            unread, due = mirror.unread(), mirror.forest.slots["due"]
+            waiting += [
+                (due[slot], feed, slot, int(unread[slot])) for slot in np.flatnonzero(unread).tolist()
+            ]
+        for _, feed, slot, unread_size in sorted(waiting):
             size = min(unread_size, allowance - work.read)
             if size == 0:
                 break
@@ -97,14 +113,15 @@ class Scorer:
                 work.reads.append(
                     (mirror.model, int(row["handle"]), mirror.forest.trunk(slot)[: row["read"]])
                 )
-        return {feed for _, feed, _ in waiting}
+        self._read += work.read
+        return {feed for _, feed, *_ in waiting}
 
     def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
         forest = mirror.forest
         batch = forest.batch(chosen)
         nodes = forest.nodes[chosen]
         batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
-        head = mirror.next_head(self._meter.price)
+        head = mirror.next_head(self._meter.token_s * sum(len(m.handles()) for m in self._mirrors.values()))
         return Share(
             feed, mirror.model, head, chosen, nodes["digest"], nodes["level"].astype(np.int64), batch
         )
@@ -125,6 +142,7 @@ class Scorer:
         trunk, cached = mirror.forest.trunk(opening.slot)[:-1], max(known, key=len)
         size = min(len(trunk), len(cached))
         row["read"] = np.argmin(np.append(trunk[:size] == cached[:size], False))
+        row["due"] = self._read + row["size"] - row["read"] + READ_PATIENCE * (row["room"] - row["size"])
 
     def _expired(self) -> list[tuple[Model, int]]:
         """The caches that no session needs any more."""

@@ -1,8 +1,9 @@
 """Sets each session's bar: how likely a draft must be to be worth the firms' time.
 
-One more node makes a pass longer for everybody. If the firms write X tokens a second and a node
-takes them b seconds, it costs X * b tokens, and it gains as many as its probability. So the firms
-quote X * b as their price, and that is the bar of an average session. A session that is set to
+One more node makes a pass longer for everybody. Each firm quotes that delay, summed over all the
+sessions that it serves. At the usual speed of a session the delay is worth some fraction of a token,
+and the node gains as many tokens as its probability, so that fraction is the bar of an average session.
+A session that is set to
 finish slower than the others gets a lower bar, hence a wider and deeper tree.
 """
 
@@ -21,8 +22,9 @@ FAIR_SHARE = 0.16
 """A user who holds more than this share of the sessions gets smaller trees."""
 MAX_NODES = 512
 """In one session's tree."""
-_PRICE_FLOOR = 1e-4
-"""For each session: the coordinator's own time, and a guide until the firms have measured theirs."""
+_OWN_NODE_S = 5e-6
+"""The coordinator's own time for a node, and the only guide until the firms have measured theirs."""
+_FIRST_RATE, _FIRST_WEIGHT_S = 20, 0.1
 _MEMORY_S = 2.0
 _ORDINARY_K = 32
 
@@ -31,11 +33,15 @@ class Budget:
     def __init__(self, window: int) -> None:
         self._window = window
         self._now: float | None = None
-        self._tokens = 0.0
+        self._tokens = self._ahead = 0.0
         self._session_seconds = 0.0
 
     def note(self, sessions: int, decided: int, now: float) -> None:
-        """Keep a fading average of how fast a session goes."""
+        """Keep a fading average of how fast a session goes.
+
+        Drafts count too, by their probability. Decided tokens alone stop when one firm falls behind,
+        and the price would then drop just when that firm needs less work.
+        """
         passed, self._now = min(now - (now if self._now is None else self._now), _MEMORY_S), now
         fading = math.exp(-passed / _MEMORY_S)
         self._tokens = self._tokens * fading + decided
@@ -45,8 +51,14 @@ class Budget:
         live = np.flatnonzero(slots["size"])
         if not len(live):
             return
-        price = max(sorted(prices)[len(prices) * 3 // 4] if prices else 0, len(live) * _PRICE_FLOOR)
-        shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now))
+        ahead = float(plans["ahead"][live].sum())
+        self._tokens, self._ahead = self._tokens + ahead - self._ahead, ahead
+        rate = (max(self._tokens, 0) + _FIRST_RATE * _FIRST_WEIGHT_S) / (
+            self._session_seconds + _FIRST_WEIGHT_S
+        )
+        quote = sorted(prices)[len(prices) * 3 // 4] if prices else 0
+        price = rate * max(quote, len(live) * _OWN_NODE_S)
+        shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
         _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
         shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
         bars = MARKUP * price * shares.mean() / shares
@@ -56,12 +68,12 @@ class Budget:
             1 - slots["audit"][live]
         )
 
-    def _haste(self, slots: Records, plans: Records, now: float) -> F64:
+    def _haste(self, slots: Records, plans: Records, now: float, rate: float) -> F64:
         """How much faster than usual each session must go from here to finish as fast as the others.
 
         Time is counted in tokens at the usual rate.
         """
-        spent = np.maximum(now - plans["started"], 0) * (self._tokens + 1) / (self._session_seconds + 1)
+        spent = np.maximum(now - plans["started"], 0) * rate
         spent += 2 * plans["ahead"].mean()  # the wait for the last firm, at the end
         left = np.maximum(slots["room"] - slots["size"] - plans["ahead"], 1)
         left += 2 * np.sqrt(left)  # and some bad luck on the way

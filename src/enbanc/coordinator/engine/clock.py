@@ -17,17 +17,27 @@ HEAD_START = 0.45
 PATIENCE = 1.4
 """Once half of the firms have answered, the rest get until this multiple of the time that took."""
 LONGEST_S = 0.5
+STALLING = (0.012, 0.045)
+"""Of the firms, the mean share a whole round behind at which to fall out of step, and back into step."""
+_FADING = 0.02
 
 
 class Clock:
     def __init__(self, units: list[int]) -> None:
         self._shares = (np.array(units) / sum(units)).tolist()
-        self._awaited = 0
+        self._awaited = self._previous = 0
+        self._late = 2 * STALLING[0]
+        self.in_step = True
+        """Whether coordinators share passes. Taking turns hides the round trip, but meets more stalls."""
         self._sent_at = self.deadline = -np.inf
 
-    def start(self, serial: int, now: float) -> None:
+    def start(self, sources: Iterable[Source], serial: int, now: float) -> None:
         """Wait for the answers to the work of that serial."""
-        self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
+        on_time = {source.firm for source in sources if source.serial >= self._previous}
+        self._late += _FADING * (1 - len(on_time) / len(self._shares) - self._late)
+        self.in_step = self._late > STALLING[not self.in_step]
+        self._previous, self._awaited = self._awaited, serial
+        self._sent_at, self.deadline = now, now + LONGEST_S
 
     def read(self, sources: Iterable[Source], now: float) -> tuple[bool, bool]:
         """Whether it is time to draft, and whether it is time to send."""

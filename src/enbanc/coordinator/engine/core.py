@@ -196,9 +196,9 @@ class Engine:
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         if added := self._editor.added():
-            self._clock.start(self._editor.serial, now)
+            self._clock.start(self._sources.values(), self._editor.serial, now)
         self.counters["nodes"] += added
-        changes, sends = self._editor.flush(), []
+        changes, sends = self._editor.flush(in_step=self._clock.in_step), []
         for link, source in self._sources.items():
             if source.heard_at is None:
                 source.heard_at = now

@@ -157,12 +157,12 @@ class Editor:
     def close(self, slot: int) -> None:
         edit(self.trees(), CLOSE, self.forest.slots[slot]["root"], 0, 0)
 
-    def flush(self) -> bytes | None:
+    def flush(self, *, in_step: bool) -> bytes | None:
         """The changes since the last flush, if there are any."""
         edits = self._journal[: self._cursor[0]["edits"]]
         if not (len(edits) or self._opens):
             return None
-        payload = self._work(self.serial, None, self._opens, edits)
+        payload = self._work(self.serial, None, self._opens, edits, in_step)
         self._opens = []
         self._cursor["serial"] += 1
         self._cursor["edits"] = self._cursor["taken"] = 0
@@ -179,11 +179,11 @@ class Editor:
         adds = np.full(len(drafts), ADD), nodes["parent"][drafts], drafts, nodes["token"][drafts]
         deep = np.flatnonzero((nodes["size"] > 0) & (nodes["level"] > 1))
         follow_ups = np.full(len(deep), DEEPEN), deep, nodes["level"][deep], 0 * deep
-        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T)
+        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T, False)
 
-    def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64) -> bytes:
+    def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64, in_step: bool) -> bytes:
         sizes = len(self.forest.nodes), len(self.forest.slots)
-        return Work(serial, mirror, *sizes, opens, varint.pack(edits)).encode()
+        return Work(serial, mirror, *sizes, opens, varint.pack(edits), in_step).encode()
 
     def _widen(self, nodes: int, slots: int) -> None:
         self._free = np.concatenate((self._free, np.arange(len(self.marks), nodes)))
