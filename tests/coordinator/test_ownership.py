@@ -89,3 +89,11 @@ def test_a_gateways_word_saves_the_wait_and_lapses_with_the_next_heartbeat() -> 
     assert "a" not in bench.rounds("bc", 1)
     bench.owners = dict.fromkeys(bench.owners, "a")
     assert bench.rounds("abc", 1) == {"a": 300}
+
+
+def test_a_note_from_the_end_of_a_stall_that_everyone_saw_moves_nothing() -> None:
+    bench = Bench()
+    bench.reach = {"a": CUT, "b": Reach([], ["firm"]), "c": Reach([], ["firm"])}
+    bench.rounds("bca", 1)
+    bench.reach = dict.fromkeys("abc", WELL)
+    assert bench.rounds("bca", SETTLE) == {"a": 300}

@@ -3,6 +3,7 @@
 import asyncio
 from pathlib import Path
 
+import structlog
 import typer
 
 from enbanc import log
@@ -30,6 +31,7 @@ def coordinator(config: CoordinatorConfig) -> None:
         drafter = load_drafter(Path(config.drafter)) if config.drafter else None
     except ModelError as error:
         raise ConfigError(f"drafter: {error}") from None
+    structlog.get_logger().info("loading kernels; the first start on a machine compiles them")
     warm()
     if drafter:
         probe(drafter)  # loads its kernels, which would otherwise hold up the first session

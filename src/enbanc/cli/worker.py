@@ -66,7 +66,8 @@ def check(folders: Annotated[list[Path], typer.Argument(help="Model folders.")])
         typer.echo(str(folder))
         with plainly(ModelError):
             for finding in check_model(folder):
-                typer.echo(f"  {'ok  ' if finding.passed else 'FAIL'}  {finding.name}: {finding.detail}")
+                words = ": ".join(filter(None, (finding.name, finding.detail)))
+                typer.echo(f"  {'ok  ' if finding.passed else 'FAIL'}  {words}")
                 passed &= finding.passed
     raise typer.Exit(0 if passed else 1)
 

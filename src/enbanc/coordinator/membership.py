@@ -60,7 +60,7 @@ class Membership:
                 self._namesake = peer.address
                 _log.error("another coordinator has this name; give each its own", other=peer.address)
         if claims := ownership.claims(leases):
-            owners = ",".join(sorted({lease.owner or "nobody" for lease in claims}))
+            owners = ",".join(sorted(map(ownership.standing, {lease.owner for lease in claims})))
             _log.info("taking over", sessions=len(claims), owners=owners)
             await self._store.ledger.transfer(self._name, claims)
             self._intake.want(lease.session for lease in claims)

@@ -6,6 +6,7 @@ coordinator that is frozen or cut off accuses nobody, and neither does anyone wh
 """
 
 import hashlib
+from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ DEAD_ROUNDS = 4
 """A coordinator whose heartbeat count has stood still for this many rounds is taken for dead."""
 _GRACE_ROUNDS = 8
 _STEADY_ROUNDS = 8
+_HEARD_ROUNDS = 4
 _SHUN_ROUNDS = 40
 _FORGET_ROUNDS = 240
 
@@ -47,6 +49,7 @@ class Ownership:
         self._peers: dict[str, _Peer] = {}
         self._reach: Mapping[str, Reach] = {}
         self._lacked_at = 0
+        self._late: deque[set[str]] = deque(maxlen=_HEARD_ROUNDS)
         self._shunned: Lacking = {}
         self._shunned_until = 0
         self._gone: set[str] = set()
@@ -58,6 +61,7 @@ class Ownership:
     def note(self, reach: Mapping[str, Reach]) -> bytes:
         """What to tell the others in this round's heartbeat."""
         self._reach = reach
+        self._late.append({firm for heard in reach.values() for firm in heard.late})
         if any(heard.lacking for heard in reach.values()):
             self._lacked_at = self._round
         shunned = self._shunned if self.shunned else {}
@@ -108,6 +112,17 @@ class Ownership:
             and max(among, key=lambda name: _affinity(name, lease.session)) == self._name
         ]
 
+    def standing(self, owner: str | None) -> str:
+        """An owner and what is amiss with it, for the log."""
+        peer = self._peers.get(owner) if owner else None
+        if peer is None:
+            return f"{owner or 'nobody'} (unlisted)"
+        if peer.silent >= DEAD_ROUNDS or peer.draining:
+            return f"{owner} ({'draining' if peer.draining else 'silent'})"
+        return (
+            f"{owner} (lacks {' '.join(sorted({firm for firms in peer.lacking.values() for firm in firms}))})"
+        )
+
     def forgotten(self) -> list[tuple[str, int]]:
         """The long dead, with their last heartbeat counts."""
         return [(name, peer.beats) for name, peer in self._peers.items() if peer.silent >= _FORGET_ROUNDS]
@@ -122,12 +137,11 @@ class Ownership:
         peer = self._peers.get(owner) if owner else None
         if peer is None or peer.silent >= DEAD_ROUNDS or peer.draining:
             return self.heirs(roster) or list(self._willing())
-        # A firm that stalls or returns does so for everyone at nearly, but not quite, the same moment.
+        # A firm that stalls or returns does so for everyone at nearly, but not quite, the same moment,
+        # and the owner's note is older than our own view. So we must have heard it all along.
         lacking = set(peer.lacking.get(roster, ()))
         steady = self._round - self._lacked_at >= _STEADY_ROUNDS
-        return (
-            self.heirs(roster) if lacking and steady and lacking.isdisjoint(self._reach[roster].late) else []
-        )
+        return self.heirs(roster) if lacking and steady and all(map(lacking.isdisjoint, self._late)) else []
 
 
 def _affinity(coordinator: str, session: str) -> bytes:

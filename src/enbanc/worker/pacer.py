@@ -48,7 +48,7 @@ class Pacer:
         due = time.monotonic()
         while self._config.stalls_per_s:
             due += self._random.expovariate(self._config.stalls_per_s)
-            while (wait := due - time.monotonic()) > 0:
+            while (wait := due - time.monotonic()) > 0:  # noqa: ASYNC110
                 await asyncio.sleep(wait)
             self._freeze()
             await asyncio.sleep(0)
