@@ -117,10 +117,13 @@ class Etcd:
 
     async def _call(self, method: str, request: object, through: int | None = None) -> Any:
         node = self._config.node if through is None else self._config.nodes[through]
+        # A request that was passed to a frozen etcd leader must be given up by the time an election is due.
+        timeout = (
+            aiohttp.ClientTimeout(self._config.failover_after_s) if through is None else self._client.timeout
+        )
+        url = f"https://{endpoint(node, Port.ETCD)}/v3/{method}"
         try:
-            async with self._client.post(
-                f"https://{endpoint(node, Port.ETCD)}/v3/{method}", json=request
-            ) as reply:
+            async with self._client.post(url, json=request, timeout=timeout) as reply:
                 if reply.status != 200:
                     raise EtcdError(await reply.text())
                 return await reply.json()
