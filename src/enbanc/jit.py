@@ -35,11 +35,20 @@ def _stamp(module: str) -> str:
     return hashlib.sha256("".join([source, *imported]).encode()).hexdigest()[:16]
 
 
-def kernel(function: _Function) -> _Function:
-    """Compile `function` with strict IEEE arithmetic, without the interpreter lock."""
+def _compiled(function: _Function, **options: bool) -> _Function:
     before = numba.config.CACHE_DIR
     numba.config.CACHE_DIR = str(cache_home() / "kernels" / _stamp(function.__module__))
     try:
-        return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+        return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy", **options)(function))
     finally:
         numba.config.CACHE_DIR = before
+
+
+def kernel(function: _Function) -> _Function:
+    """Compile `function` with strict IEEE arithmetic, without the interpreter lock."""
+    return _compiled(function)
+
+
+def lean_kernel(function: _Function) -> _Function:
+    """A kernel that makes no arrays, and so need not count references to those that it is given."""
+    return _compiled(function, _nrt=False)

@@ -9,7 +9,7 @@ from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
 from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
 from enbanc.domain.roster import Roster
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 
 EXACT, RENORMALIZE, UNIFORM = range(3)
 
@@ -41,14 +41,14 @@ class Sweep(NamedTuple):
 def new_blend(roster: Roster) -> tuple[Blend, Sweep]:
     size = roster.vocabulary.size
     units, banned = np.array(roster.units(), np.int64), np.array(roster.vocabulary.banned, np.int32)
-    seat, tokens = np.full(size, -1, np.int32), np.empty(size, np.int32)
+    seat, tokens = np.full(size, -1, np.int32), np.empty(size + 1, np.int32)
     asks = np.zeros(1, ASK)
     asks["k"], asks["top_p"] = 1, UNIT
     sweep = Sweep(np.empty(size, np.float32), asks, new_lists(asks, size), new_scratch(size))
-    return Blend(units, banned, seat, tokens, np.empty(size, np.int64), np.empty(size)), sweep
+    return Blend(units, banned, seat, tokens, np.zeros(size + 1, np.int64), np.empty(size)), sweep
 
 
-@kernel
+@lean_kernel
 def tally(
     blend: Blend, entries: I64, spans: Records, mode: int, key: int, heat: int
 ) -> tuple[int, int, float]:
@@ -58,6 +58,9 @@ def tally(
     """
     units, banned, seat, tokens, sums, scores = blend
     count, shared, dropped = 0, 0, 0
+    for span in spans:  # The lists lie far apart. Touching them all first overlaps the cache misses.
+        if span["count"] > 0:
+            sums[0] += entries[span["start"]] ^ entries[span["start"] + span["count"] - 1]
     for firm in range(len(spans)):
         span = spans[firm]
         if span["count"] < 0:
@@ -77,10 +80,10 @@ def tally(
         shared += units[firm] * fill
         for at in range(start, end):
             token = entry_token(entries[at])
-            if seat[token] < 0:
-                seat[token], tokens[count], sums[count] = count, token, 0
-                count += 1
-            sums[seat[token]] += units[firm] * (int(entry_mass(entries[at]) * scale) - fill)
+            fresh, tokens[count], sums[count] = seat[token] < 0, token, 0
+            seat[token] = place = count if fresh else seat[token]
+            count += fresh
+            sums[place] += units[firm] * (int(entry_mass(entries[at]) * scale) - fill)
     for at in range(count):
         seat[tokens[at]] = -1
         sums[at] += shared
@@ -88,7 +91,7 @@ def tally(
     return count, shared, dropped / WHOLE / units.sum()
 
 
-@kernel
+@lean_kernel
 def leader(tokens: I32, scores: F64, count: int) -> int:
     """The place of the best candidate, with ties to the lowest token; -1 if there is none."""
     best = -1

@@ -4,7 +4,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32, F64, I32
 from enbanc.decoding.codes import UNIT, WHOLE, code_of, mass_of
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 
 
 def checked(row: F32, size: int) -> F32:
@@ -16,7 +16,7 @@ def checked(row: F32, size: int) -> F32:
     return row.copy()
 
 
-@kernel
+@lean_kernel
 def _mass_from(row: F32, least: int) -> int:
     total = 0
     for token in range(len(row)):
@@ -25,7 +25,7 @@ def _mass_from(row: F32, least: int) -> int:
     return total
 
 
-@kernel
+@lean_kernel
 def restrict(row: F32, banned: I32, top_p: int) -> None:
     for token in banned:
         row[token] = 0

@@ -14,42 +14,45 @@ from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records
 from enbanc.decoding.codes import UNIT, code_of, mass_of
 from enbanc.decoding.noise import STRIDE, boost, mix, scramble
 from enbanc.decoding.nucleus import checked, restrict
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 
-_COLUMNS = 1024
+_FINE, _COARSE = 4096, 256
+"""A row is seen as a table with this many columns, and the best bound of each column is kept."""
 _OCTAVE = 1 << 22
 _SLACK = _OCTAVE // 10  # reading a float's bits as its logarithm is at most 0.087 octaves short
 _NOTHING = -(1 << 31)
 _NEAR_MISS = 1.25  # with a reach, the cut-off is never more than this factor below it
+_LOOSE = 1.3  # the bounds of the best tokens tend to be this much too high
 _LINE = 64
 
 
 class Scratch(NamedTuple):
     """Working memory for one thread."""
 
-    bounds: I32
-    peaks: I32
+    fine: I32
+    coarse: I32
     columns: I32
+    open_columns: I32
     found: I64
     scores: F64
     spare: F64
 
 
-def _aligned(size: int, value: int) -> I32:
+def _aligned(size: int) -> I32:
     """Vector stores cost double when they straddle cache lines."""
-    memory = np.full(size + _LINE, value, np.int32)
+    memory = np.empty(size + _LINE, np.int32)
     return memory[-memory.ctypes.data % _LINE // memory.itemsize :][:size]
 
 
 def new_scratch(size: int) -> Scratch:
-    padded = -(-size // _COLUMNS) * _COLUMNS
     return Scratch(
-        bounds=_aligned(padded, _NOTHING),
-        peaks=_aligned(_COLUMNS, _NOTHING),
-        columns=np.empty(_COLUMNS, np.int32),
-        found=np.empty(padded + 1, np.int64),
-        scores=np.empty(padded),
-        spare=np.empty(padded),
+        fine=_aligned(_FINE),
+        coarse=_aligned(_COARSE),
+        columns=_aligned(_FINE + 1),
+        open_columns=_aligned(_COARSE + 1),
+        found=np.empty(size + 1, np.int64),
+        scores=np.empty(size),
+        spare=np.empty(max(size, _FINE)),
     )
 
 
@@ -58,7 +61,7 @@ def new_lists(asks: Records, size: int) -> Lists:
     return Lists(np.zeros(len(asks) + 1, np.int64), np.empty(room, np.int64), np.empty(len(asks)))
 
 
-@kernel
+@lean_kernel
 def nth_largest(values: F64, count: int, n: int) -> float:
     """Quickselect among the first `count` values, which it reorders. The largest is n = 1."""
     low, high, target = 0, count - 1, n - 1
@@ -81,24 +84,36 @@ def nth_largest(values: F64, count: int, n: int) -> float:
 
 
 @kernel
-def _sweep(row: F32, key: int, heat: int, bounds: I32, peaks: I32) -> None:
-    """Bound each score, using E >= u, on the scale of `_as_bound`. Keep the peak of each column."""
-    bits = row.view(np.int32)
-    if heat:
-        spread = np.uint32(key)
-        for token in range(len(row)):
-            log_uniform = np.float32(scramble(key, spread)).view(np.int32) >> 17
-            bounds[token] = (bits[token] >> 1) - np.int32(log_uniform * np.int32(heat))
-            spread = np.uint32(spread + np.uint32(STRIDE))
-    else:
-        for token in range(len(row)):
-            bounds[token] = bits[token] >> 1
-    for column in range(_COLUMNS):
-        peaks[column] = bounds[column]
-    for first in range(_COLUMNS, len(bounds), _COLUMNS):
-        line = bounds[first : first + _COLUMNS]
-        for column in range(_COLUMNS):
-            peaks[column] = max(peaks[column], line[column])
+def _bound(bits: int, key: int, spread: np.uint32, heat: int) -> np.int32:
+    """A bound on a token's score, using E >= u, on the scale of `_as_bound`."""
+    log_uniform = np.float32(scramble(key, spread)).view(np.int32) >> 17
+    return np.int32((bits >> 1) - np.int32(log_uniform * np.int32(heat)))
+
+
+@lean_kernel
+def _fold(wide: I32, narrow: I32, width: int) -> None:
+    for column in range(width):
+        narrow[column] = wide[column]
+    for first in range(width, len(wide), width):
+        line = wide[first : first + width]
+        for column in range(width):
+            narrow[column] = max(narrow[column], line[column])
+
+
+@lean_kernel
+def _sweep(row: F32, key: int, heat: int, fine: I32, coarse: I32) -> None:
+    for column in range(_FINE):
+        fine[column] = _NOTHING
+    for first in range(0, len(row), _FINE):
+        bits, spread = row[first : first + _FINE].view(np.int32), np.uint32(key + first * STRIDE)
+        if heat:
+            for column in range(len(bits)):
+                fine[column] = max(fine[column], _bound(bits[column], key, spread, heat))
+                spread = np.uint32(spread + np.uint32(STRIDE))
+        else:
+            for column in range(len(bits)):
+                fine[column] = max(fine[column], np.int32(bits[column] >> 1))
+    _fold(fine, coarse, _COARSE)
 
 
 @kernel
@@ -108,46 +123,45 @@ def _as_bound(score: float, heat: int) -> int:
     return int(logarithm - (40 - 127) * _OCTAVE - (127 + 31) * heat * (_OCTAVE // UNIT) - _SLACK)
 
 
-@kernel
+@lean_kernel
 def _likely_floor(peaks: I32, wanted: int, reach: int, folded: I32, spare: F64) -> int:
     """A bound that the list's tokens and the next one should reach, and not many more."""
-    if wanted > _COLUMNS:
+    if wanted > len(peaks):
         return _NOTHING
     width = 32
-    while width < min(2 * wanted, _COLUMNS):
+    while width < min(2 * wanted, len(peaks)):
         width *= 2
-    for column in range(width):
-        folded[column] = peaks[column]
-    for first in range(width, _COLUMNS, width):
-        line = peaks[first : first + width]
-        for column in range(width):
-            folded[column] = max(folded[column], line[column])
+    _fold(peaks, folded, width)
     best = second = _NOTHING
     for column in range(width):
         spare[column] = folded[column]
         best, second = max(best, folded[column]), max(second, min(best, folded[column]))
-    floor = (best + second) // 2 - int(np.log2(reach * _NEAR_MISS) * _OCTAVE) if reach else _NOTHING
+    floor = (best + second) // 2 - int(np.log2(reach * _NEAR_MISS * _LOOSE) * _OCTAVE) if reach else _NOTHING
     above = 0
     for column in range(width):
         above += folded[column] >= floor
     return (floor if above < wanted else int(nth_largest(spare, width, wanted))) - 3 * _SLACK
 
 
-@kernel
+@lean_kernel
 def _gather(row: F32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
     """Score every token of some mass whose bound reaches `floor`, in order of token."""
-    bounds, peaks, columns, found, scores, _ = scratch
-    floor = max(floor, _NOTHING + 1)
-    open_columns = 0
-    for column in range(_COLUMNS):
-        columns[open_columns] = column
-        open_columns += peaks[column] >= floor
-    count = 0
-    for first in range(0, len(bounds), _COLUMNS):
-        for at in range(open_columns):
+    fine, coarse, columns, open_columns, found, scores, _ = scratch
+    bits, floor = row.view(np.int32), max(floor, _NOTHING + 1)
+    opened = narrowed = count = 0
+    for column in range(_COARSE):
+        open_columns[opened] = column
+        opened += coarse[column] >= floor
+    for first in range(0, _FINE, _COARSE):
+        for at in range(opened):
+            columns[narrowed] = first + open_columns[at]
+            narrowed += fine[np.uint32(first + open_columns[at])] >= floor
+    for first in range(0, len(row), _FINE):
+        for at in range(narrowed):
             token = first + columns[at]
-            found[count] = token
-            count += bounds[np.uint32(token)] >= floor
+            if token < len(row):
+                found[count] = token
+                count += _bound(bits[np.uint32(token)], key, np.uint32(key + token * STRIDE), heat) >= floor
     kept = 0
     for at in range(count):
         token = found[at]
@@ -159,7 +173,7 @@ def _gather(row: F32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
     return kept
 
 
-@kernel
+@lean_kernel
 def _nth_score(scratch: Scratch, count: int, n: int) -> float:
     if count < n:
         return 0.0
@@ -168,7 +182,7 @@ def _nth_score(scratch: Scratch, count: int, n: int) -> float:
     return nth_largest(scratch.spare, count, n)
 
 
-@kernel
+@lean_kernel
 def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, float]:
     """Among the tokens gathered: the least score within reach, and the score that ranks after `k`."""
     best = second = 0.0
@@ -177,14 +191,15 @@ def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, fl
     return np.sqrt(best * second) / reach if reach else 0.0, _nth_score(scratch, count, k + 1)
 
 
-@kernel
+@lean_kernel
 def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lists, index: int) -> None:
     """Write list number `index`, after those before it. This may overwrite `row`."""
     restrict(row, banned, ask["top_p"])
     k, heat, reach = ask["k"], ask["heat"], ask["reach"]
     key = mix(ask["key"], ask["trunk_size"] + ask["branch_size"])
-    _sweep(row, key, heat, scratch.bounds, scratch.peaks)
-    floor = _likely_floor(scratch.peaks, k + 1, reach, scratch.columns, scratch.spare)
+    _sweep(row, key, heat, scratch.fine, scratch.coarse)
+    peaks = scratch.coarse if 2 * k < _COARSE else scratch.fine
+    floor = _likely_floor(peaks, k + 1, reach, scratch.columns, scratch.spare)
     count = _gather(row, key, heat, floor, scratch)
     least, runner_up = _limits(scratch, count, k, reach)
     safe_floor = _as_bound(max(least / _NEAR_MISS, runner_up), heat)

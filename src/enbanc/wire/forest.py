@@ -10,7 +10,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import ASK, I32, I64, Batch, Records
 from enbanc.decoding.noise import mix
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.arena import Arena, grown
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.work import ADD, ADVANCE, CLOSE, DEEPEN, DROP, FOLLOW_UPS, LEVELS, Open, Terms
@@ -42,7 +42,7 @@ SLOT = np.dtype(
 )
 
 
-@kernel
+@lean_kernel
 def following(nodes: Records, top: int, node: int) -> int:
     """The node after `node` in a walk of the subtree of `top` that visits parents first."""
     if nodes[node]["child"] != NONE:
@@ -52,7 +52,7 @@ def following(nodes: Records, top: int, node: int) -> int:
     return NONE if node == top else int(nodes[node]["sibling"])
 
 
-@kernel
+@lean_kernel
 def child_of(nodes: Records, parent: int, token: int) -> int:
     node = nodes[parent]["child"]
     while node != NONE and nodes[node]["token"] != token:
@@ -66,14 +66,14 @@ def asked(slot: np.void, level: int) -> int:
     return int(slot["k"]) if level == 1 else FOLLOW_UPS[level - 2]
 
 
-@kernel
+@lean_kernel
 def _plant(nodes: Records, node: int, slot: int, size: int, digest: int) -> None:
     new = nodes[node]
     new["slot"], new["size"], new["digest"], new["level"], new["scored"] = slot, size, digest, 1, 0
     new["parent"] = new["child"] = new["sibling"] = NONE
 
 
-@kernel
+@lean_kernel
 def _unlink(nodes: Records, node: int) -> None:
     parent = nodes[nodes[node]["parent"]]
     if parent["child"] == node:
@@ -86,7 +86,7 @@ def _unlink(nodes: Records, node: int) -> None:
     nodes[node]["parent"] = nodes[node]["sibling"] = NONE
 
 
-@kernel
+@lean_kernel
 def _fell(nodes: Records, top: int) -> None:
     node = top
     while node != NONE:
@@ -94,7 +94,7 @@ def _fell(nodes: Records, top: int) -> None:
         node = following(nodes, top, node)
 
 
-@kernel
+@lean_kernel
 def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
     """Make one edit, or return False and change nothing if it does not fit the forest."""
     kind, node, first, second = edit[0], edit[1], edit[2], edit[3]
@@ -126,7 +126,7 @@ def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
     return True
 
 
-@kernel
+@lean_kernel
 def _apply_all(nodes: Records, slots: Records, tokens: I32, edits: I64) -> bool:
     done = 0
     while done < len(edits) and apply(nodes, slots, tokens, edits[done]):
@@ -142,7 +142,7 @@ def _plant_root(nodes: Records, slots: Records, slot: int, named: I64) -> None:
     _plant(nodes, slots[slot]["root"], slot, slots[slot]["size"], digest)
 
 
-@kernel
+@lean_kernel
 def _spell(nodes: Records, slots: Records, tokens: I32, chosen: I64, branch: int, asks: Records) -> None:
     for index in range(len(chosen)):
         node, ask = nodes[chosen[index]], asks[index]

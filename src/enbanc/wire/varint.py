@@ -24,16 +24,15 @@ def _pack(values: I64) -> U8:
 
 @kernel
 def _unpack(data: U8) -> tuple[I64, bool]:
-    values, count, value, shift = np.empty(len(data), np.int64), 0, 0, 0
+    """It has no branch, since whether a byte is a number's last is as good as random."""
+    values, count, value, shift, seen = np.empty(len(data) + 1, np.int64), 0, 0, 0, 0
     for byte in data:
+        more = -int(np.int64(byte >> 7))
         value |= int(np.int64(byte & 127)) << shift
-        shift += 7
-        if byte < 128 and value < 1 << 31:
-            values[count] = value
-            count, value, shift = count + 1, 0, 0
-        elif shift == 7 * _LONGEST:
-            break
-    return values[:count], shift == 0
+        values[count] = value
+        seen |= value | (shift == 7 * _LONGEST) << 31
+        count, value, shift = count + 1 + more, value & more, min(shift + 7, 7 * _LONGEST) & more
+    return values[:count], shift == 0 and seen < 1 << 31
 
 
 def pack(values: I64) -> bytes:

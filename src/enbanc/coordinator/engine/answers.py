@@ -11,7 +11,7 @@ from enbanc.decoding.codes import MAX_CODE, UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import within
 from enbanc.domain.roster import Roster
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.arena import Arena
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import asked
@@ -36,7 +36,7 @@ class Source:
     """None until its snapshot has been sent."""
 
 
-@kernel
+@lean_kernel
 def _well_formed(lists: Lists, size: int, banned: I32) -> bool:
     """Whether each list names only allowed tokens, with no more than all the probability."""
     for index in range(len(lists.cutoffs)):
@@ -96,7 +96,7 @@ def _classify(
     return True
 
 
-@kernel
+@lean_kernel
 def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, units: int, server: int) -> None:
     """Keep each firm's longest list."""
     ends = scores.lists.ends

@@ -19,7 +19,7 @@ from enbanc.decoding.arrays import I64, Batch, Lists
 from enbanc.decoding.blend import Blend, Sweep, tally
 from enbanc.decoding.codes import entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import Model
 from enbanc.wire.forest import NONE, child_of, following
 from enbanc.wire.work import DROP
@@ -31,6 +31,9 @@ KEEP = 0.2
 """A node is withdrawn when it falls below this fraction of the bar."""
 REWEIGH = 0.7
 """A node is weighed again when the missing weight has shrunk to this fraction. It starts at 1."""
+
+SETTLED = 0.985
+"""A node whose leader has this chance is not weighed again before its verdict."""
 
 _THREADS = min(4, os.cpu_count() or 1)
 _THREAD_SHARE = 48
@@ -49,14 +52,14 @@ def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) 
     if mark["heard"] < len(cells):
         mark["news"] = 0
     missing = max(1 - mark["weight"] / blend.units.sum(), 0.005)
-    if missing <= mark["missing"] * REWEIGH:
+    if missing <= mark["missing"] * REWEIGH and mark["chances"][0] < SETTLED:
         plan = trees.plans[node["slot"]]
         count, _, _ = tally(blend, entries, cells, plan["mode"], mix(plan["key"], node["size"]), plan["heat"])
         set_odds(mark, blend.tokens, blend.scores, count, missing, firms_surprise(missing))
         mark["missing"] = missing
 
 
-@kernel
+@lean_kernel
 def _branch(trees: Trees, number: int) -> None:
     """Give a node every child that is likely enough."""
     node, mark = trees.nodes[number], trees.marks[number]
@@ -91,7 +94,7 @@ def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64) -> I64:
         marks[number]["likely"], marks[number]["run"] = 1, 0
         while number != NONE:
             node, mark = nodes[number], marks[number]
-            if mark["news"]:
+            if mark["news"] and (node["child"] != NONE or mark["likely"] >= plan["bar"]):
                 _weigh(trees, blend, sweep, entries, number)
             child, wanted = node["child"], 0
             for rank in range(GUESSES):

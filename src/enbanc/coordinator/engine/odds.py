@@ -6,7 +6,7 @@ These are guesses about where to spend the firms' time. They never decide a toke
 import numpy as np
 
 from enbanc.decoding.arrays import F64, I32
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 
 GUESSES = 6
 """How many candidates a node remembers."""
@@ -21,7 +21,7 @@ def firms_surprise(missing: float) -> float:
     return float(_FIRMS_SURPRISE * missing * np.sqrt(missing))
 
 
-@kernel
+@lean_kernel
 def set_odds(mark: np.void, tokens: I32, scores: F64, count: int, missing: float, surprise: float) -> None:
     """Remember the best candidates and their chances, with that share of the weight yet to answer.
 

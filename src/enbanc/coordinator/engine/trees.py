@@ -7,7 +7,7 @@ import numpy as np
 from enbanc.coordinator.engine.odds import GUESSES
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
-from enbanc.jit import kernel
+from enbanc.jit import lean_kernel
 from enbanc.wire import varint
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE, Forest, apply
@@ -71,7 +71,7 @@ class Trees(NamedTuple):
     cursor: Records
 
 
-@kernel
+@lean_kernel
 def edit(trees: Trees, kind: int, node: int, first: int, second: int) -> None:
     row = trees.journal[trees.cursor[0]["edits"]]
     row[0], row[1], row[2], row[3] = kind, node, first, second
@@ -80,12 +80,12 @@ def edit(trees: Trees, kind: int, node: int, first: int, second: int) -> None:
     trees.cursor[0]["edits"] += 1
 
 
-@kernel
+@lean_kernel
 def spare_nodes(trees: Trees) -> int:
     return int(len(trees.free) - trees.cursor[0]["taken"])
 
 
-@kernel
+@lean_kernel
 def _new_node(trees: Trees) -> int:
     cursor = trees.cursor[0]
     if not spare_nodes(trees):
@@ -103,7 +103,7 @@ def _new_node(trees: Trees) -> int:
     return int(node)
 
 
-@kernel
+@lean_kernel
 def sprout(trees: Trees, parent: int, token: int) -> int:
     node = _new_node(trees)
     edit(trees, ADD, parent, node, token)
