@@ -12,6 +12,7 @@ from enbanc.cli.console import Bars, messages, orderly
 from enbanc.lab.conditions import load_conditions
 from enbanc.lab.home import Home
 from enbanc.lab.spread import running_host
+from enbanc.lab.topology import default_coordinators
 from enbanc.lab.up import Options, running
 
 app = typer.Typer()
@@ -27,7 +28,7 @@ def up(
     directory: flags.Directory,
     port: Annotated[int, Option(min=0, max=65535, help="The gateway's port. 0 picks a free one.")] = 8400,
     conditions: flags.Conditions = None,
-    coordinators: Annotated[int, Option(min=1, max=64)] = 1,
+    coordinators: Annotated[int | None, Option(min=1, max=64, show_default="one for 8 cores, 1 to 4")] = None,
     gateways: Annotated[int, Option(min=1, max=64)] = 1,
     servers_per_firm: Annotated[int, Option(min=1, max=256)] = 1,
     store: Annotated[
@@ -43,7 +44,7 @@ def up(
     home = Home(directory.resolve())
     options = Options(
         port=port,
-        coordinators=coordinators,
+        coordinators=coordinators or default_coordinators(),
         gateways=gateways,
         servers_per_firm=servers_per_firm,
         store=None if store is None else store.value,

@@ -49,6 +49,7 @@ class Cluster:
     """Runs `enbanc up` on `directory` for the length of a `with` block.
 
     `options` are further flags of `up`, and `env` further variables for every node.
+    It has one coordinator on any machine, unless `options` ask for more.
     The cluster also stops if the calling process dies.
     """
 
@@ -85,7 +86,8 @@ class Cluster:
         conditions = self.directory / "conditions.json"
         write_json(conditions, self.conditions)
         command = [sys.executable, "-m", "enbanc", "up", "--dir", str(self.directory), "--port", "0"]
-        command += ["--conditions", str(conditions), "--parent", str(os.getpid()), *self.options]
+        command += ["--conditions", str(conditions), "--parent", str(os.getpid())]
+        command += ["--coordinators", "1", *self.options]
         with (self.directory / "up.log").open("ab") as log:
             self._up = up = subprocess.Popen(
                 command,

@@ -1,7 +1,9 @@
 """Which nodes a cluster has, and the machines that they run on."""
 
 import itertools
+import os
 import re
+import sys
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Annotated, Literal
@@ -17,6 +19,15 @@ _NAME = re.compile(r"(gateway|coordinator|store)-\d+|firm-\d+/\d+")
 
 class TopologyError(ValueError):
     """Nodes that do not make a cluster."""
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+
+
+def default_coordinators() -> int:
+    """Each coordinator shortens a round by its share of the work, as long as it has a core to itself."""
+    return min(max(usable_cores() // 8, 1), 4)
 
 
 def role_of(node: str) -> str:

@@ -18,7 +18,7 @@ from enbanc.lab.links.emulator import HOST, LinksConfig, Route
 from enbanc.lab.manifest import Manifest, manifest_path, write_json
 from enbanc.lab.ports import Ports
 from enbanc.lab.supervisor import Node, Supervisor
-from enbanc.lab.topology import StoreKind, node_names, of_role, role_of
+from enbanc.lab.topology import StoreKind, default_coordinators, node_names, of_role, role_of
 from enbanc.lab.warm import warming
 
 _SERVER_UP = re.compile(rb"^enbanc_server_up\{.*\} 1", re.MULTILINE)
@@ -31,7 +31,7 @@ class Options:
     port: int = 8400
     preferred_port: int = 0
     """The first to try when `port` is 0."""
-    coordinators: int = 1
+    coordinators: int = field(default_factory=default_coordinators)
     gateways: int = 1
     servers_per_firm: int = 1
     store: StoreKind | None = None

@@ -25,6 +25,7 @@ from enbanc.lab.bench.workloads import SHAPES, Generated, Precedents, Recorded, 
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, reference
 from enbanc.lab.home import Home
+from enbanc.lab.topology import default_coordinators
 from enbanc.models.standins import held_out_documents
 
 
@@ -49,7 +50,8 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
     recorded = None if plan.workload in SHAPES else Recorded(Path(plan.workload))
     with contextlib.ExitStack() as stack:
         directory = plan.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="enbanc-")))
-        cluster = Cluster(directory, plan.conditions or reference(), plan.options)
+        options = ["--coordinators", str(default_coordinators()), *plan.options]
+        cluster = Cluster(directory, plan.conditions or reference(), options)
         if own := not _is_running(cluster):
             say(f"Starting {len(cluster.conditions.firms)} firms")
             stack.enter_context(cluster)
@@ -77,7 +79,7 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         "seed": plan.seed,
         "timing": plan.timing,
         "overrides": plan.overrides,
-        "options": plan.options if own else None,
+        "options": options if own else None,
         "conditions": cluster.conditions if own else None,
         "killed": plan.kill,
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",

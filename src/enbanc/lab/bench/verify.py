@@ -1,7 +1,6 @@
 """Compares what clients received with `enbanc reference`, in as many processes as there are cores."""
 
 import json
-import os
 import subprocess
 import sys
 import tempfile
@@ -14,14 +13,14 @@ import psutil
 
 from enbanc.lab.bench.client import Record
 from enbanc.lab.cluster import ClusterError
+from enbanc.lab.topology import usable_cores
 
 _BYTES_A_PROCESS = 1 << 30
 
 
 def compare(directory: Path, records: Sequence[Record]) -> list[str]:
     """One line for each session that differs. An unfinished one is compared as far as it got."""
-    cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-    count = max(min(cores, len(records), psutil.virtual_memory().available // _BYTES_A_PROCESS), 1)
+    count = max(min(usable_cores(), len(records), psutil.virtual_memory().available // _BYTES_A_PROCESS), 1)
     shares: list[list[Record]] = [[] for _ in range(count)]
     loads = [0] * count
     for record in sorted(records, key=lambda record: -len(record.tokens)):
