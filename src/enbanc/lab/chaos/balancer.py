@@ -41,8 +41,10 @@ class Gateway:
                 self.well = response.ok
         except BROKEN:
             was_well, self.well = self.well, False
-            while self._uses:
-                self._uses.pop().reschedule(0)
+            for use in self._uses:
+                use.reschedule(0)
+            while self._uses:  # noqa: ASYNC110
+                await asyncio.sleep(0)
             if was_well:  # its idle connections may be dead without knowing it
                 stale, self.http = self.http, connect(self._url)
                 await stale.close()
