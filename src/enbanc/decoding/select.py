@@ -151,17 +151,18 @@ def _gather(row: F32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
     opened = narrowed = count = 0
     for column in range(_COARSE):
         open_columns[opened] = column
-        opened += coarse[column] >= floor
+        opened += int(coarse[column] >= floor)
     for first in range(0, _FINE, _COARSE):
         for at in range(opened):
             columns[narrowed] = first + open_columns[at]
-            narrowed += fine[np.uint32(first + open_columns[at])] >= floor
+            narrowed += int(fine[np.uint32(first + open_columns[at])] >= floor)
     for first in range(0, len(row), _FINE):
         for at in range(narrowed):
             token = first + columns[at]
             if token < len(row):
                 found[count] = token
-                count += _bound(bits[np.uint32(token)], key, np.uint32(key + token * STRIDE), heat) >= floor
+                bound = _bound(bits[np.uint32(token)], key, np.uint32(key + token * STRIDE), heat)
+                count += int(bound >= floor)
     kept = 0
     for at in range(count):
         token = found[at]
