@@ -1,0 +1,114 @@
+"""What the scheduler asks of the firms, and when."""
+
+import numpy as np
+import pytest
+
+from enbanc.coordinator.engine.budget import Budget
+from enbanc.coordinator.engine.drafting import MAX_AHEAD
+from enbanc.coordinator.engine.trees import PLAN
+from enbanc.domain.settings import Settings
+from enbanc.wire.forest import SLOT
+from enbanc.worker.gathering import LINGER_S, Gathering
+from enbanc.worker.meter import Meter
+from tests.engine.rig import MadeUp, Rig
+
+PROMPT = [1, 7, 9]
+
+
+def agreeing_firms(count):
+    return [MadeUp(firm, spread=0.02) for firm in range(count)]
+
+
+def test_a_stalled_firm_catches_up_in_one_pass_over_little_more_than_the_path():
+    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9))
+    request = Settings(seed=1, max_tokens=40)
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    rig.run(links=range(7), steps=300)
+    assert not rig.decided
+    asked, heard = rig.engine.counters["nodes"], rig.engine.counters["lists"]
+    rig.score(7)
+    rig.deliver(7)
+    rig.step()
+    assert rig.written["s"] == rig.expected(PROMPT, request)
+    assert rig.engine.counters["lists"] - heard < asked / 2
+
+
+def test_a_wrong_guess_is_rolled_back():
+    models = [*agreeing_firms(7), MadeUp(7, spread=6)]
+    rig, request = Rig([1] * 7 + [2], models=models, drafter=MadeUp(9)), Settings(seed=1, max_tokens=40)
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    rig.run(links=range(7), steps=300)
+    rig.run()
+    assert rig.written["s"] == rig.expected(PROMPT, request)
+    assert rig.written["s"] != Rig([1] * 7, models=models[:7]).expected(PROMPT, request)
+
+
+def test_running_ahead_of_an_absent_firm_comes_to_a_stop():
+    rig = Rig([1000, 1], models=agreeing_firms(2), drafter=MadeUp(9))
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=390), 0)
+    rig.run(links=[0], steps=600)
+    asked = rig.engine.counters["nodes"]
+    rig.run(links=[0], steps=200)
+    assert rig.engine.counters["nodes"] == asked
+    rig.score(1)
+    rig.deliver(1)
+    rig.step()
+    assert 20 < len(rig.written["s"]) <= MAX_AHEAD
+
+
+def test_a_long_prompt_is_read_although_short_ones_keep_coming():
+    rig = Rig([1])
+    rig.models[0].read_tokens = 20
+    rig.engine.open("long", [1] * 300, 0, Settings(seed=1, max_tokens=1), 0)
+    for turn in range(60):
+        rig.engine.open(str(turn), [1] * 30, 0, Settings(seed=1, max_tokens=1), 0)
+        rig.step()
+        rig.score(0)
+        rig.deliver(0)
+    assert "long" in rig.written
+
+
+def bars(*, price, lengths=(500,) * 10, started=0, users=range(10)):
+    slots, plans = np.zeros(len(lengths), SLOT), np.zeros(len(lengths), PLAN)
+    slots["size"], slots["room"], slots["k"] = 101, 100 + np.array(lengths), 32
+    plans["prompt"], plans["ahead"], plans["started"], plans["user"] = 100, 10, started, list(users)
+    budget = Budget(10**6)
+    budget.note(len(lengths), 0, -2)
+    budget.note(len(lengths), 400, 0)
+    budget.set_bars(slots, plans, [price], 0)
+    return plans["bar"]
+
+
+def test_the_bar_follows_the_firms_price():
+    assert bars(price=0.002) == pytest.approx(2 * bars(price=0.001))
+
+
+@pytest.mark.parametrize("handicap", [{"lengths": (100,) + (500,) * 9}, {"started": [-3] + [0] * 9}])
+def test_a_session_that_is_set_to_finish_slowly_gets_a_lower_bar(handicap):
+    first, *others = bars(price=0.002, **handicap)
+    assert first < 0.9 * min(others)
+
+
+def test_a_bulk_job_gets_a_higher_bar():
+    first, *bulk = bars(price=0.002, users=[1] + [0] * 9)
+    assert first < min(bulk) / 5
+
+
+def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
+    meter, rng = Meter(), np.random.default_rng(0)
+    for number, tokens in enumerate(rng.integers(1000, 4000, 48)):
+        meter.record(tokens, 0.02 + tokens * 1e-5 + 0.5 * (number % 10 == 0))
+    assert meter.token_s == pytest.approx(1e-5)
+
+
+def test_a_pass_waits_for_the_other_coordinator_but_not_for_a_dead_one():
+    gathering = Gathering()
+    for feed in (0, 1):
+        gathering.note(feed, wait_for_it=True)
+    assert gathering.linger(0, 0.05) == 0
+    waits = []
+    for now in (1, 2, 3):
+        gathering.begin()
+        gathering.note(0, wait_for_it=True)
+        waits.append(gathering.linger(now, 0.05))
+    assert waits == pytest.approx([LINGER_S, LINGER_S, 0])
