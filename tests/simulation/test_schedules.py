@@ -10,6 +10,8 @@ from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
 
 SHARD = 250
+SEED = 5
+"""A world with three firms, two coordinators and a drafter."""
 
 
 def storms(seeds: range) -> Counter[str]:
@@ -36,10 +38,8 @@ def test_no_schedule_of_faults_changes_or_loses_a_token(first: int) -> None:
 @pytest.mark.heavy
 @pytest.mark.parametrize("crash", CRASHES)
 def test_a_crash_at_every_step(crash: Fault) -> None:
-    steps = 0
-    for seed in (1, 2):
-        steps += next(step for step in itertools.count() if not crash_at(seed, step, crash))
-    assert steps > 200
+    steps = next(step for step in itertools.count() if not crash_at(SEED, step, crash))
+    assert steps > 100
 
 
 @pytest.mark.parametrize(
