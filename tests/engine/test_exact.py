@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.settings import Settings
 from enbanc.models.base import Model
+from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT = [1, 7]
@@ -104,3 +105,16 @@ def test_an_audit_takes_full_lists_and_no_drafts():
     rig.run()
     assert rig.written["s"] == rig.expected(PROMPT, request)
     assert rig.engine.counters["entries"] == pytest.approx(10 * 3 * 58, abs=3)
+
+
+def test_a_session_does_not_hang_when_the_more_generous_twin_dies():
+    rig, settings = Rig(weights=(1, 1), servers=2), Settings(seed=1, max_tokens=40, temperature=1.0)
+    rig.scorers[0], rig.max_entries = Scorer(max_entries=2, audits=True), 2
+    rig.connect(0)
+    rig.engine.open("s", [3, 4], 0, settings, 0)
+    rig.run(links=[0, 2, 3], steps=50)
+    rig.engine.detach(1)
+    rig.run(links=[0, 2, 3], steps=2000)
+    assert rig.engine.sessions == 0
+    assert rig.written["s"] == rig.expected([3, 4], settings)[: len(rig.written["s"])]
+    assert len(rig.written["s"]) == 40 or [halt.reason for halt in rig.halted] == ["disclosure_cap"]

@@ -104,11 +104,18 @@ def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
 def test_a_pass_waits_for_the_other_coordinator_but_not_for_a_dead_one():
     gathering = Gathering()
     for feed in (0, 1):
-        gathering.note(feed, wait_for_it=True)
+        gathering.note(feed, feed, in_step=True)
     assert gathering.linger(0, 0.05) == 0
     waits = []
     for now in (1, 2, 3):
         gathering.begin()
-        gathering.note(0, wait_for_it=True)
+        gathering.note(0, 0, in_step=True)
         waits.append(gathering.linger(now, 0.05))
     assert waits == pytest.approx([LINGER_S, LINGER_S, 0])
+
+
+def test_coordinators_that_are_out_of_step_take_turns_in_two_groups():
+    gathering = Gathering()
+    for feed, origin in enumerate([40, 10, 30, 20]):
+        gathering.note(feed, origin, in_step=False)
+    assert [gathering.begin(), gathering.begin(), gathering.begin()] == [{1, 2}, {0, 3}, set()]

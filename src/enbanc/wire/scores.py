@@ -91,7 +91,10 @@ def decode(payload: bytes) -> tuple[Head, Columns]:
         codes = np.frombuffer(payload, "<u2", total, _HEAD.size + rows.nbytes)
     except (struct.error, ValueError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
-    numbers = varint.unpack(memoryview(payload)[_HEAD.size + rows.nbytes + codes.nbytes :])
+    rest = memoryview(payload)[_HEAD.size + rows.nbytes + codes.nbytes :]
+    if len(rest) > varint.LONGEST * (2 * count + total):
+        raise ProtocolError("the lists' lengths do not add up")
+    numbers = varint.unpack(rest)
     counts, levels = np.divmod(numbers[count : 2 * count], LEVELS)
     if len(numbers) != 2 * count + total or counts.sum() != total:
         raise ProtocolError("the lists' lengths do not add up")

@@ -6,12 +6,12 @@ from enbanc.decoding.arrays import I64, U8
 from enbanc.jit import kernel
 from enbanc.wire.errors import ProtocolError
 
-_LONGEST = 5
+LONGEST = 5
 
 
 @kernel
 def _pack(values: I64) -> U8:
-    data, end = np.empty(len(values) * _LONGEST, np.uint8), 0
+    data, end = np.empty(len(values) * LONGEST, np.uint8), 0
     for value in values:
         while value >= 128:
             data[end] = value & 127 | 128
@@ -30,8 +30,8 @@ def _unpack(data: U8) -> tuple[I64, bool]:
         more = -int(np.int64(byte >> 7))
         value |= int(np.int64(byte & 127)) << shift
         values[count] = value
-        seen |= value | (shift == 7 * _LONGEST) << 31
-        count, value, shift = count + 1 + more, value & more, min(shift + 7, 7 * _LONGEST) & more
+        seen |= value | (shift == 7 * LONGEST) << 31
+        count, value, shift = count + 1 + more, value & more, min(shift + 7, 7 * LONGEST) & more
     return values[:count], shift == 0 and seen < 1 << 31
 
 

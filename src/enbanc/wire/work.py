@@ -69,8 +69,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
     opens: list[Open]
     edits: bytes
-    in_step: bool = False
-    """Whether this coordinator asks to share its passes with the others, and to be waited for."""
+    origin: Int64 = 0
+    """A random name for the sender, the same on all its links."""
+    in_step: bool = True
+    """Whether the sender asks to share its passes with every other coordinator, or to take turns."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

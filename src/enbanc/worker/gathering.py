@@ -1,40 +1,64 @@
-"""Keeps several coordinators in step, by holding a pass until each has sent its batch.
+"""Decides which coordinators share a pass, and holds it until each of them has sent its batch.
 
 A coordinator sends its next batch when the answers to its last come. So those that share one pass
-arrive together for the next, and the wait is short once they are in step.
+arrive together for the next, and the wait is short. They form one group while most ask to keep in
+step, and otherwise two that take turns. Every worker makes the same two, from the coordinators' names.
 """
 
-import math
+from dataclasses import dataclass
 
 LINGER_S = 0.04
-"""The longest wait, or half the last pass if that is longer."""
-_PATIENT_PASSES = 2
-"""A coordinator that has missed this many passes is no longer waited for."""
+"""The longest wait, or half a pass if that is longer."""
+_PATIENCE = 2
+"""A coordinator that has missed this many of its group's passes is no longer waited for."""
+
+
+@dataclass(slots=True)
+class _Member:
+    origin: int
+    in_step: bool
+    patience: int = _PATIENCE
 
 
 class Gathering:
     def __init__(self) -> None:
-        self._sent: set[int] = set()
-        self._expected: dict[int, int] = {}
-        """For each feed that asks to be waited for, how many more passes it may miss."""
-        self._since = math.inf
+        self._members: dict[int, _Member] = {}
+        self._sent: dict[int, None] = {}
+        """The members whose work waits for a pass, earliest first."""
+        self._since: float | None = None
 
-    def note(self, feed: int, *, wait_for_it: bool) -> None:
-        """A feed has sent work."""
-        self._sent.add(feed)
-        self._expected[feed] = _PATIENT_PASSES * wait_for_it
+    def note(self, feed: int, origin: int, *, in_step: bool) -> None:
+        """A feed has sent work, and has sessions that will need more."""
+        self._members[feed] = _Member(origin, in_step)
+        self._sent[feed] = None
 
-    def linger(self, now: float, last_pass_s: float) -> float:
+    def leave(self, feed: int) -> None:
+        self._members.pop(feed, None)
+        self._sent.pop(feed, None)
+
+    def linger(self, now: float, pass_s: float) -> float:
         """How much longer the next pass should wait."""
-        awaited = {feed for feed, passes in self._expected.items() if passes}
-        if not self._sent & awaited or awaited <= self._sent:
+        if self._next_group() <= self._sent.keys():
             return 0.0
-        self._since = min(self._since, now)
-        return max(self._since + max(LINGER_S, last_pass_s / 2) - now, 0.0)
+        self._since = now if self._since is None else self._since
+        return max(self._since + max(LINGER_S, pass_s / 2) - now, 0.0)
 
-    def begin(self) -> None:
-        """The next pass is being fixed."""
-        if self._sent:
-            missed = {feed: passes - (feed not in self._sent) for feed, passes in self._expected.items()}
-            self._expected = {feed: passes for feed, passes in missed.items() if passes > 0}
-        self._sent, self._since = set(), math.inf
+    def begin(self) -> set[int]:
+        """Start the next group's pass. Returns the feeds whose turn it is not."""
+        group, self._since = self._next_group(), None
+        others = self._members.keys() - group if group else set()
+        for feed in group:
+            self._members[feed].patience -= feed not in self._sent
+            self._sent.pop(feed, None)
+            if not self._members[feed].patience:
+                self.leave(feed)
+        return others
+
+    def _next_group(self) -> set[int]:
+        """The group of the feed that has waited longest."""
+        if not self._sent:
+            return set()
+        feeds = sorted(self._members, key=lambda feed: self._members[feed].origin)
+        if 2 * sum(member.in_step for member in self._members.values()) >= len(feeds):
+            return set(feeds)
+        return set(feeds[feeds.index(next(iter(self._sent))) % 2 :: 2])

@@ -54,7 +54,10 @@ class Scorer:
         except ProtocolError:
             self._orphan(feed)
             raise
-        self._gathering.note(feed, wait_for_it=work.in_step and len(mirror.handles()) > 0)
+        if len(mirror.handles()):
+            self._gathering.note(feed, work.origin, in_step=work.in_step)
+        else:
+            self._gathering.leave(feed)
         slots = mirror.forest.slots[: len(before)]
         self._over += [
             (mirror.model, int(handle)) for handle in slots["handle"][before & (slots["size"] == 0)]
@@ -69,23 +72,27 @@ class Scorer:
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
-        token_s = self._meter.token_s
-        most = min((model.read_tokens for model in self._models.values()), default=0)
-        allowance = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
         self._end_pass(now)
-        self._gathering.begin()
+        work = self._plan(self._gathering.begin()) or self._plan(set())
+        if work:
+            self._passes += 1
+            self._running, work.forgets = (work, now), self._expired()
+        return work
+
+    def _plan(self, left_out: set[int]) -> Pass | None:
         work = Pass()
-        reading = self._read_prompts(work, max(allowance, 2 * self._scored))
-        for feed, mirror in self._mirrors.items():
+        mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
+        reading = self._read_prompts(work, mirrors)
+        for feed, mirror in mirrors.items():
             chosen = mirror.claim()
             if len(chosen) or feed in reading:
                 work.shares.append(self._share(feed, mirror, chosen))
-        if not work.shares:
-            return None
-        self._passes += 1
-        self._running = work, now
-        work.forgets = self._expired()
-        return work
+        return work if work.shares else None
+
+    def _allowance(self) -> int:
+        """How many tokens of prompts a pass may read."""
+        most, token_s = min(model.read_tokens for model in self._models.values()), self._meter.token_s
+        return max(min(max(int(READ_S / token_s), most // 8), most) if token_s else most, 2 * self._scored)
 
     def _end_pass(self, now: float) -> None:
         if self._running:
@@ -93,16 +100,16 @@ class Scorer:
             self._meter.record(last.tokens, now - started)
             self._scored, self._running = last.scored, None
 
-    def _read_prompts(self, work: Pass, allowance: int) -> set[int]:
+    def _read_prompts(self, work: Pass, mirrors: dict[int, Mirror]) -> set[int]:
         """Spend the allowance on the prompts that are due first. Returns the feeds that wait for it."""
         waiting = []
-        for feed, mirror in self._mirrors.items():
+        for feed, mirror in mirrors.items():
             unread, due = mirror.unread(), mirror.forest.slots["due"]
             waiting += [
                 (due[slot], feed, slot, int(unread[slot])) for slot in np.flatnonzero(unread).tolist()
             ]
         for _, feed, slot, unread_size in sorted(waiting):
-            size = min(unread_size, allowance - work.read)
+            size = min(unread_size, self._allowance() - work.read)
             if size == 0:
                 break
             mirror = self._mirrors[feed]
@@ -127,6 +134,7 @@ class Scorer:
         )
 
     def _orphan(self, feed: int) -> None:
+        self._gathering.leave(feed)
         if mirror := self._mirrors.pop(feed, None):
             slots = mirror.forest.slots
             for slot in np.flatnonzero(slots["size"]).tolist():

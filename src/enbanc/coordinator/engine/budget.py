@@ -3,8 +3,7 @@
 One more node makes a pass longer for everybody. Each firm quotes that delay, summed over all the
 sessions that it serves. At the usual speed of a session the delay is worth some fraction of a token,
 and the node gains as many tokens as its probability, so that fraction is the bar of an average session.
-A session that is set to
-finish slower than the others gets a lower bar, hence a wider and deeper tree.
+A session that is set to finish slower than the others gets a lower bar, hence a wider and deeper tree.
 """
 
 import math

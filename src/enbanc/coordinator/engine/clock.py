@@ -17,7 +17,7 @@ HEAD_START = 0.45
 PATIENCE = 1.4
 """Once half of the firms have answered, the rest get until this multiple of the time that took."""
 LONGEST_S = 0.5
-STALLING = (0.012, 0.045)
+STALLING = (0.035, 0.06)
 """Of the firms, the mean share a whole round behind at which to fall out of step, and back into step."""
 _FADING = 0.02
 

@@ -129,7 +129,13 @@ class Engine:
         self._news = True
 
     def detach(self, link: int) -> None:
-        self._sources.pop(link, None)
+        """A twin's lists were set aside while this server would disclose more, so the twin starts afresh."""
+        if (gone := self._sources.pop(link, None)) is None:
+            return
+        for twin, source in self._sources.items():
+            if source.firm == gone.firm and (source.caps < gone.caps).any():
+                self._sources[twin] = Source(source.firm, source.server, source.caps, secrets.randbits(63))
+                self._news = True
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
         source = self._sources[link]

@@ -1,5 +1,6 @@
 """The coordinator's side of the forest: it edits the trees, and journals each edit for the mirrors."""
 
+import secrets
 from typing import NamedTuple
 
 import numpy as np
@@ -124,6 +125,7 @@ class Editor:
         self._cursor: Records = np.zeros(1, CURSOR)
         self._cursor["serial"] = 1
         self._opens: list[Open] = []
+        self._origin = secrets.randbits(63)
 
     @property
     def serial(self) -> int:
@@ -179,11 +181,11 @@ class Editor:
         adds = np.full(len(drafts), ADD), nodes["parent"][drafts], drafts, nodes["token"][drafts]
         deep = np.flatnonzero((nodes["size"] > 0) & (nodes["level"] > 1))
         follow_ups = np.full(len(deep), DEEPEN), deep, nodes["level"][deep], 0 * deep
-        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T, False)
+        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T, True)
 
     def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64, in_step: bool) -> bytes:
         sizes = len(self.forest.nodes), len(self.forest.slots)
-        return Work(serial, mirror, *sizes, opens, varint.pack(edits), in_step).encode()
+        return Work(serial, mirror, *sizes, opens, varint.pack(edits), self._origin, in_step).encode()
 
     def _widen(self, nodes: int, slots: int) -> None:
         self._free = np.concatenate((self._free, np.arange(len(self.marks), nodes)))
