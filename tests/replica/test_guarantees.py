@@ -8,6 +8,7 @@ from pathlib import Path
 import asyncpg
 import pytest
 
+from enbanc.replica.status import survey
 from enbanc.store import Store, Unavailable, open_store
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Servers, dial, glance
@@ -62,6 +63,37 @@ async def test_a_caller_that_gives_up_does_not_cancel_its_commit(trio: Trio) -> 
         for standby in standbys:
             trio.signal(standby, signal.SIGCONT)
     peek.terminate()
+
+
+async def test_a_former_primary_confirms_nothing_until_it_is_rewound(trio: Trio) -> None:
+    """Its log reaches further than the new primary's, so the position that it reports means nothing."""
+    old, *standbys = await trio.healthy()
+    admin = await dial(trio.nodes[old], trio.issue(Role.STORE, "admin"), "postgres")
+    async with await open_store(trio.address) as store:
+        receivers = [trio.program(standby, "walreceiver") for standby in standbys]
+        for receiver in receivers:
+            receiver.suspend()
+        await admin.execute("SET synchronous_commit = local")
+        await admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 30000000))")
+        admin.terminate()
+        trio.signal(old, signal.SIGSTOP)
+        for receiver in receivers:
+            receiver.kill()
+        roles = await trio.wait_for(lambda roles: {"primary", "standby"} <= set(roles))
+        await store.registry.put("confirmed", b"0")
+        trio.program(roles.index("standby"), "walreceiver").suspend()
+        writing = asyncio.create_task(patient_write(trio))
+        trio.signal(old, signal.SIGCONT)
+        await writing
+        statuses = await survey(trio.nodes, trio.identity)
+        trio.signal(roles.index("standby"), signal.SIGCONT)
+        assert statuses[old].position.timeline == statuses[roles.index("primary")].position.timeline
+        assert await store.registry.get("confirmed") == b"1"
+
+
+async def patient_write(trio: Trio) -> None:
+    async with Store(PostgresDatabase(Servers(trio.nodes, trio.identity), patience_s=120)) as store:
+        await store.registry.put("confirmed", b"1")
 
 
 async def test_only_the_consortiums_own_nodes_get_in(trio: Trio, tmp_path: Path) -> None:

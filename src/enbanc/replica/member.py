@@ -11,6 +11,7 @@ from enbanc.replica.config import NODES, StoreConfig, member_name
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import EMPTY, Position, Term, Vote
 from enbanc.replica.etcd import Etcd, EtcdError, Record
+from enbanc.replica.patroni import any_one_of
 from enbanc.replica.probe import Probe, Reading
 from enbanc.replica.status import POLL_S, Peers, Role, Status
 
@@ -49,6 +50,7 @@ class Member:
             name=self._config.name,
             role=self._role(),
             position=reading.position if reading else EMPTY,
+            proven=self._proven,
             leads=term.id if term and self._leads() else "",
             suspects=term.id if term and self._suspects() else "",
             vote=self._vote,
@@ -76,7 +78,7 @@ class Member:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for job in self._observe, self._follow_terms, self._qualify:
+            for job in self._observe, self._follow_terms, self._qualify, self._admit:
                 tasks.create_task(job())
 
     async def _observe(self) -> None:
@@ -129,6 +131,29 @@ class Member:
                     await self._cast(term, probe)
                 elif not self._proven:
                     await self._prove()
+                await asyncio.sleep(POLL_S / 2)
+
+    async def _admit(self) -> None:
+        """As primary, lets only those standbys confirm commits that have been seen on its timeline.
+
+        PostgreSQL believes whatever position a standby reports, even one on a branch that was abandoned.
+        """
+        admitted: set[str] = set()
+        timeline = 0
+        with contextlib.closing(self._probe(self._config.index)) as probe:
+            while True:
+                if (reading := self.reading) and reading.primary:
+                    if reading.timeline != timeline:
+                        admitted, timeline = set(), reading.timeline
+                    for peer in self._peers.current().values():
+                        if peer.position.timeline == reading.timeline:
+                            admitted.add(peer.name)
+                        elif not peer.proven:
+                            admitted.discard(peer.name)
+                    if reading.witnesses != any_one_of(admitted):
+                        now = await probe.read()
+                        if now and now.primary and now.timeline == timeline:
+                            await probe.accept_witnesses(admitted)
                 await asyncio.sleep(POLL_S / 2)
 
     async def _cast(self, recess: Term, probe: Probe) -> None:

@@ -3,8 +3,9 @@
 import json
 import shlex
 import sys
+from collections.abc import Iterable
 
-from enbanc.replica.config import NODES, Port, StoreConfig, endpoint, member_name
+from enbanc.replica.config import Port, StoreConfig, endpoint
 from enbanc.replica.disk import LIMITS, Disk
 from enbanc.replica.programs import Process, Programs
 
@@ -37,6 +38,11 @@ _ROLES = [
 
 def recess_socket(recess: str) -> str:
     return f"/enbanc-recess-{recess}"
+
+
+def any_one_of(witnesses: Iterable[str]) -> str:
+    """The standbys that may confirm a commit. It is never empty, which would mean that one disk is enough."""
+    return "ANY 1 ({})".format(", ".join(f'"{name}"' for name in sorted(witnesses) or ["nobody"]))
 
 
 def recess_member(recess: str) -> dict[str, object]:
@@ -97,10 +103,9 @@ def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Pro
 
 
 def _parameters(config: StoreConfig) -> dict[str, str | int]:
-    names = ", ".join(f'"{member_name(index)}"' for index in range(NODES))
     return {
-        # Never changed, so that no moment exists in which one disk is enough.
-        "synchronous_standby_names": f"ANY 1 ({names})",
+        "synchronous_standby_names": any_one_of([]),
+        "wal_receiver_status_interval": "1s",
         "wal_retrieve_retry_interval": "100ms",
         "wal_sender_timeout": "10s",
         "wal_receiver_timeout": "5s",

@@ -1,16 +1,24 @@
 """Looking into a running PostgreSQL."""
 
 import asyncio
+import contextlib
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import Position
-from enbanc.replica.patroni import recess_socket
+from enbanc.replica.patroni import any_one_of, recess_socket
 from enbanc.replica.programs import ProgramFailed
 from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glance
 
 _REPLAY_RETRY_S = 0.15
 """Longer than `wal_retrieve_retry_interval`."""
+_SETTING_S = 10.0
+_NUDGE = (
+    "SET synchronous_commit = local",
+    "SELECT pg_logical_emit_message(true, 'enbanc', '') WHERE NOT pg_is_in_recovery()",
+)
+"""Commits that are already waiting go on only at a standby's next reply, which a write brings at once."""
 _QUESTION = f"""
     SELECT NOT standby,
         CASE WHEN standby THEN coalesce((SELECT received_tli FROM pg_stat_wal_receiver
@@ -19,6 +27,7 @@ _QUESTION = f"""
             - '0/0')::bigint,
         coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint,
         current_setting('primary_conninfo'),
+        current_setting('synchronous_standby_names'),
         EXISTS (SELECT FROM pg_stat_activity
                 WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval')
     FROM pg_is_in_recovery() AS standby
@@ -33,6 +42,7 @@ class Reading(NamedTuple):
     """How far it has written or replayed."""
     received: int
     source: str
+    witnesses: str
     idle: bool
     """Whether replay is waiting for a source to come back."""
 
@@ -66,6 +76,9 @@ class Probe:
         So it must be seen at the same place on both sides of one such pause.
         """
         before = await self.read()
+        if before and not before.primary and before.witnesses != any_one_of([]):
+            await self.accept_witnesses([])  # a winner must begin with none
+            return None
         if not (before and before.at_rest_in(recess)):
             return None
         await asyncio.sleep(_REPLAY_RETRY_S)
@@ -80,6 +93,15 @@ class Probe:
         if after and after.at_rest_in(recess) and after.lsn == before.lsn and after.received <= position.lsn:
             return system, position
         return None
+
+    async def accept_witnesses(self, names: Iterable[str]) -> None:
+        """Sets which standbys may confirm commits. A later reading shows whether it worked."""
+        if self._connection is None:
+            return
+        with contextlib.suppress(*LOST):
+            setting = f"ALTER SYSTEM SET synchronous_standby_names = '{any_one_of(names)}'"
+            for statement in setting, "SELECT pg_reload_conf(), pg_sleep(0.02)", *_NUDGE:
+                await glance(self._connection, statement, _SETTING_S)
 
     def close(self) -> None:
         if self._connection:

@@ -25,6 +25,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     role: Role = "starting"
     position: Position = EMPTY
+    proven: bool = False
+    """Whether it has caught up with a primary since it started."""
     ticket: str = ""
     """New each time the node starts to wait for a place in etcd."""
     founders: tuple[str, ...] = ()
