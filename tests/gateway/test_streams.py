@@ -1,4 +1,5 @@
 import asyncio
+import json
 import socket
 
 from hypothesis import given
@@ -178,3 +179,14 @@ async def test_a_reader_that_takes_nothing_is_cut_off_and_delays_nobody(rig: Rig
             while (await stream.next()).id != "29999":
                 pass
         await until(lambda: streams(0))
+
+
+async def test_no_text_ends_a_line_even_for_clients_that_split_on_unicode(rig: Rig) -> None:
+    text = "a\u2028b\u2029c\x85d\x0be\x1cf\rg\n\ndata: h"
+    tokens = rig.spell(text)
+    session = await rig.user.create(max_tokens=len(tokens))
+    await rig.puppet.commit(session, tokens)
+    async with rig.user.stream(session) as stream:
+        lines = (await stream.response.text()).splitlines()
+    said = [json.loads(line.removeprefix("data: ")) for line in lines if line.startswith("data: ")]
+    assert [event["text"] for event in said] == [f" {text}", ""]

@@ -15,6 +15,8 @@ _NEVER_BLOCKS = 8192
 _MOST_UNSENT = 32768
 """Bytes in the kernel. Left alone, it takes megabytes for a client that does not read."""
 _HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
+_ESCAPES = {end.encode(): b"\\u%04x" % ord(end) for end in "\x85\u2028\u2029"}
+"""JSON and the standard allow these inside a line, but httpx and other clients end the line there."""
 
 
 async def send(
@@ -34,7 +36,7 @@ async def send(
         await response.prepare(request)
         try:
             async for event in events:
-                frame = render(event)
+                frame = _escaped(render(event))
                 # Timers are not free, so only a write that may fill the buffer gets one.
                 if transport.get_write_buffer_size() + len(frame) < _NEVER_BLOCKS:
                     await response.write(frame)
@@ -49,3 +51,10 @@ async def send(
             transport.abort()
             raise
     return response
+
+
+def _escaped(frame: bytes) -> bytes:
+    if not frame.isascii():
+        for end, escape in _ESCAPES.items():
+            frame = frame.replace(end, escape)
+    return frame
