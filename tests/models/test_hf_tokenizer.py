@@ -59,3 +59,23 @@ def test_a_tokenizer_that_will_not_do_is_refused(tmp_path, config, content, mess
     (tmp_path / "tokenizer.json").write_text(content(), encoding="utf-8")
     with pytest.raises(ModelError, match=message):
         load_tokenizer(tmp_path)
+
+
+def packed(vocabulary, **model):
+    model = {"type": "BPE", "vocab": vocabulary, "merges": [], **model}
+    return json.dumps({"bos": 0, "eos": 0, "tokenizer": {"model": model}}).encode()
+
+
+@pytest.mark.parametrize(
+    ("blob", "message"),
+    [
+        (b'{"bos": 0, "eos": 0, "tokenizer": {"a": ' + b"[" * 100_000, "nested too deeply"),
+        (packed({"<end>": 0, "§": 1}), "do not spell"),
+        (packed({"<end>": 0, "a": 50_000_000}), "ids of up to"),
+        (packed({"<end>": 0}, unk_token="absent"), "cannot encode"),
+    ],
+    ids=["nested", "no piece fits", "sparse", "no unknown token"],
+)
+def test_an_uploaded_tokenizer_that_is_malformed_is_refused(blob, message):
+    with pytest.raises(ValueError, match=message):
+        Tokenizer.from_bytes(blob)

@@ -108,23 +108,31 @@ class TokenizersJson(Tokenizer):
 
     def __init__(self, blob: bytes) -> None:
         super().__init__(blob)
-        packed = msgspec.json.decode(blob, type=_Packed)
+        try:
+            packed = msgspec.json.decode(blob, type=_Packed)
+        except RecursionError:
+            raise ValueError("it is nested too deeply") from None
         self._model = model = _parse(msgspec.json.encode(packed.tokenizer))
         model.encode_special_tokens = True
         names = {token: name for name, token in model.get_vocab().items()}
-        byte_level = b'"ByteLevel"' in msgspec.json.encode(packed.tokenizer["decoder"])
+        byte_level = b'"ByteLevel"' in msgspec.json.encode(packed.tokenizer.get("decoder"))
         spell = _byte_level_piece if byte_level else _fallback_piece
         pieces = {token: spell(name) for token, name in names.items()}
         for token, added in model.get_added_tokens_decoder().items():
             pieces[token] = b"" if added.special else added.content.replace("\u2581", " ").encode()
         if packed.bos not in names or packed.eos not in names:
             raise ValueError(f"it has no token {packed.bos} or {packed.eos}, which are to be BOS and EOS")
+        if max(names) >= 2 * len(names):
+            raise ValueError(f"its {len(names)} tokens have ids of up to {max(names)}")
         pieces[packed.bos] = pieces[packed.eos] = b""
         self.bos = packed.bos
         self.pieces = [pieces.get(token, b"") for token in range(max(names) + 1)]
         self.vocabulary = self._vocabulary(packed.eos)
-        sample = self.encode(self._SAMPLE)
-        self.leading_space = self.pieces[sample[1]].startswith(b" ")
+        try:
+            sample = self.encode(self._SAMPLE)
+        except Exception as error:  # the library raises nothing narrower
+            raise ValueError(f"it cannot encode ordinary text: {error}") from None
+        self.leading_space = b"".join(self.pieces[token] for token in sample).startswith(b" ")
         if self.decode(sample) != self._SAMPLE:
             raise ValueError("its tokens do not spell the text that they encode")
 
