@@ -142,3 +142,15 @@ async def test_retention_is_for_ever_until_set_and_spares_open_sessions(rig: Rig
     assert await retention.expire(rig.store, next_year) == 1
     assert [session["id"] for session in (await rig.user.get("/v1/sessions"))["data"]] == [running]
     assert "for ever" in await enbanc(rig, "sessions", "retention", "forever")
+
+
+async def test_a_gateway_outlives_a_roster_whose_tokenizer_it_cannot_load(rig: Rig) -> None:
+    """Another gateway may have adopted it, with a package that this one lacks."""
+    old, session = rig.puppet.roster, await rig.user.create(max_tokens=1)
+    await rig.store.rosters.add_tokenizer("foreign", b"{}")
+    await rig.store.rosters.add(replace(old, vocabulary=replace(old.vocabulary, tokenizer="foreign")))
+    refusal = await rig.user.call("POST", "/v1/sessions", 503, json={"prompt": "The"})
+    assert refusal["error"]["code"] == "tokenizer_unusable"
+    await asyncio.sleep(0.6)  # The gateway looks the current roster up by itself, too.
+    await rig.puppet.commit(session, [500])
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["tokens"] == [500]

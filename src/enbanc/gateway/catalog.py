@@ -51,5 +51,9 @@ class Catalog:
             blob = await self._store.rosters.tokenizer(fingerprint)
             if blob is None:
                 raise StoreError(f"tokenizer {fingerprint} is not in the store")
-            self._tokenizers[fingerprint] = await asyncio.to_thread(Tokenizer.from_bytes, blob)
+            try:
+                self._tokenizers[fingerprint] = await asyncio.to_thread(Tokenizer.from_bytes, blob)
+            except ValueError as error:
+                message = f"this gateway cannot load the tokenizer of roster {roster_id}: {error}"
+                raise ApiError(503, "tokenizer_unusable", message, retry_after=30) from None
         return Entry(roster_id, roster, self._tokenizers[fingerprint])
