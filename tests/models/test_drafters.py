@@ -47,3 +47,11 @@ def test_a_late_drafter_lists_nothing_finishes_its_work_and_gets_no_backlog():
     drafter.probabilities(0, np.array([5]))
     assert [lists.ends.tolist() for lists in answers] == [[0, 0], [0, 0]]
     assert model.seen == [[1, 77]]
+
+
+def test_a_drafter_that_fails_on_one_text_costs_only_that_guess():
+    model = Held()
+    model.released.set()
+    drafter = Hurried(model, 600)
+    assert drafter.score(batch_of(1, 32000)).ends.tolist() == [0, 0]
+    assert drafter.score(batch_of(1, 77)).entries[0] >> 16 == 77

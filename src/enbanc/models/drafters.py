@@ -5,6 +5,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
+import structlog
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists
 from enbanc.models.backends import load
@@ -32,6 +33,7 @@ class Hurried(Model):
         self._model = model
         self._thread = ThreadPoolExecutor(1, "drafter")
         self._late: Future[Lists] | None = None
+        self._has_failed = False
         self._allowance_s = self._longest_wait_s = longest_wait_s
         self._returned_at = time.monotonic()
 
@@ -45,16 +47,28 @@ class Hurried(Model):
         if self._late is None or self._late.done():
             called_at = time.monotonic()
             allowance_s = min(self._longest_wait_s, self._allowance_s + called_at - self._returned_at)
-            guesses = self._thread.submit(self._model.score, _own_copy(batch))
+            guesses = self._thread.submit(self._guess, _own_copy(batch))
             in_time = wait([guesses], max(allowance_s, 0)).done
             self._returned_at = time.monotonic()
             self._allowance_s = allowance_s - (self._returned_at - called_at)
             if in_time:
                 return guesses.result()
             self._late = guesses
-        return Lists(
-            np.zeros(len(batch.asks) + 1, np.int64), np.zeros(0, np.int64), np.zeros(len(batch.asks))
-        )
+        return _no_guesses(batch)
+
+    def _guess(self, batch: Batch) -> Lists:
+        """A failure would end the coordinator, and then each one that took the session over."""
+        try:
+            return self._model.score(batch)
+        except Exception as error:
+            if not self._has_failed:  # The error's message may quote the text.
+                structlog.get_logger().error("the drafter failed", error=type(error).__name__)
+            self._has_failed = True
+            return _no_guesses(batch)
+
+
+def _no_guesses(batch: Batch) -> Lists:
+    return Lists(np.zeros(len(batch.asks) + 1, np.int64), np.zeros(0, np.int64), np.zeros(len(batch.asks)))
 
 
 def _own_copy(batch: Batch) -> Batch:
