@@ -231,3 +231,29 @@ async def test_a_long_prompt_being_tokenized_holds_up_nobody_else(
     assert not any(task.done() for task in bulk)
     release.set()
     await asyncio.gather(*bulk)
+
+
+async def test_a_refused_session_is_removed_even_if_its_write_shows_late(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As on PostgreSQL, where a commit that waits for a standby is not yet visible."""
+    sessions, waiting, landed = rig.store.sessions, [], []
+    create, find = sessions.create, sessions.by_idempotency_key
+
+    async def give_up(new, **options):
+        if not waiting:
+            waiting.append(create(new, **options))
+        raise Unavailable("no standby")
+
+    async def outlast(user, key):
+        found = await find(user, key)
+        if waiting:
+            landed.append((await waiting.pop())[0].id)
+        return found
+
+    monkeypatch.setattr(sessions, "create", give_up)
+    monkeypatch.setattr(sessions, "by_idempotency_key", outlast)
+    user = await rig.client("Ada", await rig.gateway(store_wait_s=0))
+    await user.call("POST", "/v1/sessions", 503, json={"prompt": "The"})
+    await until(lambda: landed)
+    await until(lambda: sessions.deleted_at(landed[0]))

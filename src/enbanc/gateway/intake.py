@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -25,6 +26,7 @@ from enbanc.store import RosterRetired, Store, User
 _SHORT_PROMPT = 2000
 """Characters. Tokenizing fewer takes about a millisecond, and is not worth a trip to a thread."""
 _LAST_WRITES_S = 2.0
+_LATE_WRITE_S = 1.0
 _Result = TypeVar("_Result")
 
 
@@ -133,8 +135,13 @@ class Intake:
 
     async def _undo(self, writing: asyncio.Task[Any], user: User, once: str) -> None:
         await asyncio.wait([writing])
-        if session := await outwait(lambda: self._store.sessions.by_idempotency_key(user.id, once), math.inf):
-            await outwait(lambda: self._sessions.delete(session.id), math.inf)
+        find = partial(self._store.sessions.by_idempotency_key, user.id, once)
+        if (session := await outwait(find, math.inf)) is None:
+            # A write that was waiting for a standby shows only after the first read that outlasted it.
+            await asyncio.sleep(_LATE_WRITE_S)
+            session = await outwait(find, math.inf)
+        if session:
+            await outwait(partial(self._sessions.delete, session.id), math.inf)
 
     def _errand(self, work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         """Work that must outlive its request."""
