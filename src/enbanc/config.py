@@ -73,7 +73,9 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     firm: Annotated[str, _help("The firm's name in the roster.", min_length=1)]
     identity: _Identity
     server: Annotated[int, _help("This server's number within the firm, 0 to 255.", ge=0, le=255)] = 0
-    models: Annotated[list[str], _help("A list of model folders to serve.", min_length=1, extra=_PATH)]
+    models: Annotated[
+        list[str], _help("A list of 1 to 16 model folders.", min_length=1, max_length=16, extra=_PATH)
+    ]
     coordinators: Annotated[
         list[str], _help("A list with every coordinator's host:port.", min_length=1, extra=_ADDRESS)
     ]

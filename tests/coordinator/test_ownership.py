@@ -97,3 +97,9 @@ def test_a_note_from_the_end_of_a_stall_that_everyone_saw_moves_nothing() -> Non
     bench.rounds("bca", 1)
     bench.reach = dict.fromkeys("abc", WELL)
     assert bench.rounds("bca", SETTLE) == {"a": 300}
+
+
+def test_sessions_leave_a_coordinator_that_cannot_load_their_roster() -> None:
+    bench = Bench()
+    bench.registry["a"] = Coordinator("a", "", False, 999, bench.nodes["a"].note({}))
+    assert "a" not in bench.rounds("bc", 1)

@@ -39,6 +39,7 @@ class Intake:
         self._sessions = sessions
         self._on_work = on_work
         self._wanted: dict[str, None] = {}
+        self._unusable: set[str] = set()
         self._asked = asyncio.Event()
 
     def want(self, sessions: Iterable[str]) -> None:
@@ -81,10 +82,15 @@ class Intake:
 
     async def _convene(self, roster: Roster) -> Panel | None:
         content = await self._store.rosters.tokenizer(roster.vocabulary.tokenizer)
-        if content is None:
-            _log.error("the store lacks this roster's tokenizer", roster=roster.id)
+        try:
+            if content is None:
+                raise ValueError("the store lacks it")
+            tokenizer = await asyncio.to_thread(Tokenizer.from_bytes, content)
+        except ValueError as error:
+            if roster.id not in self._unusable:
+                _log.error("this roster's tokenizer cannot be loaded", roster=roster.id, reason=str(error))
+            self._unusable.add(roster.id)
             return None
-        tokenizer = await asyncio.to_thread(Tokenizer.from_bytes, content)
         drafter = self._drafter
         if drafter and drafter.vocabulary != roster.vocabulary:
             _log.warning("the drafter has another tokenizer, so it is not used", roster=roster.id)

@@ -12,7 +12,7 @@ import structlog
 
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Panel
-from enbanc.store import Unavailable
+from enbanc.store import StoreError
 from enbanc.wire import link
 from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.credentials import Role
@@ -185,7 +185,7 @@ class Downlink(Channel[FromWorker]):
         lane, seat = self._next_lane, next(self._links.ids)
         self._next_lane += 1
         self._lanes[lane] = panel, seat
-        self.frames.max_payload = link.MAX_PAYLOAD
+        self.frames.max_payload = link.MAX_ANSWER
         self.send(Serve(lane, model))
         panel.seat(seat, self, lane, hello)
 
@@ -211,8 +211,9 @@ class Downlink(Channel[FromWorker]):
     async def _pin(self, firm: str, model: str, probe: str) -> None:
         try:
             self._links.probes[firm, model] = await self._links.notary.pin(firm, model, probe)
-        except Unavailable:
-            await asyncio.sleep(0.2)
+        except StoreError as error:
+            _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
+            await asyncio.sleep(1.0)
         self._errand = None
         if not self.ended.done():
             self.review()
@@ -221,5 +222,5 @@ class Downlink(Channel[FromWorker]):
         try:
             self.send(Certificate(await self._links.notary.enrol(self.identity, public_key)))
             self.close("enrolled", flush=True)
-        except (ValueError, Unavailable) as error:
+        except (ValueError, StoreError) as error:
             self.refuse(str(error))

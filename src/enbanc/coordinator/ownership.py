@@ -137,9 +137,11 @@ class Ownership:
         peer = self._peers.get(owner) if owner else None
         if peer is None or peer.silent >= DEAD_ROUNDS or peer.draining:
             return self.heirs(roster) or list(self._willing())
+        if roster not in peer.lacking:  # it cannot load the roster
+            return self.heirs(roster)
         # A firm that stalls or returns does so for everyone at nearly, but not quite, the same moment,
         # and the owner's note is older than our own view. So we must have heard it all along.
-        lacking = set(peer.lacking.get(roster, ()))
+        lacking = set(peer.lacking[roster])
         steady = self._round - self._lacked_at >= _STEADY_ROUNDS
         return self.heirs(roster) if lacking and steady and all(map(lacking.isdisjoint, self._late)) else []
 

@@ -9,7 +9,9 @@ from enbanc.domain.roster import Vocabulary
 from enbanc.wire.frames import LANES
 
 MAX_MESSAGE = 1 << 20
-MAX_PAYLOAD = 1 << 30
+MAX_REQUEST = 1 << 30
+MAX_ANSWER = 1 << 28
+MAX_MODELS = 16
 MAX_QUEUE = 1 << 30
 
 _Name = Annotated[str, Meta(min_length=1, max_length=256)]
@@ -32,7 +34,7 @@ class Hello(msgspec.Struct, tag=1):
 
     firm: _Name
     server: Annotated[int, Meta(ge=0, le=255)]
-    offers: list[Offer]
+    offers: Annotated[list[Offer], Meta(max_length=MAX_MODELS)]
     max_entries: Annotated[int, Meta(ge=1, le=2**31 - 1)]
     audits: bool
 

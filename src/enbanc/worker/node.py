@@ -132,7 +132,7 @@ class Uplink(Channel[ToWorker]):
         worker = self._worker
         match message:
             case Serve(lane, model) if lane not in self._feeds and model in worker.models:
-                self.frames.max_payload = link.MAX_PAYLOAD
+                self.frames.max_payload = link.MAX_REQUEST
                 feed = self._feeds[lane] = next(worker.feed_ids)
                 worker.routes[feed] = self, lane, model
                 worker.scorer.attach(feed, worker.models[model])
