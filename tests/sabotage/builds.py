@@ -1,6 +1,8 @@
-"""Deliberately broken builds of the coordinator. The checks prove their worth by catching each one."""
+"""Deliberately broken builds. The checks prove their worth by catching each one."""
 
+import os
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -65,6 +67,17 @@ def coordinator_is_not_fenced(patch: Patch) -> None:
     fence = " AND live.epoch = batch.epoch AND live.count = batch.start"
     assert fence in ledger._APPEND
     patch(ledger, "_APPEND", ledger._APPEND.replace(fence, ""))
+
+
+def store_never_flushes(patch: Patch) -> None:
+    """SQLite runs in a child process that no patch reaches, so that is started from an edited copy."""
+    from enbanc.store.sqlite import executor
+
+    source = Path(executor.__file__).read_text(encoding="utf-8")
+    assert "synchronous = FULL" in source
+    copy = Path(os.environ["SABOTAGE_FOLDER"]) / f"executor-{os.getpid()}.py"
+    copy.write_text(source.replace("synchronous = FULL", "synchronous = OFF"), encoding="utf-8")
+    patch(executor, "__file__", str(copy))
 
 
 def coordinator_accepts_stale_answers(patch: Patch) -> None:

@@ -26,6 +26,7 @@ PATIENCE_S = 180.0
 _RETRY_S = 0.25
 _VIEW_GAP_S = 0.05
 _READERS = 16
+_STALLED_S = 0.7
 _EPOCH = time.time() - time.monotonic()
 
 _Read = Callable[[aiohttp.ClientResponse], Awaitable[Any]]
@@ -43,6 +44,7 @@ class _Lane:
         self.story: Story | None = None
         self.told = 0
         self.progressed = 0.0
+        self.inspected = 0.0
 
 
 class Clients:
@@ -65,6 +67,8 @@ class Clients:
             try:
                 for number, lane in enumerate(self._lanes.values()):
                     self._spawn(self._play(number, lane))
+                for _ in range(_READERS):
+                    self._spawn(self._inspect_stalls())
                 yield
                 with contextlib.suppress(TimeoutError):  # the checker says what is missing
                     async with asyncio.timeout(PATIENCE_S):
@@ -117,6 +121,19 @@ class Clients:
                 story.events.append(Waiting(now(), fields.get("waiting_for", [])))
         if story.done is None:
             raise aiohttp.ServerDisconnectedError
+
+    async def _inspect_stalls(self) -> None:
+        """Lost tokens are soon written again, the same. The loss shows only until the session resumes."""
+        while not self._stopping:
+            await asyncio.sleep(_RETRY_S)
+            stalled = [
+                lane
+                for lane in self._lanes.values()
+                if lane.told and lane.inspected < lane.progressed < now() - _STALLED_S
+            ]
+            if stalled and (story := (lane := stalled[0]).story):
+                lane.inspected = now()
+                await self._view(story, lane.told)
 
     async def _view(self, story: Story, told: int) -> None:
         if saved := await self._call(story, lambda: f"GET /v1/sessions/{story.id}", _json):

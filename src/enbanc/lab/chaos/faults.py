@@ -89,6 +89,7 @@ async def away(site: Site, firm: str) -> AsyncIterator[None]:
 @contextlib.asynccontextmanager
 async def power(site: Site, _: str) -> AsyncIterator[None]:
     site.power_off()
+    await asyncio.to_thread(site.lose_unflushed_writes)
     yield
     site.power_on()
 

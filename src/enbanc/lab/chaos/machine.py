@@ -1,4 +1,4 @@
-"""One pretended machine: its processes, its clock and its disks."""
+"""One pretended machine: its processes and its clock."""
 
 import contextlib
 import os
@@ -13,8 +13,6 @@ import psutil
 
 from enbanc.lab.chaos.network import run
 from enbanc.lab.chaos.record import ChaosError
-
-_DISK_SIZE = "8g"
 
 
 class Clock:
@@ -35,47 +33,6 @@ class Clock:
             run("cc", "-O2", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock.c"), "-ldl")
         self._path.write_bytes(bytes(8))
         return {"LD_PRELOAD": str(library), "ENBANC_CLOCK": str(self._path)}
-
-
-class Disk:
-    """A node's folder as a file system of its own, in memory, so that it can fill up."""
-
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
-        self._copy = folder.with_name(f"{folder.name}.copy")
-        for each in (self._folder, self._copy):
-            each.mkdir(parents=True, exist_ok=True)
-        run("mount", "-t", "tmpfs", "-o", f"size={_DISK_SIZE}", "copy", self._copy)
-        self.copy()
-        run("mount", "-t", "tmpfs", "-o", f"size={_DISK_SIZE}", "disk", self._folder)
-        self.revert()
-
-    def wipe(self) -> None:
-        _empty(self._folder)
-
-    def copy(self) -> None:
-        _replace(self._copy, self._folder)
-
-    def revert(self) -> None:
-        _replace(self._folder, self._copy)
-
-    @contextlib.contextmanager
-    def full(self) -> Iterator[None]:
-        """Shrink it to what it holds. That fails if it has grown meanwhile, so it may take some tries."""
-        for _ in range(100):
-            with contextlib.suppress(ChaosError):
-                self._resize(str(max(shutil.disk_usage(self._folder).used, 1)))
-                break
-        else:
-            raise ChaosError(f"{self._folder} grows too fast to be filled")
-        yield
-        self._resize(_DISK_SIZE)
-
-    def close(self) -> None:
-        run("umount", "--lazy", self._folder, self._copy)
-
-    def _resize(self, size: str) -> None:
-        run("mount", "--options-mode", "ignore", "-o", f"remount,size={size}", self._folder)
 
 
 class Machine:
@@ -165,12 +122,3 @@ def _send(processes: list[psutil.Process], number: int) -> None:
 
 def _family(process: psutil.Process) -> list[psutil.Process]:
     return [process, *process.children(recursive=True)]
-
-
-def _empty(folder: Path) -> None:
-    run("find", folder, "-mindepth", "1", "-delete")
-
-
-def _replace(target: Path, source: Path) -> None:
-    _empty(target)
-    run("cp", "--archive", f"{source}/.", target)

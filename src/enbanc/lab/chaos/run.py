@@ -14,6 +14,7 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.bench.load import enrol
 from enbanc.lab.bench.workloads import SHAPES, Generated, Precedents
 from enbanc.lab.chaos.clients import Clients, now
+from enbanc.lab.chaos.disks import can_lose_writes
 from enbanc.lab.chaos.faults import Fault, schedule
 from enbanc.lab.chaos.record import Episode, Record
 from enbanc.lab.chaos.site import Site
@@ -42,6 +43,8 @@ async def inject(directory: Path, plan: Plan, say: Callable[[str], None]) -> Rec
     choose = random.Random(plan.seed)
     faults = schedule(plan.faults, plan.store, choose)
     clocks = any(fault.way == "wrong-clock" for fault in faults)
+    if not can_lose_writes():
+        say("Without root and loop devices, a loss of power keeps unflushed writes and does not test fsync.")
     episodes: list[Episode] = []
     with Site(directory, plan.conditions, plan.store, clocks=clocks) as site:
         await site.started()

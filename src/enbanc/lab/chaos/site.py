@@ -11,7 +11,8 @@ import aiohttp
 
 from enbanc.lab.bench.client import bearer, connect
 from enbanc.lab.chaos.clients import PATIENCE_S, now
-from enbanc.lab.chaos.machine import Disk, Machine, slay
+from enbanc.lab.chaos.disks import Disk, mount_disk
+from enbanc.lab.chaos.machine import Machine, slay
 from enbanc.lab.chaos.network import Network
 from enbanc.lab.chaos.record import ChaosError
 from enbanc.lab.conditions import Conditions, firm_name
@@ -51,7 +52,7 @@ class Site:
                 )
             self._manifest = prepare(self._home.root, Hosts(hosts), self._conditions)
             for node in (*(self._stores or [SQLITE]), *self._exposed_servers()):
-                self._disks[node] = stack.enter_context(contextlib.closing(Disk(self._home.node(node))))
+                self._disks[node] = stack.enter_context(contextlib.closing(mount_disk(self._home.node(node))))
             for machine in self._machines.values() if self._clocks else ():
                 machine.environment = machine.clock.environment()
             stack.callback(self.power_off)
@@ -89,6 +90,10 @@ class Site:
 
     def power_off(self) -> None:
         slay([process for machine in self._machines.values() for process in machine.processes()])
+
+    def lose_unflushed_writes(self) -> None:
+        for disk in self._disks.values():
+            disk.lose_power()
 
     async def started(self) -> None:
         if missing := await self.whole(patience_s=5 * PATIENCE_S):  # kernels may have to be compiled
