@@ -5,7 +5,7 @@ import asyncio
 from aiohttp import web
 
 from enbanc.domain.session import Session
-from enbanc.gateway.context import GATEWAY, caller
+from enbanc.gateway.context import GATEWAY, ID, caller
 from enbanc.gateway.page import word
 from enbanc.gateway.page.passages import Passages, passages
 from enbanc.gateway.replies import reply
@@ -13,7 +13,7 @@ from enbanc.store import User
 
 routes = web.RouteTableDef()
 
-_SESSION = "/v1/sessions/{id:[0-9A-Za-z_-]+}"
+_SESSION = f"/v1/sessions/{ID}"
 
 
 @routes.get(f"{_SESSION}/passages")
