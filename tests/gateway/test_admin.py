@@ -11,8 +11,10 @@ from typer.testing import CliRunner
 
 from enbanc.cli.main import build
 from enbanc.gateway import retention
+from enbanc.models.card import load_tokenizer
 from enbanc.wire.feed import Audit, Finding
 from tests.gateway.rig import Client, Rig, until
+from tests.models.tiny import byte_level_tokenizer
 
 
 async def enbanc(rig: Rig, *arguments: str, status: int = 0, answer: str | None = None) -> str:
@@ -110,6 +112,16 @@ async def test_a_tokenizer_is_checked_before_it_is_stored(rig: Rig, tmp_path: Pa
     assert rig.puppet.tokenizer.fingerprint in await enbanc(rig, "rosters", "tokenizer", str(file))
     file.write_bytes(b"something else")
     assert "tokenizer file" in await enbanc(rig, "rosters", "tokenizer", str(file), status=1)
+
+
+async def test_a_hugging_face_tokenizer_is_stored_under_its_models_fingerprint(
+    rig: Rig, tmp_path: Path
+) -> None:
+    assert "cannot load" in await enbanc(rig, "rosters", "tokenizer", str(tmp_path), status=1)
+    (tmp_path / "config.json").write_text('{"eos_token_id": 0}')
+    (tmp_path / "tokenizer.json").write_text(byte_level_tokenizer(), encoding="utf-8")
+    await enbanc(rig, "rosters", "tokenizer", str(tmp_path))
+    assert await rig.store.rosters.tokenizer(load_tokenizer(tmp_path).fingerprint)
 
 
 async def test_an_audit_reports_the_coordinators_finding(rig: Rig) -> None:

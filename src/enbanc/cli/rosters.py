@@ -9,6 +9,7 @@ from typer import Argument, Option
 from enbanc.cli.administration import as_admin, day, table
 from enbanc.client import Client, ClientError
 from enbanc.gateway.rosters import NewRoster, NewTokenizer, RosterList, Seat, StoredTokenizer
+from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.store import RosterRecord
 
 app = typer.Typer(help="Choose the firms, weights and models that new sessions get.", no_args_is_help=True)
@@ -158,10 +159,14 @@ def retire(client: Client, roster: str) -> None:
 @app.command()
 @as_admin
 def tokenizer(
-    client: Client, file: Annotated[Path, Argument(help="A model folder's `tokenizer` file.")]
+    client: Client, source: Annotated[Path, Argument(help="A model's folder, or its `tokenizer` file.")]
 ) -> None:
     """Store the tokenizer that the firms' models share. A new installation needs this once."""
-    stored = client.call("POST", "/v1/admin/tokenizers", StoredTokenizer, NewTokenizer(file.read_bytes()))
+    try:
+        content = load_tokenizer(source).to_bytes() if source.is_dir() else source.read_bytes()
+    except ModelError as error:
+        raise ClientError(str(error)) from None
+    stored = client.call("POST", "/v1/admin/tokenizers", StoredTokenizer, NewTokenizer(content))
     typer.echo(f"Stored tokenizer {stored.fingerprint}, of {stored.size:,} tokens.")
 
 
