@@ -103,3 +103,17 @@ def test_sessions_leave_a_coordinator_that_cannot_load_their_roster() -> None:
     bench = Bench()
     bench.registry["a"] = Coordinator("a", "", False, 999, bench.nodes["a"].note({}))
     assert "a" not in bench.rounds("bc", 1)
+
+
+def test_overloaded_coordinators_stop_passing_sessions_back_and_forth() -> None:
+    bench = Bench()
+    bench.rounds("ab", SETTLE)
+    busy, idle, moves = "a", "b", 0
+    for _ in range(20):  # whoever has just taken the sessions misses 12 heartbeats
+        if bench.rounds(idle, 12) == {busy: 300}:
+            break
+        bench.nodes[busy].lost_sessions()
+        busy, idle, moves = idle, busy, moves + 1
+    assert 1 <= moves <= 3
+    bench.rounds("ab", 80)
+    assert bench.rounds(idle, DEAD_ROUNDS + 1) == {idle: 300}

@@ -29,6 +29,7 @@ class Membership:
         self._ownership = Ownership(name)
         self._beat_at = 0.0
         self._late = False
+        self._owned: set[str] = set()
         self._namesake = ""
 
     @property
@@ -63,6 +64,7 @@ class Membership:
             owners = ",".join(sorted(map(ownership.standing, {lease.owner for lease in claims})))
             _log.info("taking over", sessions=len(claims), owners=owners)
             await self._store.ledger.transfer(self._name, claims)
+            self._owned.update(lease.session for lease in claims)
             self._intake.want(lease.session for lease in claims)
         for name, beats in ownership.forgotten():
             await registry.remove(name, beats=beats)
@@ -78,10 +80,11 @@ class Membership:
         """Catch up with what no nudge told us. Only what we held `before` reading can be judged lost."""
         now = self._sessions.epochs()
         mine = {lease.session: lease.epoch for lease in leases if lease.owner == self._name}
-        if lost := {s for s, epoch in before.items() if s not in mine and now.get(s) == epoch}:
-            moved = lost.intersection(lease.session for lease in leases)
-            self._sessions.drop(lost - moved)
-            self._sessions.surrender(moved)
-            if moved:
-                self._ownership.lost_sessions()
+        theirs = {lease.session for lease in leases if lease.owner != self._name}
+        lost = {s for s, epoch in before.items() if s not in mine and now.get(s) == epoch}
+        self._sessions.drop(lost - theirs)
+        self._sessions.surrender(lost & theirs)
+        if not theirs.isdisjoint(self._owned):
+            self._ownership.lost_sessions()
+        self._owned = set(mine)
         self._intake.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))

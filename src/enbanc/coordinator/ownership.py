@@ -17,10 +17,11 @@ from enbanc.store import Coordinator, Lease
 ROUND_S = 0.25
 DEAD_ROUNDS = 4
 """A coordinator whose heartbeat count has stood still for this many rounds is taken for dead."""
+_MOST_ROUNDS = 64
 _GRACE_ROUNDS = 8
 _STEADY_ROUNDS = 8
 _HEARD_ROUNDS = 4
-_SHUN_ROUNDS = 40
+_WARY_ROUNDS = 40
 _FORGET_ROUNDS = 240
 
 Lacking = dict[str, list[str]]
@@ -51,12 +52,17 @@ class Ownership:
         self._lacked_at = 0
         self._late: deque[set[str]] = deque(maxlen=_HEARD_ROUNDS)
         self._shunned: Lacking = {}
-        self._shunned_until = 0
+        self._lost_at = -2 * _WARY_ROUNDS
+        self._patience = DEAD_ROUNDS
         self._gone: set[str] = set()
 
     @property
     def shunned(self) -> bool:
-        return self._round < self._shunned_until
+        return self._wary and bool(self._shunned)
+
+    @property
+    def _wary(self) -> bool:
+        return self._round - self._lost_at < _WARY_ROUNDS + self._patience
 
     def note(self, reach: Mapping[str, Reach]) -> bytes:
         """What to tell the others in this round's heartbeat."""
@@ -70,11 +76,13 @@ class Ownership:
     def observe(self, listed: Sequence[Coordinator]) -> None:
         """End a round with the registry as it stood after our heartbeat."""
         self._round += 1
+        if not self._wary:
+            self._patience, self._shunned = DEAD_ROUNDS, {}
         before, self._peers = self._peers, {}
         for peer in listed:
             known = before.get(peer.name)
             silent = known.silent + 1 if known and known.beats == peer.beats else 0
-            silent = max(silent, DEAD_ROUNDS) if peer.name in self._gone else silent
+            silent = max(silent, _MOST_ROUNDS) if peer.name in self._gone else silent
             lacking = msgspec.msgpack.decode(peer.note, type=Lacking) if peer.note else {}
             self._peers[peer.name] = _Peer(peer.beats, silent, peer.draining, lacking)
         self._gone.clear()
@@ -89,14 +97,21 @@ class Ownership:
     def store_returned(self) -> None:
         """The others may need longer than we do to find the store again."""
         self._peers = {
-            name: peer._replace(silent=-_GRACE_ROUNDS) if peer.silent < DEAD_ROUNDS else peer
+            name: peer._replace(silent=-_GRACE_ROUNDS) if peer.silent < self._patience else peer
             for name, peer in self._peers.items()
         }
 
     def lost_sessions(self) -> None:
-        """With nothing to ask, we would seem to lack no firm, and the sessions would bounce back."""
+        """Keep them from bouncing back.
+
+        If we were only overloaded, then so is their new owner, so we give it longer each time. If we lacked
+        a firm, we go on saying so, since with nothing to ask we would seem to lack none.
+        """
+        if self._round - self._lost_at > 1:  # several heirs make one loss
+            self._patience = min(2 * self._patience, _MOST_ROUNDS)
+        self._lost_at = self._round
         if lacking := {roster: heard.lacking for roster, heard in self._reach.items() if heard.lacking}:
-            self._shunned, self._shunned_until = lacking, self._round + _SHUN_ROUNDS
+            self._shunned = lacking
 
     def heirs(self, roster: str) -> list[str]:
         """The coordinators that could carry a roster's sessions on."""
@@ -117,7 +132,7 @@ class Ownership:
         peer = self._peers.get(owner) if owner else None
         if peer is None:
             return f"{owner or 'nobody'} (unlisted)"
-        if peer.silent >= DEAD_ROUNDS or peer.draining:
+        if peer.silent >= self._patience or peer.draining:
             return f"{owner} ({'draining' if peer.draining else 'silent'})"
         return (
             f"{owner} (lacks {' '.join(sorted({firm for firms in peer.lacking.values() for firm in firms}))})"
@@ -128,21 +143,23 @@ class Ownership:
         return [(name, peer.beats) for name, peer in self._peers.items() if peer.silent >= _FORGET_ROUNDS]
 
     def _willing(self) -> dict[str, _Peer]:
-        return {n: peer for n, peer in self._peers.items() if peer.silent < DEAD_ROUNDS and not peer.draining}
+        return {
+            n: peer for n, peer in self._peers.items() if peer.silent < self._patience and not peer.draining
+        }
 
     def _rivals(self, owner: str | None, roster: str) -> list[str]:
         """Who shares out this owner's sessions of this roster; nobody, if they should stay."""
         if owner == self._name or roster not in self._reach:
             return []
         peer = self._peers.get(owner) if owner else None
-        if peer is None or peer.silent >= DEAD_ROUNDS or peer.draining:
+        if peer is None or peer.silent >= self._patience or peer.draining:
             return self.heirs(roster) or list(self._willing())
         if roster not in peer.lacking:  # it cannot load the roster
             return self.heirs(roster)
         # A firm that stalls or returns does so for everyone at nearly, but not quite, the same moment,
         # and the owner's note is older than our own view. So we must have heard it all along.
         lacking = set(peer.lacking[roster])
-        steady = self._round - self._lacked_at >= _STEADY_ROUNDS
+        steady = self._round - self._lacked_at >= _STEADY_ROUNDS and not self._wary
         return self.heirs(roster) if lacking and steady and all(map(lacking.isdisjoint, self._late)) else []
 
 
