@@ -57,6 +57,7 @@ class Clients:
         self._workload = workload
         self._lanes = {user: _Lane(user, key) for user, key in keys.items()}
         self._stopping = False
+        self._refused = False
         self._viewed = 0.0
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -81,7 +82,7 @@ class Clients:
         """Wait until every lane has received another token. False if some never does."""
         since = now()
         while any(lane.progressed < since for lane in self._lanes.values()):
-            if now() > since + PATIENCE_S:
+            if self._refused or now() > since + PATIENCE_S:
                 return False
             await asyncio.sleep(0.1)
         return True
@@ -100,6 +101,7 @@ class Clients:
             lane.told, once = 0, {"Idempotency-Key": uuid.uuid4().hex}
             session = await self._call(story, lambda: "POST /v1/sessions", _json, once, json=story.body)
             if session is None:
+                self._refused = True
                 return
             story.id = session["id"]
             if self._stopping:
