@@ -24,19 +24,20 @@ from enbanc.replica.status import survey
 SQLITE = "store"
 """Stands for the SQLite file's disk, which is no node."""
 EXPOSED_FIRMS = 2
-"""So many firms have a machine for each server, and suffer the faults. The rest share one."""
+"""So many firms have two servers on a machine each, and suffer the faults. The rest share one machine."""
 _SERVING = re.compile(r"^enbanc_server_up\{.*\} 1", re.MULTILINE)
 
 
 class Site:
-    """Two gateways, two coordinators, two servers a firm, and the store."""
+    """Two gateways, two coordinators, the firms' servers and the store."""
 
     def __init__(self, directory: Path, conditions: Conditions, store: StoreKind, *, clocks: bool) -> None:
         self._home = Home(directory)
         self._conditions = conditions
         self._clocks = clocks
         self._firms = [firm_name(firm) for firm in range(len(conditions.firms))][:EXPOSED_FIRMS]
-        self._nodes = node_names(len(conditions.firms), coordinators=2, gateways=2, servers=2, store=store)
+        self._nodes = node_names(len(conditions.firms), coordinators=2, gateways=2, store=store)
+        self._nodes += [f"{firm}/1" for firm in self._firms]
         self._stores = of_role("store", self._nodes)
         self._machines: dict[str, Machine] = {}
         self._disks: dict[str, Disk] = {}
