@@ -1,0 +1,251 @@
+"""Each promise as a rule over the record. A rule yields one line for every breach."""
+
+import bisect
+import itertools
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+Entry = dict[str, Any]
+SETTINGS = (
+    "prompt",
+    "max_tokens",
+    "seed",
+    "temperature",
+    "top_p",
+    "k",
+    "reconstruction",
+    "stop",
+    "ignore_eos",
+)
+ENDINGS = {"stop": "finished", "length": "finished", "cancelled": "cancelled"}
+STATUSES = {
+    "start": {201, 429},
+    "completion": {200, 429},
+    "user": {201},
+    "key": {200, 401},
+    "foreign": {404},
+    "delete": {200, 204, 404},
+    "read": {200, 404},
+    "provenance": {200, 404},
+}
+
+
+def reference_request(session: Entry) -> str:
+    return json.dumps({name: session[name] for name in (*SETTINGS, "roster")})
+
+
+class Record:
+    """The entries by kind, with each session as it was last read."""
+
+    def __init__(self, entries: list[Entry]) -> None:
+        self.entries = entries
+        self.kinds: dict[str, list[Entry]] = defaultdict(list)
+        for entry in entries:
+            self.kinds[entry["kind"]].append(entry)
+        self.views = sorted(self.answered("start", "read", "cancel"), key=lambda entry: entry["got"])
+        self.last = {entry["body"]["id"]: entry["body"] for entry in self.views}
+        self.listed = [summary for page in self.answered("list") for summary in page["body"]["data"]]
+        self.deleted = {entry["session"]: entry["sent"] for entry in reversed(self.kinds["delete"])}
+
+    def answered(self, *kinds: str) -> list[Entry]:
+        return [entry for kind in kinds for entry in self.kinds[kind] if entry["status"] in (200, 201)]
+
+    def events(self, name: str) -> Iterator[tuple[str, Entry]]:
+        for stream in self.kinds["stream"]:
+            yield from ((stream["session"], event) for event in stream["events"] if event["event"] == name)
+
+    def sightings(self) -> Iterator[tuple[str, float, int, list[int]]]:
+        """Every run of tokens that a client was shown: its session, when, its start and the tokens."""
+        for session, event in self.events("commit"):
+            yield session, event["at"], event["data"]["start"], event["data"]["tokens"]
+        for view in self.views:
+            yield view["body"]["id"], view["got"], 0, view["body"]["tokens"]
+
+
+def tokens_never_change(record: Record) -> Iterator[str]:
+    for session, _, start, tokens in record.sightings():
+        if record.last[session]["tokens"][start : start + len(tokens)] != tokens:
+            yield f"{session}: the tokens shown at {start} are not those that it ended with"
+    for view in record.views:
+        seen, last = view["body"], record.last[view["body"]["id"]]
+        if not last["text"].startswith(seen["text"]):
+            yield f"{last['id']}: text was taken back"
+        fixed = ("finish_reason", "tokens", "text") if seen["finish_reason"] else ()
+        if any(seen[name] != last[name] for name in (*SETTINGS, "roster", *fixed)):
+            yield f"{last['id']}: its settings or its ending changed"
+
+
+def nothing_shown_is_lost(record: Record) -> Iterator[str]:
+    """A read has all that any client had been shown before the read was sent."""
+    shown = defaultdict(list)
+    for session, at, start, tokens in record.sightings():
+        shown[session].append((at, start + len(tokens)))
+    for counts in shown.values():
+        counts[:] = itertools.accumulate(sorted(counts), lambda a, b: (b[0], max(a[1], b[1])))
+    for entry in record.views + record.answered("provenance"):
+        body = entry["body"]
+        session = entry.get("session") or body["id"]
+        has = sum(span["count"] for span in body["spans"]) if "spans" in body else len(body["tokens"])
+        earlier = bisect.bisect(shown[session], (entry["sent"], 0))
+        if earlier and has < (had := shown[session][earlier - 1][1]):
+            yield f"{session}: {entry['route']} at {entry['sent']:.2f} has {has} tokens, after {had}"
+    for entry in record.kinds["read"] + record.kinds["provenance"]:
+        if entry["status"] == 404 and entry["got"] < record.deleted.get(entry["session"], math.inf):
+            yield f"{entry['session']}: not found at {entry['sent']:.2f}"
+    for session in record.last.keys() - record.deleted.keys() - {summary["id"] for summary in record.listed}:
+        yield f"{session}: missing from its owner's history"
+
+
+def streams_only_grow(record: Record) -> Iterator[str]:
+    readers = defaultdict(list)
+    for stream in record.kinds["stream"]:
+        readers[stream["session"], stream["reader"]].append(stream)
+    for (session, _), streams in readers.items():
+        last, position, text = record.last[session], streams[0]["after"], ""
+        events = [event for stream in streams for event in stream["events"]]
+        for event in events:
+            data = event["data"]
+            text += data.get("text", "")
+            if event["event"] == "commit":
+                if data["start"] != position or not 0 < len(data["tokens"]) <= 1024:
+                    yield f"{session}: {len(data['tokens'])} tokens at {data['start']} follow {position}"
+                position = data["start"] + len(data["tokens"])
+                if event["id"] != str(position):
+                    yield f"{session}: id {event['id']} at {position}"
+        done = events[-1]["data"] if events else {}
+        ending = (done.get("finish_reason"), done.get("count"), position)
+        if ending != (last["finish_reason"], len(last["tokens"]), len(last["tokens"])):
+            yield f"{session}: its stream ended at {position} with {done}"
+        if not (last["text"].endswith(text) if streams[0]["after"] else last["text"] == text):
+            yield f"{session}: its stream's text is not its text"
+
+
+def output_is_the_references(record: Record) -> Iterator[str]:
+    expected = {entry["request"]: entry["body"] for entry in record.kinds["reference"]}
+    for session, last in record.last.items():
+        right = expected[reference_request(last)]
+        if last["finish_reason"] == "cancelled":
+            same = right["tokens"][: len(last["tokens"])] == last["tokens"]
+        else:
+            same = (right["tokens"], right["text"]) == (last["tokens"], last["text"])
+        if not same:
+            yield f"{session}: differs from the reference"
+    for start in record.answered("start"):
+        if any(start["body"][name] != value for name, value in start["request"].items()):
+            yield f"{start['body']['id']}: does not use the settings that were sent"
+
+
+def every_token_names_every_firm(record: Record) -> Iterator[str]:
+    rosters = {
+        roster["id"]: sorted(
+            (seat["firm"], seat["model"], seat["weight"]) for seat in roster["roster"]["members"]
+        )
+        for roster in record.answered("rosters")[-1]["body"]["data"]
+    }
+    longest: dict[str, list[tuple[str, ...]]] = defaultdict(list)
+    for entry in record.answered("provenance"):
+        session, servers = entry["session"], []
+        for span in entry["body"]["spans"]:
+            seats = sorted((worker["firm"], worker["model"], worker["weight"]) for worker in span["workers"])
+            if seats != rosters[record.last[session]["roster"]] or span["start"] != len(servers):
+                yield f"{session}: the span at {span['start']} is out of place or is not its roster"
+            servers += [tuple(worker["server"] for worker in span["workers"])] * span["count"]
+        if any(a != b for a, b in zip(servers, longest[session], strict=False)):
+            yield f"{session}: its provenance changed"
+        longest[session] = max(servers, longest[session], key=len)
+    for session in record.last.keys() - record.deleted.keys():
+        if len(longest[session]) != len(record.last[session]["tokens"]):
+            yield f"{session}: its provenance does not cover its tokens"
+
+
+def nothing_is_written_without_a_firm_or_a_second_disk(record: Record) -> Iterator[str]:
+    first_sent = {start["label"]: start["sent"] for start in reversed(record.kinds["start"])}
+    born = {start["body"]["id"]: first_sent[start["label"]] for start in record.answered("start")}
+    for session, at, _, tokens in record.sightings():
+        for kind in ("firm_away", "no_quorum") if tokens else ("no_quorum",):
+            if any(
+                fault["sent"] < born.get(session, 0) and at < fault["got"] for fault in record.kinds[kind]
+            ):
+                yield f"{session}: was both submitted and answered during {kind}"
+
+
+def sessions_end_as_asked(record: Record) -> Iterator[str]:
+    cancelled = {entry["session"] for entry in record.kinds["cancel"]}
+    native = {start["body"]["id"] for start in record.answered("start")}
+    for session, last in record.last.items():
+        unasked = last["state"] == "cancelled" and session in native and session not in cancelled
+        if unasked or ENDINGS.get(last["finish_reason"]) != last["state"]:
+            yield f"{session}: is {last['state']}, {last['finish_reason']}, {last.get('error')}"
+    for entry in record.answered("cancel"):
+        if entry["body"]["finish_reason"] is None:
+            yield f"{entry['session']}: open after its cancellation"
+
+
+def one_request_makes_one_session_or_none(record: Record) -> Iterator[str]:
+    sessions, statuses = defaultdict(set), defaultdict(set)
+    for session in record.listed + [start["body"] for start in record.answered("start")]:
+        sessions[session["matter"]].add(session["id"])
+    for entry in record.kinds["start"] + record.kinds["completion"]:
+        statuses[entry["request"]["matter"]].add(entry["status"])
+    for label, ids in sessions.items():
+        if len(ids) > 1 or not statuses[label] & {0, 200, 201}:
+            yield f"{label}: was answered {sorted(statuses[label])} and made {sorted(ids)}"
+
+
+def completions_send_only_committed_text(record: Record) -> Iterator[str]:
+    for entry in record.answered("completion"):
+        frames = [event["data"] for event in entry["events"]]
+        chunks = [frame for frame in frames if frame != "[DONE]" and "choices" in frame]
+        if chunks:
+            text = "".join(choice["text"] for chunk in chunks for choice in chunk["choices"])
+            last = record.last.get(chunks[0]["id"])
+            if not last or not (
+                last["text"] == text if "[DONE]" in frames else last["text"].startswith(text)
+            ):
+                yield f"{chunks[0]['id']}: the completion's text is not the session's"
+
+
+def removals_and_keys_last(record: Record) -> Iterator[str]:
+    for session in record.deleted.keys() & {summary["id"] for summary in record.listed}:
+        yield f"{session}: is back after its deletion"
+    for entry in record.kinds["key"]:
+        if entry["status"] in (200, 401) and entry["status"] != entry["expect"]:
+            yield f"a key got {entry['status']} at {entry['sent']:.2f}, not {entry['expect']}"
+
+
+def answers_are_the_documented_ones(record: Record) -> Iterator[str]:
+    for entry in record.entries:
+        if status := entry.get("status"):
+            if status not in STATUSES.get(entry["kind"], {200}) | {503}:
+                yield f"{entry['route']} at {entry['sent']:.2f}: {status} {entry.get('body')}"
+            elif status >= 400 and entry["body"]["error"].keys() != {"message", "type", "code", "param"}:
+                yield f"{entry['route']}: the error has the wrong shape"
+
+
+def logs_hold_no_secret(record: Record) -> Iterator[str]:
+    yield from (f"{entry['log']} holds a prompt or a key" for entry in record.kinds["leak"])
+
+
+RULES = [
+    tokens_never_change,
+    nothing_shown_is_lost,
+    streams_only_grow,
+    output_is_the_references,
+    every_token_names_every_firm,
+    nothing_is_written_without_a_firm_or_a_second_disk,
+    sessions_end_as_asked,
+    one_request_makes_one_session_or_none,
+    completions_send_only_committed_text,
+    removals_and_keys_last,
+    answers_are_the_documented_ones,
+    logs_hold_no_secret,
+]
+
+
+def check(entries: list[Entry]) -> dict[str, list[str]]:
+    """The breaches, by rule. An empty answer means that every promise held."""
+    record = Record(entries)
+    return {rule.__name__: breaches for rule in RULES if (breaches := list(rule(record)))}

@@ -1,0 +1,184 @@
+"""The faults. Each one ends with everything running again.
+
+The same seed writes the same text again, so a lost token would soon be replaced by its twin. Faults that
+could lose data therefore keep one firm frozen until every running session has been read back.
+"""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+from tests.independent.cluster import Cluster, enbanc, freeze, kill, send, until
+from tests.independent.recorder import Entry, Recorder
+
+HOLD_S = 4
+Fault = Callable[[], Awaitable[None]]
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, clients: Recorder, rng: random.Random, key: str) -> None:
+        self.cluster, self.clients, self.rng, self.key = cluster, clients, rng, key
+        self.firms = sorted({node["firm"] for node in cluster.nodes("worker")})
+
+    def by_name(self) -> dict[str, Fault]:
+        faults: dict[str, Fault] = {"reweigh": self.reweigh}
+        for role in ("coordinator", "gateway", "worker"):
+            faults |= {f"{how}-{role}": partial(self.hit, how, role) for how in ("kill", "freeze", "term")}
+        faults |= {f"cut-{way}": partial(self.cut, way) for way in ("up", "down", "both")}
+        faults["kill-link"] = partial(self.hit, "kill", "link")
+        faults["kill-coordinators"] = self.kill_coordinators
+        faults["blackout"] = self.blackout
+        if self.cluster.nodes("store"):
+            faults |= {
+                f"{how}-primary": partial(self.hit, how, "store") for how in ("kill", "freeze", "term")
+            }
+            faults["lone-primary"] = self.lone_primary
+            for disk in ("empty", "old"):
+                for place, name in enumerate(("primary", "standby")):
+                    faults[f"{disk}-{name}"] = partial(self.lose_disk, disk, place)
+                    faults[f"blackout-{disk}-{name}"] = partial(self.blackout, disk, place)
+        return faults
+
+    async def recovered(self) -> None:
+        """Wait until all nodes are back, and each session that was running has moved on or ended."""
+        await self.cluster.whole()
+        now, following = time.monotonic(), self.clients.following
+        watched = list(following)
+
+        def moved(event: Entry | None) -> bool:
+            return event is None or (event["event"] == "commit" and event["at"] > now)
+
+        await until("every session to move on", lambda: all(moved(following.get(s)) for s in watched))
+        await until("sessions to run", lambda: following)
+
+    async def hit(self, how: str, role: str) -> None:
+        node = (
+            (await self.cluster.stores())[0] if role == "store" else self.rng.choice(self.cluster.nodes(role))
+        )
+        if how == "freeze":
+            async with self._frozen([node["pid"]]):
+                await asyncio.sleep(HOLD_S)
+        elif how == "kill":
+            await kill([node["pid"]])
+        else:
+            send([node["pid"]], signal.SIGTERM)
+            await until(f"{node['name']} to exit", lambda: not Path(f"/proc/{node['pid']}").exists())
+
+    async def reweigh(self) -> None:
+        await enbanc("rosters", "weigh", "firm-01=2.5", "--dir", self.cluster.folder)
+
+    async def cut(self, direction: str) -> None:
+        firm = self.rng.choice(self.firms)
+        await self._link(f"{firm}/cut?direction={direction}")
+        with self._during("firm_away", firm=firm):
+            await self._try_to_start()
+            await until("every session to say that it is paused", partial(self._all_paused, firm))
+        await self._link(f"{firm}/heal")
+
+    async def kill_coordinators(self) -> None:
+        async with self._read_back_afterwards():
+            await kill(node["pid"] for node in self.cluster.nodes("coordinator"))
+
+    async def lone_primary(self) -> None:
+        """The primary runs on without its standbys, and then its disk is lost with all that it never sent."""
+        primary, *standbys = await self.cluster.stores()
+        await freeze(node["pid"] for node in standbys)
+        with self._during("no_quorum"):
+            await self._try_to_start()
+        async with self._read_back_afterwards(), self.cluster.no_restarts():
+            await kill(node["pid"] for node in (primary, *standbys))
+            await self._swap_disk(primary, "empty")
+
+    async def lose_disk(self, disk: str, place: int) -> None:
+        """Only two nodes have the newest commits when one of those two loses its disk."""
+        stores = await self.cluster.stores()
+        async with self._frozen([stores[2]["pid"]]):
+            await asyncio.sleep(HOLD_S)
+            async with self._read_back_afterwards(), self.cluster.no_restarts():
+                await kill([stores[place]["pid"], stores[2]["pid"]])
+                await self._swap_disk(stores[place], disk)
+
+    async def blackout(self, disk: str | None = None, place: int = 0) -> None:
+        """Every process dies at once, `up` included. With `disk`, as in `lose_disk`."""
+        stores = await self.cluster.stores() if disk else []
+        if disk:
+            await freeze([stores[2]["pid"]])
+            await asyncio.sleep(HOLD_S)
+        commands = self.cluster.commands(self.cluster.servers(self.rng.choice(self.firms)))
+        await self.cluster.destroy()
+        if disk:
+            await self._swap_disk(stores[place], disk)
+        sessions = list(self.clients.following)
+        self.cluster.launch()
+        async with self._frozen(list(await self.cluster.catch(commands))):
+            await self._read_back(sessions)
+
+    async def keep_old_disks(self) -> None:
+        for node in self.cluster.nodes("store"):
+            async with self._frozen([node["pid"]]):
+                await _copy(node["data_dir"], self._old_disk(node))
+            await self.recovered()
+
+    def _old_disk(self, node: Entry) -> Path:
+        return self.cluster.folder.with_name(f"old-{node['name']}")
+
+    async def _swap_disk(self, node: Entry, disk: str) -> None:
+        await asyncio.to_thread(shutil.rmtree, node["data_dir"])
+        if disk == "old":
+            await _copy(self._old_disk(node), node["data_dir"])
+
+    @contextlib.asynccontextmanager
+    async def _frozen(self, pids: list[int]) -> AsyncIterator[None]:
+        frozen = await freeze(pids)
+        yield
+        send(frozen, signal.SIGCONT)
+
+    @contextlib.asynccontextmanager
+    async def _read_back_afterwards(self) -> AsyncIterator[None]:
+        sessions = list(self.clients.following)
+        async with self._frozen(self.cluster.servers(self.rng.choice(self.firms))):
+            yield
+            await self._read_back(sessions)
+
+    async def _read_back(self, sessions: list[str]) -> None:
+        reads = asyncio.gather(*(self.clients.about("read", session) for session in sessions))
+        await until("the sessions to be readable", reads.done)
+
+    @contextlib.contextmanager
+    def _during(self, kind: str, **facts: object) -> Iterator[None]:
+        entry = self.clients.note(kind, **facts)
+        yield
+        entry["got"] = time.monotonic()
+
+    async def _try_to_start(self) -> None:
+        """Whatever the lawyers are doing, one new session is attempted during the fault."""
+
+        async def attempt() -> None:
+            if session := await self.clients.start(
+                self.key, {"prompt": "Notice", "max_tokens": 9, "seed": 1}
+            ):
+                await self.clients.follow(session)
+
+        self.clients.spawn(attempt())
+        await asyncio.sleep(HOLD_S)
+
+    def _all_paused(self, firm: int) -> bool:
+        name = f"firm-{firm:02}"
+        return all(name in event["data"].get("waiting_for", []) for event in self.clients.following.values())
+
+    async def _link(self, action: str) -> None:
+        url, key = f"{self.cluster.info['links']}/firms/{action}", self.clients.admin_key
+        async with self.clients.http.post(url, headers={"Authorization": f"Bearer {key}"}) as response:
+            response.raise_for_status()
+
+
+async def _copy(source: Path | str, target: Path | str) -> None:
+    """`cp`, because the files must keep their owners."""
+    await asyncio.to_thread(subprocess.run, ["cp", "-a", source, target], check=True)
