@@ -1,7 +1,7 @@
 """`enbanc reference`: the text that each request must give, computed on this machine alone."""
 
 import functools
-import sys
+import json
 from pathlib import Path
 from typing import Annotated
 
@@ -47,11 +47,12 @@ def main(
             continue
         try:
             request = parse_request(line)
+            if request.seed is None:
+                raise ValueError("seed is required: use the one that the session reports")
             roster, models, home = panel(request.roster or "current")
             prompt, settings = resolve(request, roster, tokenizer_of(home).encode)
         except ValueError as error:
             typer.echo(f"error: {requests.name}, line {number}: {error}", err=True)
             raise typer.Exit(2) from None
         result = reference.generate(models, roster, tokenizer_of(home), prompt, settings)
-        sys.stdout.buffer.write(msgspec.json.encode({"tokens": result.tokens, "text": result.text}) + b"\n")
-        sys.stdout.flush()
+        print(json.dumps({"tokens": result.tokens, "text": result.text}), flush=True)

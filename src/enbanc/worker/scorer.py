@@ -16,6 +16,8 @@ from enbanc.worker.passes import Pass, Share
 
 READ_S = 0.06
 """A pass reads prompts for about this long, or twice as long as it scores, so nobody waits much."""
+BACKLOG_S = 0.5
+"""Each this much of reading left over after a pass adds the plain price again, so that trees make way."""
 READ_PATIENCE = 100
 """For each token that a session has yet to write, its prompt lets this many of later ones go first."""
 ORPHAN_PASSES = 2000
@@ -29,7 +31,7 @@ class Scorer:
         self._mirrors: dict[int, Mirror] = {}
         self._orphans: dict[tuple[Model, int], tuple[int, I32]] = {}
         self._over: list[tuple[Model, int]] = []
-        self._passes = self._scored = self._read = 0
+        self._passes = self._scored = self._read = self._backlog = 0
         self._gathering = Gathering()
         self._meter = Meter()
         self._running: tuple[Pass, float] | None = None
@@ -92,7 +94,8 @@ class Scorer:
     def _allowance(self) -> int:
         """How many tokens of prompts a pass may read."""
         most, token_s = min(model.read_tokens for model in self._models.values()), self._meter.token_s
-        return max(min(max(int(READ_S / token_s), most // 8), most) if token_s else most, 2 * self._scored)
+        usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
+        return max(usual, 2 * self._scored, min(self._backlog // 8, 4 * usual))
 
     def _end_pass(self, now: float) -> None:
         if self._running:
@@ -121,14 +124,19 @@ class Scorer:
                     (mirror.model, int(row["handle"]), mirror.forest.trunk(slot)[: row["read"]])
                 )
         self._read += work.read
+        self._backlog = sum(unread_size for *_, unread_size in waiting) - work.read
         return {feed for _, feed, *_ in waiting}
+
+    def _price(self) -> float:
+        token_s, sessions = self._meter.token_s, sum(len(m.handles()) for m in self._mirrors.values())
+        return token_s * sessions * (1 + self._backlog * token_s / BACKLOG_S)
 
     def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
         forest = mirror.forest
         batch = forest.batch(chosen)
         nodes = forest.nodes[chosen]
         batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
-        head = mirror.next_head(self._meter.token_s * sum(len(m.handles()) for m in self._mirrors.values()))
+        head = mirror.next_head(self._price())
         return Share(
             feed, mirror.model, head, chosen, nodes["digest"], nodes["level"].astype(np.int64), batch
         )
