@@ -20,11 +20,12 @@ async def measure(trio: Trio, runs: int) -> None:
         for role, fault in CASES:
             pauses, rejoins = [], []
             for _ in range(runs):
+                if fault == "old":  # copying freezes a node, which may change the roles
+                    for node in await trio.healthy():
+                        await asyncio.to_thread(trio.snapshot, node)
+                        await load.advance(20)
+                        await trio.healthy()
                 victim = (await trio.healthy())[role == "standby"]
-                if fault == "old":
-                    await asyncio.to_thread(trio.snapshot, victim)
-                    await load.advance(50)
-                    await trio.healthy()
                 await load.advance()
                 load.longest_pause_s = 0
                 if fault == "frozen":

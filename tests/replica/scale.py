@@ -22,7 +22,7 @@ from enbanc.domain.session import Session
 from enbanc.models.standins import held_out_documents, standin_tokenizer
 from enbanc.store import Append, Store, open_store
 from tests.replica.trio import Trio
-from tests.store.samples import ROSTER, create
+from tests.store.samples import ROSTER, claim, create
 
 SEEDS, USERS, FIRMS = 1000, 3000, 24
 KEEP_FREE = 26 << 30
@@ -100,7 +100,7 @@ async def operations(store: Store, times: defaultdict[str, list[float]]) -> None
         batch = [Append(session.id, 0, start, [7, 8, 9], servers(3)) for session in sessions]
         await timed("commit 400 sessions", lambda batch=batch: store.ledger.append(batch))
     leases = await store.ledger.leases()
-    await timed("take over 400 sessions", lambda: store.ledger.claim("next", leases))
+    await timed("take over 400 sessions", lambda: claim(store, "next", leases))
     for session in sessions:
         await timed("end a session", lambda session=session: store.sessions.cancel(session.id))
     for _ in range(100):

@@ -5,9 +5,9 @@ from typing import Any
 from msgspec.structs import astuple
 
 from enbanc.domain.roster import Member, Roster, Vocabulary
-from enbanc.domain.session import NewSession, Session
+from enbanc.domain.session import NewSession, Session, Transcript
 from enbanc.domain.settings import Settings
-from enbanc.store import Append, Committed, Receipt, Store
+from enbanc.store import Append, Committed, Lease, Receipt, Store
 
 FIRMS = 3
 
@@ -48,3 +48,10 @@ async def tokens(store: Store, session: Session, after: int = 0) -> list[int]:
     transcript = await store.sessions.read(session.id, after)
     assert transcript is not None
     return transcript.tokens
+
+
+async def claim(store: Store, owner: str, leases: list[Lease]) -> list[Transcript]:
+    """Takes sessions over as a coordinator does, and returns those that it got."""
+    await store.ledger.transfer(owner, leases)
+    transcripts = await store.sessions.read_many([lease.session for lease in leases])
+    return [each for each in transcripts if each.session.owner == owner]

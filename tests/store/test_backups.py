@@ -9,7 +9,7 @@ from typer.testing import CliRunner
 
 from enbanc.cli.store import app
 from enbanc.store import Store, StoreError, backups, copying, open_store
-from tests.store.samples import ROSTER, accepts, append, create, request, roster, tokens
+from tests.store.samples import ROSTER, accepts, append, claim, create, request, roster, tokens
 
 
 async def furnish(store: Store) -> tuple[list[str], str]:
@@ -71,7 +71,7 @@ async def test_a_move_carries_everything_over_and_closes_the_old_store(address: 
         assert await contents(new) == before
         assert (await new.accounts.authenticate(key)).name == "ann"
         assert not await accepts(new, append(running, 300, [7]))
-        claimed = await new.ledger.claim("next", await new.ledger.leases())
+        claimed = await claim(new, "next", await new.ledger.leases())
         assert len(claimed) == 101
         assert await accepts(new, append(running, 300, [7], epoch=2, finish_reason="stop"))
         assert (await tokens(new, running, 299)) == [240, 7]

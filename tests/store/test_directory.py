@@ -37,6 +37,12 @@ async def test_a_user_named_like_the_admin_is_not_the_admin(store: Store) -> Non
     assert set(await store.accounts.users()) == {admin, user}
 
 
+async def test_namesakes_with_ids_of_their_own_stay_apart(store: Store) -> None:
+    smiths = [await store.accounts.add_user("John Smith", "firm-00", user_id=name) for name in "ab"]
+    assert set(await store.accounts.users()) == set(smiths)
+    assert len(set(smiths)) == 2
+
+
 async def test_the_roster_adopted_last_is_current(store: Store) -> None:
     await store.rosters.add(roster("b"), current=False)
     assert await store.rosters.current() == ROSTER

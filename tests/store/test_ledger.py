@@ -7,7 +7,7 @@ import pytest
 
 from enbanc.domain.session import Span
 from enbanc.store import Lease, Store, Unavailable, open_store
-from tests.store.samples import FIRMS, ROSTER, accepts, append, create, expected, tokens
+from tests.store.samples import FIRMS, ROSTER, accepts, append, claim, create, expected, tokens
 
 
 async def test_tokens_and_provenance_read_back_from_any_position(store: Store) -> None:
@@ -89,18 +89,18 @@ async def test_a_claim_fences_off_the_old_owner(store: Store) -> None:
     await store.ledger.append([append(session, 0, [7, 8])])
     leases = await store.ledger.leases()
     assert leases == [Lease(session.id, "first", 0, ROSTER.id)]
-    [claimed] = await store.ledger.claim("second", leases)
+    [claimed] = await claim(store, "second", leases)
     assert (claimed.session.owner, claimed.session.epoch, claimed.tokens) == ("second", 1, [7, 8])
     assert not await accepts(store, append(session, 2, [666]))
     assert await accepts(store, append(session, 2, [9], epoch=1))
-    assert await store.ledger.claim("third", leases) == []
+    assert await claim(store, "third", leases) == []
 
 
 async def test_racing_claims_give_each_session_one_owner(store: Store, address: str) -> None:
     sessions = await asyncio.gather(*(create(store) for _ in range(50)))
     leases = await store.ledger.leases()
     async with await open_store(address) as other:
-        won = await asyncio.gather(store.ledger.claim("a", leases), other.ledger.claim("b", leases[::-1]))
+        won = await asyncio.gather(claim(store, "a", leases), claim(other, "b", leases[::-1]))
     assert sorted(each.session.id for each in won[0] + won[1]) == sorted(each.id for each in sessions)
 
 

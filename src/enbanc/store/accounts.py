@@ -38,9 +38,11 @@ class Accounts:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def add_user(self, name: str, firm: str, *, admin: bool = False) -> User:
-        """The user of this name, firm and kind, who is created if new."""
-        user_id = hashlib.sha256(msgspec.msgpack.encode((name, firm, admin))).hexdigest()[:20]
+    async def add_user(
+        self, name: str, firm: str, *, admin: bool = False, user_id: str | None = None
+    ) -> User:
+        """The user of this name, firm and kind, who is created if new. A `user_id` sets namesakes apart."""
+        user_id = user_id or hashlib.sha256(msgspec.msgpack.encode((name, firm, admin))).hexdigest()[:20]
         await self._database.write(
             "INSERT INTO users (id, name, firm, admin) VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
             *(user_id, name, firm, admin),

@@ -7,7 +7,7 @@ import msgspec
 import structlog
 from msgspec.structs import astuple
 
-from enbanc.domain.session import FinishReason, Session, Transcript
+from enbanc.domain.session import FinishReason, Session
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database
 from enbanc.store.errors import Unavailable
@@ -63,18 +63,8 @@ class Ledger:
         rows = await self._database.read("SELECT id, owner, epoch, roster FROM live ORDER BY number")
         return [Lease(*row) for row in rows]
 
-    async def claim(self, owner: str, leases: Sequence[Lease]) -> list[Transcript]:
-        """Takes over those sessions that are still open at the lease's epoch, and fences off its holder."""
-        await self.transfer(owner, leases)
-        epochs = {lease.session: lease.epoch + 1 for lease in leases}
-        return [
-            transcript
-            for transcript in await self._sessions.read_many(list(epochs))
-            if (transcript.session.owner, transcript.session.epoch) == (owner, epochs[transcript.session.id])
-        ]
-
     async def transfer(self, owner: str | None, leases: Sequence[Lease]) -> None:
-        """Hands sessions to another coordinator, or to nobody, on the same condition as `claim`."""
+        """Hands over those sessions that are still open at the lease's epoch, and fences off its holder."""
         await self._database.write(
             """UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {batch}
                WHERE live.id {is_batch_id} AND live.epoch = batch.epoch""",

@@ -40,7 +40,7 @@ class Sessions:
     ) -> tuple[Session, bool]:
         """The session, and whether this call made it rather than an earlier one with the same key.
 
-        A coordinator named as `owner` can append at epoch 0 without claiming the session first.
+        A coordinator named as `owner` can append at epoch 0, with no further write.
         """
         session_id, now = secrets.token_hex(12), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)

@@ -100,7 +100,11 @@ class Executor:
 
     @contextlib.contextmanager
     def _turn(self) -> Iterator[None]:
-        """Writers queue in the kernel. SQLite's own waiting would poll, with sleeps of up to 100 ms."""
+        """Writers queue in the kernel. SQLite's own waiting would poll, with sleeps of up to 100 ms.
+
+        The turn also covers the checkpoint inside a commit. Many releases of SQLite can lose pages
+        when a checkpoint races another process's commit, so this lock is needed for safety too.
+        """
         fcntl.flock(self._turns, fcntl.LOCK_EX)
         try:
             yield

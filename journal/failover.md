@@ -1,0 +1,61 @@
+# Failover: speed against safety
+
+**Problem.** When the store's primary fails, every session pauses. The goal was 5 s. The starting design had measured stock Patroni at 20 to 25 s,
+which is its shortest lease, and at 2 to 4 s with the leader key deleted early. It called that unproven, because the old primary could still get
+acknowledgements from the standby that was not promoted. It had also seen a primary that came back with an old disk lose data.
+
+## Options
+
+Only the last was built. The others were judged from those earlier trials and from reading Patroni 4.1's election and quorum code.
+
+| Option | Why not, or why |
+| --- | --- |
+| Wait for the lease | 20 s or more, and safety still rests on the old primary stopping in time. |
+| Delete the key early | The race above. Patroni also waits up to 2 s to ask the dead node for its position. |
+| One named synchronous standby | Closes the race, but the earlier trials paused for 24 s when that standby froze. |
+| Patroni's election, vetoed by a `pre_promote` check | A vetoed node sits out for a whole lease. |
+| Fence first, then compare logs, and tell Patroni who won | Chosen. No timer bears on safety, so the timer can be short. |
+
+The fence is Patroni's own following. The leader key goes to a member that does not exist, whose address holds the election's id. A standby whose
+`primary_conninfo` shows that id has left the old primary, and only then does it vote. Promotion needs a one-use file that only winning creates.
+
+The start guard fell out of the same rule. A node cannot know that its disk is old, so any node that has restarted is unproven until it has caught up, and an
+unproven vote counts only when all three vote. A cold start is just that case. etcd's disk is never read back, so it needs no guard, nor even fsync.
+
+**The price is availability.** With one machine dead, restarting another stops the store until the dead one is replaced. Two nodes that each may have
+forgotten a commit cannot be told from two that have not.
+
+## Speed
+
+The longest pause with the primary frozen, 400 sessions, eight runs each, on a shared machine (69f1fc6):
+
+| Silence before an election | Pauses, s |
+| --- | --- |
+| 1.5 s | 2.3, 2.4, 2.4, 2.4, 2.4, 2.6, 3.8, 3.9 |
+| 0.5 s | 1.3, 1.4, 1.4, 1.4, 1.7, 3.8, 3.9, 3.9 |
+
+The election takes about 0.8 s. The slow runs were first blamed on a request stuck at a frozen etcd leader, and shortening that timeout changed nothing. In the
+one whose log was read, a node that had just rejoined was still checking its log against the frozen primary, under Patroni's fixed 3 s timeout.
+
+1.5 s stayed the default. It meets the goal, the worst case is no better at 0.5 s, and a needless election leaves one spare disk fewer while the old primary is rewound.
+
+## A commit on one disk
+
+The first version set `ANY 1` of all three names and never changed it, in the belief that a fixed list could have no unsafe moment. It passed every fault
+test and 28 rounds of random faults. Then, in the log read for the slow runs, a former primary was announced as a synchronous candidate
+seconds *before* it was rewound. It had connected on the old timeline and reported the end of its abandoned log. PostgreSQL compares that position with
+no regard to timeline, so it confirmed commits that the node did not have.
+
+`test_a_former_primary_confirms_nothing_until_it_is_rewound` reproduced it: the write returned with the only real standby stopped. Now each primary starts with no
+standby allowed to confirm, and admits each one that it sees on its own timeline (c2e5883). The random faults had missed it because the other standby
+nearly always had the commit as well. Counting lost commits cannot show that each was on two disks.
+
+## Evidence
+
+- A model of three logs under random writes, old disks and elections finds no loss in 3,000 schedules. It does find one if restarted nodes are trusted, or if a timeline that nobody followed is ignored.
+- On real nodes, with restarted nodes trusted, the old-disk test fails with a read that goes back in time.
+- After the fix, 20 rounds of random overlapping faults on PostgreSQL 18 lost nothing and always recovered unaided (`tests/replica/soak.py`, seed 3).
+
+**Left open.** If Patroni's leader key is ever vacant, a deposed primary that wakes in that instant could take it before the nodes call an election. Patroni
+refuses once it has recorded the newer timeline, about a second after a promotion, and the lease is an hour so that the key is not left vacant by expiry. This was
+reasoned about and not reproduced.

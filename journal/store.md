@@ -1,0 +1,56 @@
+# The choice of store, and the shape of its tables
+
+**Problem.** The store must take about 20,000 tokens a second in appends of 1 to 30 tokens, keep which of each firm's servers
+produced every token, and hold a billion tokens at 50 bytes each. It must run with no service on a laptop, and survive the loss of
+any one machine in production.
+
+## Which database
+
+SQLite and PostgreSQL came from the starting design, whose trials ruled out etcd alone and MongoDB (both lost data to an old disk) and
+NATS (no fsync). Those trials were not repeated. What made the pair attractive was sharing SQL, so the work was to make that true.
+
+| Way to share | Outcome |
+| --- | --- |
+| Logic in Python inside a transaction | Not built. A coordinator that freezes inside one holds row locks on exactly the sessions that another must take over. |
+| One statement an operation, with triggers for the rest | Chosen. Every query and every trigger body is written once. The dialects differ in six words, and in how a batch is passed: `unnest` or a temporary table. |
+
+The same contract tests run on both, and passed on PostgreSQL at the first try (4cb64d3). One copier then gave backup, restore and the move.
+
+| Median, ms, 3,000 sessions open | SQLite (ca24dd7) | PostgreSQL, three nodes on one busy machine (8d1bc4d) |
+| --- | --- | --- |
+| Create | 1.0 | 2.9 |
+| 1 append | 0.5 | 3.3 |
+| 400 appends | 13 | 13 |
+| 3,000 appends | 61 | 68 |
+| Read a session | 0.4 | 6.3 |
+
+Reads cost more on PostgreSQL by choice. A row can be visible there before any standby has it, so each read is followed by a replicated
+write on the same connection. Tracking when that could be skipped looked possible, but the plain rule also proves that the server has not been
+deposed, and reads are not on the path of each token. With the rule removed, `test_a_visible_row_is_neither_acknowledged_nor_shown_until_it_is_on_two_disks` fails.
+
+## Bytes a token
+
+PostgreSQL 15, indexes included, 24 firms with a random one of two servers at each token. The first three rows are 80,000 appends loaded into a bare table.
+
+| Layout | Bytes a token |
+| --- | --- |
+| A row for each append of 1 to 4 tokens, a byte for each server number | 61 |
+| The same, a bit for each server number | 42 |
+| The same, appends of one token | 95 |
+| A small row that each append rewrites, sealed into pages of 320 bytes (716fd83) | 9.1 |
+| That, plus prompts, searchable text and everything else in the database | 21.4 |
+
+A row for each append would have made the budget depend on how well drafts were accepted. With sealed pages, the large tables are not touched
+by most appends either. At 966 million tokens the slowest ratio to an empty store was 1.5 ([figures](../docs/store.md)). The load stopped there
+to leave room on the disk.
+
+## A wrong guess about plans
+
+Turning sequential scans off was meant to keep every statement a look-up by key. It did not. After `VACUUM ANALYZE` saw one open session, the cached
+plan walked the whole index of open sessions and scanned the batch for each: 2.7 s for 3,000 appends, until the next analysis. That is a quiet night
+followed by a burst. Writing the join as `= ANY (ARRAY[batch.id])` leaves only the look-up, and the same batch took 0.06 s (d478bd7).
+
+## Restoring without reviving
+
+Tombstones live in the store, so a lost store loses the list of what must stay deleted. A restore therefore asks for something newer than the backup,
+and a backup without sessions is small enough to take every few minutes. With nothing newer it must be told so, and it revokes every key.
