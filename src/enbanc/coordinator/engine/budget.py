@@ -21,8 +21,8 @@ FAIR_SHARE = 0.16
 """A user who holds more than this share of the sessions gets smaller trees."""
 MAX_NODES = 512
 """In one session's tree."""
-_OWN_NODE_S = 5e-6
-"""The coordinator's own time for a node, and the only guide until the firms have measured theirs."""
+_LEAST_PRICE = 2e-4
+"""For each session. However slow they are, a round stays a few thousand nodes and a step stays short."""
 _FIRST_RATE, _FIRST_WEIGHT_S = 20, 0.1
 _MEMORY_S = 2.0
 _ORDINARY_K = 32
@@ -56,7 +56,7 @@ class Budget:
             self._session_seconds + _FIRST_WEIGHT_S
         )
         quote = sorted(prices)[len(prices) * 3 // 4] if prices else 0
-        price = rate * max(quote, len(live) * _OWN_NODE_S)
+        price = max(rate * quote, len(live) * _LEAST_PRICE)
         shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
         _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
         shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
