@@ -4,6 +4,7 @@ Numba checks only a kernel's own file, so an edit to a kernel that it calls woul
 Here each module's cache folder is named by the source of everything that the module imports.
 """
 
+import contextlib
 import functools
 import hashlib
 import os
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+from numba.core.caching import FunctionCache
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _IMPORT = re.compile(r"^from (enbanc[\w.]*) import (\w+)", re.MULTILINE)
@@ -35,11 +37,30 @@ def _stamp(module: str) -> str:
     return hashlib.sha256("".join([source, *imported]).encode()).hexdigest()[:16]
 
 
+class _Cache(FunctionCache):  # type: ignore[misc]
+    """Numba neither syncs nor locks its files. A power cut, a race or a full disk must cost only time."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        try:
+            found = super().load_overload(sig, target_context)
+        except Exception:  # unpickling can raise anything
+            with contextlib.suppress(OSError):
+                self.flush()
+            return None
+        return found if found and found.signature.args == sig else None
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        with contextlib.suppress(OSError):
+            super().save_overload(sig, data)
+
+
 def _compiled(function: _Function, **options: bool) -> _Function:
     before = numba.config.CACHE_DIR
     numba.config.CACHE_DIR = str(cache_home() / "kernels" / _stamp(function.__module__))
     try:
-        return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy", **options)(function))
+        compiled = numba.njit(nogil=True, error_model="numpy", **options)(function)
+        compiled._cache = _Cache(function)
+        return cast(_Function, compiled)
     finally:
         numba.config.CACHE_DIR = before
 
