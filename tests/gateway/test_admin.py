@@ -29,8 +29,8 @@ async def enbanc(rig: Rig, *arguments: str, status: int = 0, answer: str | None 
 
 async def test_users_are_created_listed_and_revoked(rig: Rig) -> None:
     first, second = [
-        Client(rig.http, rig.url, (await enbanc(rig, "users", "add", "Zoë [b]", "--firm", "firm-01")).strip())
-        for _ in range(2)
+        Client(rig.http, rig.url, (await enbanc(rig, "users", *command)).strip())
+        for command in (("add", "Zoë [b]", "--firm", "firm-01"), ("key", "Zoë [b]"))
     ]
     session = await first.create()
     listing = await enbanc(rig, "users", "list", "--firm", "firm-01")
@@ -43,6 +43,16 @@ async def test_users_are_created_listed_and_revoked(rig: Rig) -> None:
     await enbanc(rig, "users", "revoke", "Zoë [b]")
     await second.get("/v1/me", 401)
     assert "no user or key" in await enbanc(rig, "users", "revoke", "Nobody", status=1)
+
+
+async def test_a_namesake_in_the_same_firm_does_not_get_the_others_sessions(rig: Rig) -> None:
+    smith = {"name": "John Smith", "firm": "firm-01"}
+    made = [await rig.admin.call("POST", "/v1/admin/users", 201, json=smith) for _ in range(2)]
+    elder, younger = (Client(rig.http, rig.url, user["key"]) for user in made)
+    await younger.get(f"/v1/sessions/{await elder.create()}", 404)
+    assert (await younger.get("/v1/sessions"))["data"] == []
+    assert "several users" in await enbanc(rig, "users", "key", "John Smith", status=1)
+    assert "no user" in await enbanc(rig, "users", "key", "operator", status=1)
 
 
 async def test_the_last_admin_key_stays_until_there_is_another(rig: Rig, tmp_path: Path) -> None:

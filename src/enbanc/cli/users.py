@@ -26,8 +26,19 @@ _BATCH = 500
 @app.command()
 @as_admin
 def add(client: Client, name: str, firm: Annotated[str, Option(help="The user's firm.")]) -> None:
-    """Print a new key for a user, who is created if new. The key is never shown again."""
+    """Create a user, and print their key. It is never shown again."""
+    if any((user.name, user.firm) == (name, firm) for user in _accounts(client)):
+        remote.note("this is a new user beside one of the same name; `enbanc users key` replaces a lost key")
     typer.echo(client.call("POST", _USERS, Issued, NewUser(name, firm)).key)
+
+
+@app.command("key")
+@as_admin
+def key_(client: Client, who: Annotated[str, Argument(help="A user's name or id.")]) -> None:
+    """Print another key for a user. It opens all of that user's sessions."""
+    if (user := _find(client, who)) is None:
+        raise ClientError("no user has this name or id; `enbanc users list` shows them")
+    typer.echo(client.call("POST", f"{_USERS}/{user.id}/keys", Issued).key)
 
 
 @app.command("import")
@@ -73,13 +84,10 @@ def revoke(
     client: Client, who: Annotated[str, Argument(help="A user's name or id, or one key's id.")]
 ) -> None:
     """Revoke all of a user's keys, or one. The user's sessions stay."""
-    users = [user for user in _accounts(client) if who in (user.id, user.name)]
-    if len(users) > 1:
-        choices = ", ".join(f"{user.id} ({user.firm})" for user in users)
-        raise ClientError(f"several users are called {who}; give one of these ids: {choices}")
-    if not users and not who.isalnum():
+    user = _find(client, who)
+    if not user and not who.isalnum():
         raise ClientError("no user or key has this name or id; `enbanc users list` shows them")
-    path = f"{_USERS}/{users[0].id}" if users else f"/v1/admin/keys/{quote(who)}"
+    path = f"{_USERS}/{user.id}" if user else f"/v1/admin/keys/{quote(who)}"
     typer.echo(f"Keys revoked: {client.call('POST', f'{path}/revoke', Revoked).keys}")
 
 
@@ -106,6 +114,14 @@ def admin(
 
 def _accounts(client: Client) -> list[Account]:
     return client.call("GET", _USERS, Accounts).data
+
+
+def _find(client: Client, who: str) -> Account | None:
+    users = [user for user in _accounts(client) if who in (user.id, user.name)]
+    if len(users) > 1:
+        choices = ", ".join(f"{user.id} ({user.firm})" for user in users)
+        raise ClientError(f"several users are called {who}; give one of these ids: {choices}")
+    return next(iter(users), None)
 
 
 def _state(user: Account, revoked_at: float | None) -> str:

@@ -1,6 +1,7 @@
 """The routes under /v1/admin. None of them shows a session's text."""
 
 import asyncio
+import secrets
 from typing import Annotated
 
 import msgspec
@@ -12,7 +13,7 @@ from enbanc.gateway import retention, views
 from enbanc.gateway.context import ID, body, require_admin
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, no_such_session, reply
-from enbanc.store import Store
+from enbanc.store import Store, User
 from enbanc.store.accounts import key_id, new_key
 
 routes = web.RouteTableDef()
@@ -21,7 +22,7 @@ Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=ONE_LINE)]
 
 
 class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A name and a firm identify a user. Sending them again gives that user another key."""
+    """The user is always a new one, so that a namesake never gets another's sessions."""
 
     name: Name
     firm: Name
@@ -70,7 +71,7 @@ class Revoked(msgspec.Struct):
 @routes.post("/v1/admin/users")
 async def add_user(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
-    return reply(await _issue(gateway.store, await body(request, NewUser), gateway.config.store_wait_s), 201)
+    return reply(await _enrol(gateway.store, await body(request, NewUser), gateway.config.store_wait_s), 201)
 
 
 @routes.post("/v1/admin/users/batch")
@@ -80,9 +81,18 @@ async def add_users(request: web.Request) -> web.Response:
     for first in range(0, len(users), 100):  # Each hundred shares a write to the disk.
         some = users[first : first + 100]
         issued += await asyncio.gather(
-            *(_issue(gateway.store, new, gateway.config.store_wait_s) for new in some)
+            *(_enrol(gateway.store, new, gateway.config.store_wait_s) for new in some)
         )
     return reply(IssuedKeys(issued), 201)
+
+
+@routes.post(f"/v1/admin/users/{ID}/keys")
+async def add_key(request: web.Request) -> web.Response:
+    gateway = await require_admin(request)
+    for user in await gateway.store.accounts.users():
+        if user.id == request.match_info["id"] and not user.admin:
+            return reply(await _issue(gateway.store, user, gateway.config.store_wait_s), 201)
+    raise ApiError(404, "user_not_found", "no user has this id", "id")
 
 
 @routes.get("/v1/admin/users")
@@ -142,8 +152,13 @@ async def set_retention(request: web.Request) -> web.Response:
     return reply(period)
 
 
-async def _issue(store: Store, new: NewUser, patience_s: float) -> Issued:
+async def _enrol(store: Store, new: NewUser, patience_s: float) -> Issued:
+    user_id = secrets.token_hex(10)  # Made first, so that a repeated write makes no second user.
+    user = await outwait(lambda: store.accounts.add_user(new.name, new.firm, user_id=user_id), patience_s)
+    return await _issue(store, user, patience_s)
+
+
+async def _issue(store: Store, user: User, patience_s: float) -> Issued:
     key = new_key()  # Made first, so that a repeated write leaves no key that nobody was shown.
-    user = await outwait(lambda: store.accounts.add_user(new.name, new.firm), patience_s)
     await outwait(lambda: store.accounts.add_key(user.id, key), patience_s)
     return Issued(user.id, user.name, user.firm, key, key_id(key))

@@ -91,10 +91,9 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("GET /v1/models/{model}", "Describe the model `enbanc`.", shapes.ModelCard),
     ],
     "Administration": [
-        Operation("POST /v1/admin/users", "Give a user a key.", admin.Issued, admin.NewUser, 201),
-        Operation(
-            "POST /v1/admin/users/batch", "Give many users a key.", admin.IssuedKeys, admin.NewUsers, 201
-        ),
+        Operation("POST /v1/admin/users", "Create a user, with a key.", admin.Issued, admin.NewUser, 201),
+        Operation("POST /v1/admin/users/batch", "Create many users.", admin.IssuedKeys, admin.NewUsers, 201),
+        Operation("POST /v1/admin/users/{id}/keys", "Give a user another key.", admin.Issued, status=201),
         Operation("GET /v1/admin/users", "List users and the ids of their keys.", admin.Accounts),
         Operation("POST /v1/admin/users/{id}/revoke", "Revoke all of a user's keys.", admin.Revoked),
         Operation("POST /v1/admin/keys/{id}/revoke", "Revoke one key.", admin.Revoked),
