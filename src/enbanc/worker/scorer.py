@@ -2,26 +2,22 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import I32, I64
+from enbanc.decoding.arrays import I64
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
-from enbanc.wire.work import Open, Terms, Work
+from enbanc.wire.work import Terms, Work
+from enbanc.worker.caches import Caches
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
+from enbanc.worker.reading import Reader
 
-READ_S = 0.06
-"""A pass reads prompts for about this long, or twice as long as it scores, so nobody waits much."""
 BACKLOG_S = 0.5
 """Each this much of reading left over after a pass adds the plain price again, so that trees make way."""
-READ_PATIENCE = 100
-"""For each token that a session has yet to write, its prompt lets this many of later ones go first."""
-ORPHAN_PASSES = 2000
-"""How long the cache of a session outlives its coordinator's connection."""
 
 
 class Scorer:
@@ -29,12 +25,12 @@ class Scorer:
         self._caps = np.array([max_entries, max_entries if audits else 0])
         self._models: dict[int, Model] = {}
         self._mirrors: dict[int, Mirror] = {}
-        self._orphans: dict[tuple[Model, int], tuple[int, I32]] = {}
-        self._over: list[tuple[Model, int]] = []
-        self._passes = self._scored = self._read = self._backlog = 0
+        self._caches = Caches()
+        self._reader = Reader()
         self._gathering = Gathering()
         self._meter = Meter()
         self._running: tuple[Pass, float] | None = None
+        self._last_scored = 0
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
@@ -61,11 +57,10 @@ class Scorer:
         else:
             self._gathering.leave(feed)
         slots = mirror.forest.slots[: len(before)]
-        self._over += [
-            (mirror.model, int(handle)) for handle in slots["handle"][before & (slots["size"] == 0)]
-        ]
+        self._caches.close(mirror.model, slots["handle"][before & (slots["size"] == 0)])
         for opening in work.opens:
-            self._inherit(mirror, opening)
+            self._caches.inherit(mirror, opening.slot, self._mirrors.values())
+            self._reader.enqueue(mirror, opening.slot)
 
     def linger(self, now: float) -> float:
         """How much longer to wait for other coordinators before the next pass."""
@@ -77,59 +72,30 @@ class Scorer:
         self._end_pass(now)
         work = self._plan(self._gathering.begin()) or self._plan(set())
         if work:
-            self._passes += 1
-            self._running, work.forgets = (work, now), self._expired()
+            self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
         return work
 
     def _plan(self, left_out: set[int]) -> Pass | None:
         work = Pass()
         mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
-        reading = self._read_prompts(work, mirrors)
+        most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
+        allowance = self._reader.allowance(most, self._meter.token_s, self._last_scored)
+        reading = self._reader.read(work, mirrors, allowance)
         for feed, mirror in mirrors.items():
             chosen = mirror.claim()
             if len(chosen) or feed in reading:
                 work.shares.append(self._share(feed, mirror, chosen))
         return work if work.shares else None
 
-    def _allowance(self) -> int:
-        """How many tokens of prompts a pass may read."""
-        most, token_s = min(model.read_tokens for model in self._models.values()), self._meter.token_s
-        usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 2 * self._scored, min(self._backlog // 8, 4 * usual))
-
     def _end_pass(self, now: float) -> None:
         if self._running:
             last, started = self._running
             self._meter.record(last.tokens, now - started)
-            self._scored, self._running = last.scored, None
-
-    def _read_prompts(self, work: Pass, mirrors: dict[int, Mirror]) -> set[int]:
-        """Spend the allowance on the prompts that are due first. Returns the feeds that wait for it."""
-        waiting = []
-        for feed, mirror in mirrors.items():
-            unread, due = mirror.unread(), mirror.forest.slots["due"]
-            waiting += [
-                (due[slot], feed, slot, int(unread[slot])) for slot in np.flatnonzero(unread).tolist()
-            ]
-        for _, feed, slot, unread_size in sorted(waiting):
-            size = min(unread_size, self._allowance() - work.read)
-            if size == 0:
-                break
-            mirror = self._mirrors[feed]
-            row = mirror.forest.slots[slot]
-            row["read"] += size
-            work.read += size
-            if size < unread_size:
-                work.reads.append(
-                    (mirror.model, int(row["handle"]), mirror.forest.trunk(slot)[: row["read"]])
-                )
-        self._read += work.read
-        self._backlog = sum(unread_size for *_, unread_size in waiting) - work.read
-        return {feed for _, feed, *_ in waiting}
+            self._last_scored, self._running = last.scored, None
 
     def _price(self) -> float:
         token_s, sessions = self._meter.token_s, sum(len(m.handles()) for m in self._mirrors.values())
-        return token_s * sessions * (1 + self._backlog * token_s / BACKLOG_S)
+        return token_s * sessions * (1 + self._reader.backlog * token_s / BACKLOG_S)
 
     def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
         forest = mirror.forest
@@ -144,31 +110,7 @@ class Scorer:
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)
         if mirror := self._mirrors.pop(feed, None):
-            slots = mirror.forest.slots
-            for slot in np.flatnonzero(slots["size"]).tolist():
-                read = mirror.forest.trunk(slot)[: slots[slot]["read"]].copy()
-                self._orphans[mirror.model, int(slots[slot]["handle"])] = self._passes + ORPHAN_PASSES, read
-
-    def _inherit(self, mirror: Mirror, opening: Open) -> None:
-        """Keep what the model has already read of a session that has moved or reconnected."""
-        handle, row = opening.terms.handle, mirror.forest.slots[opening.slot]
-        known = [other.cached(handle) for other in self._mirrors.values() if other.model is mirror.model]
-        if orphan := self._orphans.pop((mirror.model, handle), None):
-            known.append(orphan[1])
-        trunk, cached = mirror.forest.trunk(opening.slot)[:-1], max(known, key=len)
-        size = min(len(trunk), len(cached))
-        row["read"] = np.argmin(np.append(trunk[:size] == cached[:size], False))
-        row["due"] = self._read + row["size"] - row["read"] + READ_PATIENCE * (row["room"] - row["size"])
-
-    def _expired(self) -> list[tuple[Model, int]]:
-        """The caches that no session needs any more."""
-        old = [key for key, (until, _) in self._orphans.items() if until < self._passes]
-        for key in old:
-            del self._orphans[key]
-        over, self._over = self._over + old, []
-        return [
-            key for key in over if not any(key[1] in mirror.handles() for mirror in self._mirrors.values())
-        ]
+            self._caches.orphan(mirror)
 
 
 def warm() -> None:

@@ -23,7 +23,9 @@ MAX_NODES = 512
 """In one session's tree."""
 _LEAST_PRICE = 2e-4
 """For each session. However slow they are, a round stays a few thousand nodes and a step stays short."""
-_FIRST_RATE, _FIRST_WEIGHT_S = 20, 0.1
+_FIRST_TOKENS, _FIRST_SECONDS = 2, 0.1
+_HASTE = (0.5, 1.7)
+"""No tree makes a session much faster than this, so a hopeless one does not take everything."""
 _MEMORY_S = 2.0
 _ORDINARY_K = 32
 
@@ -52,9 +54,7 @@ class Budget:
             return
         ahead = float(plans["ahead"][live].sum())
         self._tokens, self._ahead = self._tokens + ahead - self._ahead, ahead
-        rate = (max(self._tokens, 0) + _FIRST_RATE * _FIRST_WEIGHT_S) / (
-            self._session_seconds + _FIRST_WEIGHT_S
-        )
+        rate = (max(self._tokens, 0) + _FIRST_TOKENS) / (self._session_seconds + _FIRST_SECONDS)
         quote = sorted(prices)[len(prices) * 3 // 4] if prices else 0
         price = max(rate * quote, len(live) * _LEAST_PRICE)
         shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
@@ -63,9 +63,8 @@ class Budget:
         bars = MARKUP * price * shares.mean() / shares
         k = slots["k"][live]
         plans["bar"][live] = np.clip(bars * np.maximum(k / _ORDINARY_K, 1), *BARS)
-        plans["quota"][live] = np.minimum(self._window // (len(live) * k), MAX_NODES) * (
-            1 - slots["audit"][live]
-        )
+        quotas = np.minimum(self._window // (len(live) * k), MAX_NODES)
+        plans["quota"][live] = np.where(slots["audit"][live], 0, quotas)
 
     def _haste(self, slots: Records, plans: Records, now: float, rate: float) -> F64:
         """How much faster than usual each session must go from here to finish as fast as the others.
@@ -79,4 +78,4 @@ class Budget:
         length = slots["room"] - plans["prompt"]
         speeds = length / (spent + left)
         allowed = length / np.quantile(speeds, 0.4) - spent
-        return np.asarray(np.clip(left / np.maximum(allowed, 1e-9), 0.5, 1.7))
+        return np.asarray(np.clip(left / np.maximum(allowed, 1e-9), *_HASTE))
