@@ -119,3 +119,15 @@ def test_coordinators_that_are_out_of_step_take_turns_in_two_groups():
     for feed, origin in enumerate([40, 10, 30, 20]):
         gathering.note(feed, origin, in_step=False)
     assert [gathering.begin(), gathering.begin(), gathering.begin()] == [{1, 2}, {0, 3}, set()]
+
+
+def test_a_firm_that_was_away_returns_to_no_more_work_than_a_stall_leaves():
+    rig = Rig([1000, 1], models=agreeing_firms(2), drafter=MadeUp(9))
+    settings = Settings(seed=1, max_tokens=390)
+    rig.engine.open("s", PROMPT, 0, settings, 0)
+    rig.run(links=[0], steps=40)
+    asked = rig.engine.counters["nodes"]
+    rig.run(links=[0], steps=400)
+    assert rig.engine.counters["nodes"] == asked
+    rig.run()
+    assert rig.written["s"] == rig.expected(PROMPT, settings)

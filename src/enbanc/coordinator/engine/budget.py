@@ -48,6 +48,10 @@ class Budget:
         self._tokens = self._tokens * fading + decided
         self._session_seconds = self._session_seconds * fading + sessions * passed
 
+    def skip_to(self, now: float) -> None:
+        """A pause says nothing about how fast sessions go."""
+        self._now = now
+
     def set_bars(self, slots: Records, plans: Records, prices: list[float], now: float) -> None:
         live = np.flatnonzero(slots["size"])
         if not len(live):

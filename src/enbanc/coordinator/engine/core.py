@@ -39,6 +39,8 @@ FIRST_LIST, REACH = 32, 15
 """Under `exact`, a first list is at most this long, and holds scores within this factor of its best."""
 REST_S = 0.005
 """Between steps that only take in news, so that each handles a batch."""
+STUCK_S = 1.5
+"""With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
@@ -74,6 +76,7 @@ class Engine:
         self._held = False
         """Whether that step's edits are waiting for the clock."""
         self._rested_at = -np.inf
+        self._moved_at = 0.0
 
     @property
     def sessions(self) -> int:
@@ -158,9 +161,14 @@ class Engine:
             return Step([], [], [], self._wake_at())
         editor.set_time(now)
         decided = self._decide()
+        if decided or not self._slots:
+            if now - self._moved_at > STUCK_S:
+                self._budget.skip_to(now)
+            self._moved_at = now
         self._admit()
-        self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
-        if drafting or sending:
+        if not (stuck := now - self._moved_at > STUCK_S):
+            self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
+        if (drafting or sending) and not stuck:
             self._budget.set_bars(editor.forest.slots, editor.plans, [s.price for s in sources], now)
             self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter)
         halted, self._halted, self._debts = self._halted, [], None
