@@ -38,11 +38,24 @@ conditions, on a shared machine:
 The second column has fewer stalls too, so it flatters the hint. The logs isolate it: the takeover began 7, 214 and 12 ms
 after the gateway lost the connection, where four missed heartbeats take at least 750 ms.
 
-I feared that a 1 s time-out would make overloaded coordinators take each other's sessions in circles. A run of 24 firms
-and 400 sessions at a load average of about 60 on 32 cores had no such takeover in four minutes, apart from two sessions
-taken from a coordinator that had just been woken. Its pauses say nothing, since they reached 6 s with no fault at all.
+With 24 firms, 400 sessions and running ahead (78c257a, load average 13 to 16 on 32 cores, one run), the longest gap was
+1.3 to 2.0 s with no fault, 1.7 s for SIGKILL, 2.3 s twice for SIGSTOP and 2.7 s for SIGTERM.
 
-One guess was wrong. I gave the others a grace period whenever the store raised an error, but the replicated store retries
+## Overload looks like death
+
+I feared that a 1 s time-out would make overloaded coordinators take each other's sessions in circles, and at first
+dismissed it: four minutes at a load average of 60, still in lockstep, showed none. That was wrong. With running ahead and
+a load average over 100, two coordinators passed 400 sessions back and forth eleven times in 31 s. Adopting them
+blocked the new owner for over a second, so it looked dead in turn. Now a coordinator that has lost sessions doubles its
+patience, up to 16 s, and relaxes after about 10 s of calm. A first takeover is as quick as before.
+
+The links had the same fault: workers hung up on a coordinator that was blocked for 4 s, which made it send 24 snapshots.
+A blocked process's kernel still acknowledges bytes and a lost path does not, so the worker now leaves the 4 s to
+`TCP_USER_TIMEOUT` and waits 30 s for mere silence. Both cures have unit tests; I did not repeat the starved run.
+
+## A slow store
+
+Another guess was wrong. I gave the others a grace period whenever the store raised an error, but the replicated store retries
 inside the call, so a failover looks like one slow heartbeat. The grace now follows a long gap between our own heartbeats.
 
 ## A coordinator that has the store but not a firm
@@ -51,13 +64,22 @@ It heartbeats well and commits nothing. So each heartbeat names the firms that i
 takes the sessions if it has just heard those firms. Working through the cases gave three rules:
 
 - **A firm that stalls does so for everyone, but not at the same instant.** The taker must have heard the firm within 0.6 s,
-  while the owner must have lacked it for 1.2 s.
+  while the owner must have lacked it for 1.2 s. That was not enough: with no fault injected, one coordinator once took 267
+  sessions from both others. The likely cause, which a unit test reproduces, is a note written at the end of a stall and read just
+  after it. Since 78c257a the taker must have heard the firm in each of its last four rounds.
 - **A firm that returns reaches one coordinator first**, which would take everything. The taker must have lacked nobody for 2 s.
 - **An owner that has lost its sessions asks nothing, so it seems to lack nobody**, and they would bounce back. It goes on
   reporting the lack for 10 s.
 
 With 2 coordinators, 2 firms and 20 sessions, cutting one firm's path to one coordinator paused clients for 1.89 and
 1.71 s (towards the coordinator), 1.55 s (towards the firm) and 1.83 s (both ways).
+
+## A firm that returns
+
+In lockstep, 400 sessions resumed 1.6 s after a 60 s absence, with flat memory. Running ahead broke that: the trees grew to
+their cap meanwhile, by 100 MB a coordinator, and the return cost one giant pass and one giant redraft. Clients waited
+5.9 s with one coordinator, and over 12 s with three. The engine now stops drafting once nothing has been decided for 1.5 s. With 6
+firms and 60 sessions the wait was then 1.0 and 1.4 s.
 
 ## Smaller choices
 

@@ -1,9 +1,11 @@
 import asyncio
 import contextlib
+import sys
 import time
 from collections.abc import AsyncIterator
 
 import msgspec
+import pytest
 
 from enbanc.wire.channel import Channel
 from enbanc.wire.feed import Nudge
@@ -73,3 +75,10 @@ async def test_a_peer_that_does_not_read_is_dropped() -> None:
         for _ in range(200):
             channel.write(frame(1, bytes(1 << 20)))
         assert "does not read" in await channel.ended
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_USER_TIMEOUT")
+async def test_a_busy_peer_is_borne_with_but_not_for_ever() -> None:
+    async with connected(timeout_s=0.5) as (channel, _):
+        channel.bear_with(1.5)
+        assert await channel.ended == "the peer sent nothing for 1.5 s"

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import socket
 import sys
 import time
 from collections.abc import Callable
@@ -115,6 +116,16 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         except (OSError, ValueError):
             return 0
         return int.from_bytes(count, sys.byteorder)
+
+    def bear_with(self, busy_s: float) -> None:
+        """Allow `busy_s` of silence while the peer's machine still acknowledges our heartbeats.
+
+        A lost path is found as soon as before, by the kernel. Only Linux can tell the two apart.
+        """
+        if self._transport and sys.platform == "linux":
+            connection = self._transport.get_extra_info("socket")
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(self.timeout_s * 1000))
+            self.timeout_s = max(self.timeout_s, busy_s)
 
     def refuse(self, reason: str) -> None:
         self.close(reason)

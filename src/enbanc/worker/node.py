@@ -30,6 +30,8 @@ _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
 _BACKLOG = 256 << 10
 _STUCK_S = 0.25
+_BUSY_S = 30.0
+"""Hanging up on an overloaded coordinator would only make it send every session again."""
 _log = structlog.get_logger()
 
 
@@ -126,6 +128,7 @@ class Uplink(Channel[ToWorker]):
         return backlog > _BACKLOG and now - self._moved_at < _STUCK_S
 
     def on_open(self) -> None:
+        self.bear_with(_BUSY_S)
         self.send(self._worker.hello)
 
     def on_message(self, message: ToWorker) -> None:
