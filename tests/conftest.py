@@ -2,10 +2,14 @@
 
 from collections.abc import Callable, Iterator
 
+import hypothesis
 import pytest
 
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm, plain
+
+hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
+hypothesis.settings.load_profile("seeded")
 
 
 @pytest.fixture

@@ -17,6 +17,7 @@ import pytest
 
 from enbanc.lab.cluster import Cluster, ClusterError, fetch
 from enbanc.lab.conditions import plain, reference
+from enbanc.lab.home import Home
 from enbanc.lab.manifest import read_manifest, write_json
 
 ENBANC = [sys.executable, "-m", "enbanc"]
@@ -68,6 +69,7 @@ def test_bench_plays_a_file_against_a_running_cluster(shared_cluster: Cluster, t
     assert done.returncode == 0, done.stderr
     assert re.fullmatch(r"slowest 1%: [\d.]+ tokens/s", done.stdout.splitlines()[-1])
     report = json.loads((tmp_path / "r").read_text())
+    assert report["total_tokens_s"] > 0
     assert (report["outcomes"], report["compared"], report["wrong"]) == ({"finished": 4}, 4, [])
 
 
@@ -125,3 +127,14 @@ def test_the_demo_writes_a_clause_and_stops_on_ctrl_c(tmp_path: Path) -> None:
     assert re.search(r"\d+ tokens in", shown)
     assert manifest.url in shown and manifest.user_key in shown
     assert (len(manifest.role("worker")), demo.returncode, survivors(nodes)) == (24, 0, [])
+
+
+@pytest.mark.heavy
+def test_up_carries_on_with_a_roster_that_an_admin_changed(start_cluster: Start) -> None:
+    cluster = start_cluster(plain(2))
+    removed = enbanc("rosters", "remove", "firm-01", "--dir", cluster.directory)
+    assert removed.returncode == 0, removed.stderr
+    cluster.stop()
+    cluster.start()
+    assert Home(cluster.directory).current_roster().firms == ["firm-00"]
+    assert json.loads(fetch(f"{cluster.url}/health"))["ready"]

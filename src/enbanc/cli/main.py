@@ -4,16 +4,30 @@ import importlib
 import os
 import pkgutil
 import sys
+from importlib import metadata
+from typing import Annotated
 
 import typer
 
 import enbanc.cli
 
 
+def _show_version(wanted: bool) -> None:
+    if wanted:
+        print(f"enbanc {metadata.version('enbanc')}")
+        raise typer.Exit
+
+
+def _root(
+    _: Annotated[bool, typer.Option("--version", callback=_show_version, help="Show the version.")] = False,
+) -> None:
+    """Legal text from the weighted blend of models that nobody may pool."""
+
+
 def build(wanted: str | None = None) -> typer.Typer:
     """The command tree. Naming a subcommand imports only that one, so a node loads only its own role."""
     root = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    root.callback(help="Legal text from the weighted blend of models that nobody may pool.")(lambda: None)
+    root.callback()(_root)
     modules = {
         module.name.replace("_", "-"): module.name for module in pkgutil.iter_modules(enbanc.cli.__path__)
     }

@@ -28,7 +28,7 @@ def up(
     directory: flags.Directory,
     port: Annotated[int, Option(min=0, max=65535, help="The gateway's port. 0 picks a free one.")] = 8400,
     conditions: flags.Conditions = None,
-    coordinators: Annotated[int | None, Option(min=1, max=64, show_default="one for 8 cores, 1 to 4")] = None,
+    coordinators: Annotated[int | None, Option(min=1, max=64, show_default="one for 5 cores, 1 to 6")] = None,
     gateways: Annotated[int, Option(min=1, max=64)] = 1,
     servers_per_firm: Annotated[int, Option(min=1, max=256)] = 1,
     store: Annotated[

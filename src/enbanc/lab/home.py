@@ -157,6 +157,10 @@ class Home:
                 raise ClusterError(f"{other} and {first} have different tokenizers, so they cannot blend")
         return Roster(tuple(members), vocabularies[0], min(contexts))
 
+    def current_roster(self) -> Roster:
+        """The store's current roster, as last mirrored."""
+        return msgspec.json.decode((self.root / "rosters" / "current.json").read_bytes(), type=Roster)
+
     def write_roster(self, roster: Roster, *, current: bool) -> None:
         for name in [roster.id, "current"] if current else [roster.id]:
             write_json(self.root / "rosters" / f"{name}.json", roster)

@@ -27,7 +27,7 @@ def usable_cores() -> int:
 
 def default_coordinators() -> int:
     """Each coordinator shortens a round by its share of the work, as long as it has a core to itself."""
-    return min(max(usable_cores() // 8, 1), 4)
+    return min(max(usable_cores() // 5, 1), 6)
 
 
 def role_of(node: str) -> str:

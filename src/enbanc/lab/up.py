@@ -3,12 +3,16 @@
 import contextlib
 import os
 import re
+import sys
+import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
+from enbanc.domain.roster import Roster
 from enbanc.lab.cluster import ClusterError, fetch
 from enbanc.lab.conditions import Conditions
 from enbanc.lab.home import Home, Progress
@@ -21,7 +25,8 @@ from enbanc.lab.supervisor import Node, Supervisor
 from enbanc.lab.topology import StoreKind, default_coordinators, node_names, of_role, role_of
 from enbanc.lab.warm import warming
 
-_SERVER_UP = re.compile(rb"^enbanc_server_up\{.*\} 1", re.MULTILINE)
+_PATIENCE_S = 20.0
+_SERVER_UP = re.compile(r'^enbanc_server_up\{.*firm="(.*)",server="(\d+)"\} 1', re.MULTILINE)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -95,7 +100,7 @@ def running(
             keeper.seeded.result()
         supervisor.start(layout.nodes(name for name in names if name not in stores))
         manifest = home.manifest(layout.urls, f"http://{HOST}:{links.control_port}")
-        supervisor.wait_for(lambda: _serving(manifest, names))
+        _wait_until_serving(supervisor, home, manifest, names)
         cluster = Running(supervisor, manifest, manifest_path(home.root))
         stack.callback(cluster.path.unlink, missing_ok=True)
         cluster.publish()
@@ -132,14 +137,31 @@ def _links(home: Home, conditions: Conditions, addresses: dict[str, Address], po
     return LinksConfig(conditions, routes, ports.reserve(), home.identity().admin_key)
 
 
-def _serving(manifest: Manifest, names: Sequence[str]) -> bool:
-    """Whether every gateway hears from every coordinator, and every coordinator from every server."""
+def _wait_until_serving(supervisor: Supervisor, home: Home, manifest: Manifest, names: Sequence[str]) -> None:
+    tell_at = time.monotonic() + _PATIENCE_S
+
+    def serving() -> bool:
+        nonlocal tell_at
+        awaited = _awaited(home.current_roster(), manifest, names)
+        if awaited and time.monotonic() > tell_at:
+            print(f"Waiting for {', '.join(awaited)}. The logs are in {home.root / 'logs'}", file=sys.stderr)
+            tell_at = time.monotonic() + _PATIENCE_S
+        return not awaited
+
+    supervisor.wait_for(serving)
+
+
+def _awaited(roster: Roster, manifest: Manifest, names: Sequence[str]) -> list[str]:
+    """What does not serve yet. An admin may have removed one of our firms, or added another's."""
     coordinators = len(of_role("coordinator", names))
+    ours = {name: name.partition("/")[0] for name in of_role("worker", names)}
     try:
-        links = len(_SERVER_UP.findall(fetch(f"{manifest.url}/metrics", manifest.admin_key)))
-        return links == coordinators * len(of_role("worker", names)) and all(
-            msgspec.json.decode(fetch(f"{url}/health"))["coordinators"] == coordinators
-            for url in manifest.urls
-        )
+        metrics = fetch(f"{manifest.url}/metrics", manifest.admin_key).decode()
+        able = [msgspec.json.decode(fetch(f"{url}/health"))["coordinators"] for url in manifest.urls]
     except OSError:
-        return False
+        return ["the gateways"]
+    links = Counter(f"{firm}/{server}" for firm, server in _SERVER_UP.findall(metrics))
+    awaited = [name for name, firm in ours.items() if firm in roster.firms and links[name] < coordinators]
+    if not awaited and set(roster.firms) <= set(ours.values()) and min(able) < coordinators:
+        return ["the coordinators"]
+    return awaited

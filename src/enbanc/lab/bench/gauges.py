@@ -42,7 +42,7 @@ def watch(cluster: Cluster, timing: Timing, over: Callable[[], bool]) -> Usage:
 
     began, seen = read_at(opens)
     now = began
-    while now < closes and not over():
+    while now < closes and (now == began or not over()):
         now, counters = read_at(min(now + _EVERY_S, closes))
         for series, value in counters.items():
             before = seen.get(series, 0)

@@ -14,9 +14,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
-from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.bench import gauges, verify
 from enbanc.lab.bench.load import Load, Timing, enrol, play
@@ -72,7 +69,7 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         size = len(written) if plan.sample is None else min(plan.sample, len(written))
         say(f"Comparing {size} sessions with the reference")
         wrong = verify.compare(directory, random.Random(plan.seed).sample(written, size)) if size else []
-        roster = msgspec.json.decode((directory / "rosters" / "current.json").read_bytes(), type=Roster)
+        roster = home.current_roster()
     setup = {
         "workload": plan.workload,
         "lanes": workload.lanes,
