@@ -1,0 +1,52 @@
+# Checking the promises
+
+## The problem
+
+The text is a pure function of the request. That makes a wrong token easy to see, and it hides other faults: a token that
+was acknowledged and then lost is simply written again, the same, after the crash. A check that only compares the final
+output with the reference would pass a build that acknowledges before it writes. So the checker also reads sessions back
+straight after commit events, and each of four broken builds has to fail it.
+
+## Cutting one node off on one machine
+
+| Option | Outcome |
+| --- | --- |
+| The link emulator's cut | It covers only firms' links. Routing feeds, PostgreSQL replication and etcd through it would have changed the system under test. Not built. |
+| A firewall rule on loopback, by cgroup or group id | It needs a hook in the supervisor, and new outgoing connections are hard to attribute. Not built. |
+| A network namespace for each machine, and `ip rule ... blackhole` in a router's namespace | Chosen. Drops are silent and one-way cuts are one rule. It runs the same several-hosts layout as real machines do, and it worked as the user `nobody`. |
+
+For a wrong clock I tried libfaketime 0.9.10 first. With `FAKETIME_DONT_FAKE_MONOTONIC` and an offset of +600 s,
+Python's `time.sleep` raised `EINVAL`. Faking monotonic time too would have been a fault that no machine has. A preloaded
+library of 45 lines replaced it.
+
+## Losing power on one machine
+
+The first version kept disks in memory and only killed processes, which cannot tell a flushed write from any other. Now a
+disk is ext4 on a loop device, and power fails through the shutdown ioctl that skips the journal's flush. A build with
+`synchronous = OFF` then lost its users and sessions, and the checker said so.
+
+That work showed a hole in my own checker. It read a session only after a commit event, so tokens lost in a failover would
+have been written again before anybody looked. It now also reads sessions while they stall (59bb5fe).
+
+## Faults inside a node
+
+Kills at an exact point of a commit, bad answers and broken builds are patched in by a `sitecustomize` module that only
+the tests put on the path. The product has no switch for any of them.
+
+The broken build that accepts stale answers passed the checker at first. The stale list went into the table, but the true
+one then contradicted it and the session rested for 5 s: a pause of 5.3 s and no wrong token. I had not counted on that
+second guard. The broken build now removes both.
+
+## Covering every token
+
+A run of ten minutes at 400 sessions writes millions of tokens, and the reference needs 24 dense rows for each. Sampling
+sessions would leave most of those that met a fault unchecked. So each lane repeats two requests. The reference computes
+the longest run of each, and every other run must be a prefix of that one. Caches are per session, so a repeat is no
+cheaper for the cluster.
+
+## What the checks found
+
+| Check | Fault | Fix |
+| --- | --- | --- |
+| A worker replays its first answer ever | An answer for another connection was counted as stale and ignored. The answer that it replaced never came, and all sessions waited for ever on a link that looked healthy. | It ends the connection (a49079d). |
+| A worker with two pieces of its tokenizer swapped | It was served, because only the card's fingerprint was compared. The text was still right. | Loading compares the file with the card (a6dfcd7). |
