@@ -38,6 +38,7 @@ The election takes about 0.8 s. The slow runs were first blamed on a request stu
 one whose log was read, a node that had just rejoined was still checking its log against the frozen primary, under Patroni's fixed 3 s timeout.
 
 1.5 s stayed the default. It meets the goal, the worst case is no better at 0.5 s, and a needless election leaves one spare disk fewer while the old primary is rewound.
+Needless elections did happen, with a load of 200 on 32 cores. Since then a node does not count the time in which it was itself not running as the primary's silence; how much that helps was not measured.
 
 ## A commit on one disk
 
@@ -47,7 +48,7 @@ seconds *before* it was rewound. It had connected on the old timeline and report
 no regard to timeline, so it confirmed commits that the node did not have.
 
 `test_a_former_primary_confirms_nothing_until_it_is_rewound` reproduced it: the write returned with the only real standby stopped. Now each primary starts with no
-standby allowed to confirm, and admits each one that it sees on its own timeline (c2e5883). The random faults had missed it because the other standby
+standby allowed to confirm, and admits each one that it sees on its own timeline (c2e5883). The random faults had probably missed it because the other standby
 nearly always had the commit as well. Counting lost commits cannot show that each was on two disks.
 
 ## Evidence

@@ -52,8 +52,7 @@ async def strike(trio: Trio, rng: random.Random, primary: int) -> list[str]:
                 trio.program(node, program).send_signal(number)
         story.append(f"{fault} {node}")
         await asyncio.sleep(rng.choice([0, 0.3, 1.6, 1.9, 2.2, 5]))
-    for node in range(3):
-        trio.start(node) if node in down else trio.signal(node, signal.SIGCONT)
+    trio.revive()
     return story
 
 

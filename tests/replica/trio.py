@@ -90,6 +90,13 @@ class Trio:
             self._processes.pop(index).wait()
             psutil.wait_procs(tree[1:], timeout=5)
 
+    def revive(self) -> None:
+        for index in range(NODES):
+            if index in self._processes:
+                self.signal(index, signal.SIGCONT)
+            else:
+                self.start(index)
+
     def stop(self) -> None:
         for index, process in self._processes.items():
             self.signal(index, signal.SIGCONT)

@@ -78,7 +78,7 @@ class Member:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for job in self._observe, self._follow_terms, self._qualify, self._admit:
+            for job in self._observe, self._follow_terms, self._qualify, self._admit, self._excuse:
                 tasks.create_task(job())
 
     async def _observe(self) -> None:
@@ -88,6 +88,14 @@ class Member:
                 if self.reading and self.reading.primary:
                     self._promoting_until = 0.0
                 await asyncio.sleep(POLL_S)
+
+    async def _excuse(self) -> None:
+        """Time in which this node could not listen is not the primary's silence."""
+        while True:
+            due = time.monotonic() + POLL_S
+            await asyncio.sleep(POLL_S)
+            now = time.monotonic()
+            self._primary_seen_at = min(now, self._primary_seen_at + max(0.0, now - due))
 
     async def _follow_terms(self) -> None:
         excused_at = time.monotonic()
