@@ -47,7 +47,7 @@ def main(
             continue
         try:
             request = parse_request(line)
-            if request.seed is None:
+            if request.seed is None and request.temperature != 0:
                 raise ValueError("seed is required: use the one that the session reports")
             roster, models, home = panel(request.roster or "current")
             prompt, settings = resolve(request, roster, tokenizer_of(home).encode)

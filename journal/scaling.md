@@ -1,0 +1,52 @@
+# From the simulation to the real cluster
+
+## The problem
+
+The simulation of [run-ahead.md](run-ahead.md) promised about 21 tokens/s for the slowest 1%. The first real run, with one coordinator on a 32-vCPU machine, gave 10.7, and two servers a firm
+were no faster. So stalls were no longer the limit. The coordinator was only 68% busy, and that misled us at first: in clocked rounds all of its work lies between one pass and the next, so it
+adds to every round long before it fills a core.
+
+## Where the time went
+
+One coordinator, for a round of 2,300 nodes and 24 firms, on a quiet machine:
+
+| Work | Before, ms | After 83e5cdb |
+| --- | --- | --- |
+| Drafting 2,400 positions (at the worker's cost for a row; on up to 4 threads) | about 25 | about 21 |
+| Decoding, checking and filing 55,000 lists | 18.8 | 15.0 |
+| Weighing partial blends and pruning | 16.6 | 12.6 |
+| Proving 1,000 tokens | 8.8 | 7.7 |
+
+Dropping Numba's reference counts from hot kernels, removing two unpredictable branches and weighing fewer nodes saved a fifth. We had hoped for half. What is left looks like cache misses, since a node's 24 lists arrive in 24
+different frames and lie far apart.
+
+All of this divides by the number of coordinators, so we spent the effort on making several work together ([rounds.md](rounds.md)), and `enbanc up` starts one for every five cores.
+
+| Coordinators | Commit | Slowest 1% | Median |
+| --- | --- | --- | --- |
+| 1 | e2dfdc5 | 10.7 | 13.1 |
+| 3, not yet in step | e2dfdc5 | 16.8 | 20.2 |
+| 2 / 4 / 6, in step | 770fd48 | 15.9 / 14.7 / 17.1 | 18.7 / 17.5 / 21.3 |
+
+These are single runs with windows of 22 to 25 s, and differ by about 1.5 tokens/s from run to run. [The performance page](../docs/performance.md) has the full-length figures.
+
+## The workers' real compute
+
+The conditions charge 10 microseconds a token, "or the real time if that is longer". A stand-in's row of 32,000 took 22 microseconds on a busy machine at first, so the real time ruled.
+
+| Step | Commit | A row, microseconds |
+| --- | --- | --- |
+| First `exact` lists | 27c2f11 | 22 (busy machine) |
+| Less arithmetic in the sweep, aligned memory, no ranking of entries out of reach | 740b3c0 | 11.1 (busy), 10.6 (quiet) |
+| Only column maxima are stored; no reference counts | 83e5cdb | 8.7 (quiet) |
+
+Of the 8.7, filling the row takes 3.3 and the sweep 3.5. We had blamed the hash, but it was only 1.4 of the sweep's 3.6 before the last step; the rest was memory traffic. We considered changing the noise so that lucky tokens could be
+listed without hashing all of them, estimated 5.5 in place of 7 for the selection, and left the rule alone.
+
+When 24 workers run their passes at the same moment on 32 virtual CPUs, a list costs about 25 microseconds all told, three times the quiet figure. That is the bottleneck that remains on one machine. It is mild on `peak`, where the
+injected time of a pass is about the same, and it rules with 96 firms (workers take 26 of the 32 CPUs), with two servers a firm (21) and on `all-hands`.
+
+## Two ways in which overload fed itself
+
+- **A firm's absence.** The measured speed fell to nothing, so the price did, and every tree grew to its limit. The firm's return then took one huge pass, and 400 clients paused for 6 to 12 s. Drafting now stops once nothing has been decided for 1.5 s.
+- **A starved machine.** The same fall in price made steps so long that a coordinator missed its heartbeats, lost its links and had to send every session again. The price now has a floor that grows with the number of sessions (66eccf2).
