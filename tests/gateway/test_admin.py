@@ -176,3 +176,13 @@ async def test_a_gateway_outlives_a_roster_whose_tokenizer_it_cannot_load(rig: R
     await asyncio.sleep(0.6)  # The gateway looks the current roster up by itself, too.
     await rig.puppet.commit(session, [500])
     assert (await rig.user.get(f"/v1/sessions/{session}"))["tokens"] == [500]
+
+
+async def test_the_seats_of_a_retired_roster_can_return_under_a_new_id(rig: Rig) -> None:
+    first = rig.puppet.roster
+    await enbanc(rig, "rosters", "weigh", "firm-01=9")
+    await enbanc(rig, "rosters", "retire", first.id)
+    await enbanc(rig, "rosters", "weigh", f"firm-01={first.members[1].weight}")
+    current = await rig.store.rosters.current()
+    assert (current.members, current.edition) == (first.members, 1)
+    assert current.id != first.id

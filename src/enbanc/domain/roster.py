@@ -37,6 +37,8 @@ class Roster(msgspec.Struct, frozen=True):
     vocabulary: Vocabulary
     context: int
     """The smallest context length of the members' models, in tokens."""
+    edition: int = 0
+    """A roster is retired for good, so the same seats come back as its next edition."""
 
     def __post_init__(self) -> None:
         if not 1 <= len(self.members) <= MAX_FIRMS:
@@ -50,7 +52,8 @@ class Roster(msgspec.Struct, frozen=True):
     @property
     def id(self) -> str:
         seats = [(member.firm, float(member.weight), member.model) for member in self.members]
-        content = msgspec.msgpack.encode((seats, msgspec.structs.astuple(self.vocabulary), self.context))
+        vocabulary = msgspec.structs.astuple(self.vocabulary)
+        content = msgspec.msgpack.encode((seats, vocabulary, self.context, self.edition))
         return hashlib.sha256(content).hexdigest()[:16]
 
     @property

@@ -137,7 +137,8 @@ async def audit(request: web.Request) -> web.Response:
                 410, "session_deleted", "this session was deleted; only its tombstone is left", "id"
             )
         raise no_such_session()
-    return reply(await gateway.coordinators.feeds.audit(session.id, session.roster))
+    verdict = await gateway.coordinators.feeds.audit(session.id, session.roster)
+    return reply(msgspec.structs.asdict(verdict))
 
 
 @routes.get("/v1/admin/retention")

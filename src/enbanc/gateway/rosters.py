@@ -72,6 +72,9 @@ async def adopt(request: web.Request) -> web.Response:
     new, rosters = await body(request, NewRoster), gateway.store.rosters
     current = await rosters.current()
     roster = _compose(new.members, current, _offers(gateway))
+    retired = {record.id for record in await rosters.all() if record.retired_at is not None}
+    while roster.id in retired:
+        roster = msgspec.structs.replace(roster, edition=roster.edition + 1)
     if new.replaces and current and current.id not in (new.replaces, roster.id):
         raise ApiError(409, "roster_changed", f"the current roster is now {current.id}", "replaces")
     if await rosters.tokenizer(roster.vocabulary.tokenizer) is None:
@@ -82,8 +85,7 @@ async def adopt(request: web.Request) -> web.Response:
     try:
         await rosters.add(roster)
     except RosterRetired:
-        message = f"this is roster {roster.id}, which is retired; double every weight to get the same blend"
-        raise ApiError(409, "roster_retired", message, "members") from None
+        raise ApiError(409, "roster_changed", f"roster {roster.id} was just retired", "members") from None
     return reply(await _record(gateway, roster.id), 201)
 
 
