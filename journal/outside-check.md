@@ -36,7 +36,7 @@ Following the manual by hand found what the recorder could not:
 | --- | --- |
 | After `rosters remove`, a restarted `up` never became ready | Fixed in `60175a1` |
 | `enbanc reference` took a request with no seed, and printed a text that nobody could reproduce | Fixed in `bb87de8` |
-| The runbook's steps for an absent firm ended in a refusal, because seating it again rebuilt the retired roster | Open at `e279b3f` |
+| The runbook's steps for an absent firm ended in a refusal, because seating it again rebuilt the retired roster | Fixed in `1d37ee4` |
 
 A node that came back with a disk from an earlier timeline tried to follow the primary for 20 s before it copied the database.
 Commits went on meanwhile, on the other two.
