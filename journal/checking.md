@@ -50,3 +50,21 @@ cheaper for the cluster.
 | --- | --- | --- |
 | A worker replays its first answer ever | An answer for another connection was counted as stale and ignored. The answer that it replaced never came, and all sessions waited for ever on a link that looked healthy. | It ends the connection (a49079d). |
 | A worker with two pieces of its tokenizer swapped | It was served, because only the card's fingerprint was compared. The text was still right. | Loading compares the file with the card (a6dfcd7). |
+| Reading the record of a gateway's cut, at 400 sessions | About 220 requests that moved to the other gateway at once took a median of 1.1 to 1.3 s to be answered, against 0.6 s for 67. | None yet. I did not profile it, so part of it may be the recording client. |
+
+The simulation and the fuzzing found no fault in the product, under lockstep or under run-ahead.
+
+## Runs
+
+| Size | Code | Coordinator | Gateway | Store primary | Promises |
+| --- | --- | --- | --- | --- | --- |
+| 12 sessions, 2 firms | lockstep | 1.0 s | 0.4 to 1.6 s | 2.4 to 2.7 s | held |
+| 6 sessions, 2 firms, a busy machine | run-ahead, with the takeover back-off | 0.4 to 1.8 s, once 4.7 s | 0.6 to 1.6 s | 2.5 to 3.2 s | held |
+| 400 sessions, 24 firms | e279b3f | 2.0 to 3.1 s | 1.9 to 4.8 s | 3.1 to 4.5 s | held |
+
+The 4.7 s came at the fourth fault of a coordinator in about a minute. I suspect the back-off, and have not shown it.
+
+Two earlier runs at full size had two servers for every firm, and shared the machine with other work at load averages of
+118 and 230. I stopped them before they gave a verdict. In the first, the two starved coordinators took sessions from each
+other 33 times, which led to the back-off. Since then only the firms that suffer faults have a second server. No separate
+machines could be had, so partitions and power loss were real only within one kernel.
