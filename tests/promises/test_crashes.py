@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import signal
 from collections.abc import Callable, Sequence
 
 import pytest
@@ -93,8 +94,11 @@ async def test_a_word_is_durably_saved_before_the_client_is_told(
 
 
 @pytest.mark.heavy
+@pytest.mark.parametrize(
+    "victims", [("firm-00/0", "gateway-0", "firm-02/0"), ("firm-00/0", "firm-02/0", "gateway-0")]
+)
 async def test_each_stream_only_grows_as_a_prefix_and_shows_no_draft(
-    start_cluster: Callable[..., Cluster],
+    start_cluster: Callable[..., Cluster], victims: tuple[str, ...]
 ) -> None:
     """At a high temperature and k = 1, most drafts are wrong. Any node may die meanwhile."""
     cluster = start_cluster(PACED)
@@ -102,12 +106,18 @@ async def test_each_stream_only_grows_as_a_prefix_and_shows_no_draft(
         bodies = [request(number, max_tokens=400, temperature=2, k=1) for number in range(4)]
         transcripts = await user.begin(bodies)
         views = []
-        for node in ("firm-00/0", "firm-02/0", "gateway-0"):
+        for node in victims:
             await progress(transcripts, 10)
             views += [(transcript, await user.session(transcript)) for transcript in transcripts]
+            # Sessions run on without a gateway, so hold them if a later fault needs them.
+            hold = node == "gateway-0" and node != victims[-1]
+            if hold:
+                cluster.signal("firm-01/0", signal.SIGSTOP)
             await asyncio.to_thread(cluster.kill, node)
             await user.hang_up()
             await user.reachable()
+            if hold:
+                cluster.signal("firm-01/0", signal.SIGCONT)
             user.listen(transcripts)
         await user.finish()
         await user.assert_right(transcripts)

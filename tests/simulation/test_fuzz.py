@@ -3,6 +3,8 @@
 import contextlib
 import os
 import random
+import subprocess
+import sys
 from typing import Any, get_args
 
 import msgspec
@@ -10,6 +12,7 @@ import pytest
 from msgspec import inspect
 
 from enbanc.coordinator.engine import Step
+from enbanc.jit import cache_home
 from enbanc.wire import feed, link, varint
 from enbanc.wire.channel import Channel
 from enbanc.wire.errors import ProtocolError
@@ -137,3 +140,13 @@ async def test_a_damaged_message_is_read_as_a_message_or_ends_the_connection(mes
         for body in [nested, *(damage(sound, choose) for _ in range(ROUNDS * 10))]:
             with contextlib.suppress(ProtocolError):
                 assert isinstance(channel._decode(body), messages)
+
+
+@pytest.mark.heavy
+def test_no_kernel_reads_or_writes_out_of_bounds() -> None:
+    """Compiled code does not check its indexes, so the payloads are damaged again with the checks on."""
+    checked = {"NUMBA_BOUNDSCHECK": "1", "ENBANC_CACHE": str(cache_home() / "bounds-checked")}
+    command = [sys.executable, "-m", "pytest", "-q", "--tb=short", __file__, "-k", "payloads or numbers"]
+    environment = os.environ | checked | {"FUZZ_ROUNDS": os.environ.get("FUZZ_ROUNDS", "400")}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout[-4000:]

@@ -10,8 +10,6 @@ from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
 
 SHARD = 250
-SEED = 5
-"""A world with three firms, two coordinators and a drafter."""
 
 
 def storms(seeds: range) -> Counter[str]:
@@ -37,9 +35,11 @@ def test_no_schedule_of_faults_changes_or_loses_a_token(first: int) -> None:
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("crash", CRASHES)
-def test_a_crash_at_every_step(crash: Fault) -> None:
-    steps = next(step for step in itertools.count() if not crash_at(SEED, step, crash))
-    assert steps > 100
+@pytest.mark.parametrize(("seeds", "fewest"), [((1, 2), 200), ((5,), 100)])
+def test_a_crash_at_every_step(crash: Fault, seeds: tuple[int, ...], fewest: int) -> None:
+    """Seed 5 is a world with three firms, two coordinators and a drafter."""
+    steps = sum(next(step for step in itertools.count() if not crash_at(seed, step, crash)) for seed in seeds)
+    assert steps > fewest
 
 
 @pytest.mark.parametrize(
