@@ -43,8 +43,12 @@ The conditions charge 10 microseconds a token, "or the real time if that is long
 Of the 8.7, filling the row takes 3.3 and the sweep 3.5. We had blamed the hash, but it was only 1.4 of the sweep's 3.6 before the last step; the rest was memory traffic. We considered changing the noise so that lucky tokens could be
 listed without hashing all of them, estimated 5.5 in place of 7 for the selection, and left the rule alone.
 
-When 24 workers run their passes at the same moment on 32 virtual CPUs, a list costs about 25 microseconds all told, three times the quiet figure. That is the bottleneck that remains on one machine. It is mild on `peak`, where the
+When 24 workers run their passes at the same moment on 32 virtual CPUs, a list costs about 25 microseconds all told, three times the quiet figure. That is the largest bottleneck that we have found on one machine. It is mild on `peak`, where the
 injected time of a pass is about the same, and it rules with 96 firms (workers take 26 of the 32 CPUs), with two servers a firm (21) and on `all-hands`.
+
+It does not explain everything. On a second machine the workers used only 9 cores, and the median was still 21 where the simulation has 25. A trace at a fifth of the load showed rounds of about
+105 ms, as simulated, and no fault in the clocking. We suspected the fair-share rule, since with six coordinators the busiest user often holds more than 16% of one's sessions, but that user's median was 20.6 against 20.9.
+The next step is a trace of full-size rounds on separate machines.
 
 ## Two ways in which overload fed itself
 
