@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, F64, I32
-from enbanc.decoding.codes import UNIT, WHOLE, code_of, mass_of
-from enbanc.jit import kernel, lean_kernel
+from enbanc.decoding.arrays import F32, I32
+from enbanc.decoding.codes import UNIT, code_of, mass_of
+from enbanc.jit import lean_kernel
 
 
 def checked(row: F32, size: int) -> F32:
@@ -49,12 +49,3 @@ def restrict(row: F32, banned: I32, top_p: int) -> None:
         if mass == last:
             ties -= 1
         row[token] = mass / kept if mass > last or (mass == last and ties >= 0) else 0
-
-
-@kernel
-def probabilities(row: F32) -> F64:
-    """A row as the blend sees it, after rounding."""
-    rounded = np.empty(len(row))
-    for token in range(len(row)):
-        rounded[token] = mass_of(code_of(row[token])) / WHOLE
-    return rounded
