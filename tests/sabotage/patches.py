@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import sys
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,10 @@ import psutil
 from tests.sabotage.builds import Patch
 
 _ENDLESS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n"
+
+
+def _give(trigger: str) -> None:
+    (Path(os.environ["SABOTAGE_FOLDER"]) / trigger).touch()
 
 
 def _take(trigger: str) -> bool:
@@ -56,6 +61,38 @@ def coordinator_dies_around_a_commit(patch: Patch) -> None:
         return receipt
 
     patch(Ledger, "append", dying)
+
+
+def coordinator_is_overtaken_in_a_commit(patch: Patch) -> None:
+    """A coordinator stands still just before a session's first write, until an heir has made that write.
+
+    The heir then writes nothing until the late write has reached the store, so the session is still open.
+    """
+    from enbanc.store.ledger import Ledger
+
+    append, overtook = Ledger.append, []
+
+    async def racing(self: Ledger, appends: Sequence[Any]) -> Any:
+        while overtook and not _take("arrived"):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        overtook.clear()
+        first = next((each for each in appends if each.start == 0 and not each.finish_reason), None)
+        if late := first and _take("overtake"):
+            _give(f"held-{first.session}")
+            while not _take("overtaken"):
+                time.sleep(0.05)  # noqa: ASYNC251
+        receipt = await append(self, appends)
+        if late:
+            _give("late-write-refused" if first in receipt.refused else "late-write-accepted")
+            _give("arrived")
+        elif heirs := [each for each in receipt.committed if _take(f"held-{each.session}")]:
+            if heirs[0].finish_reason:  # one write held the whole session, so it takes another
+                _give("overtake")
+            overtook.append(True)
+            _give("overtaken")
+        return receipt
+
+    patch(Ledger, "append", racing)
 
 
 def _rewrite_answers(patch: Patch, rewrite: Callable[[bytes, list[bytes]], list[bytes]]) -> None:
