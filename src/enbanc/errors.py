@@ -1,5 +1,13 @@
-"""The error that any layer may raise about what a person has set up."""
+"""The errors that a person is shown, whichever layer raises them."""
 
 
-class ConfigError(Exception):
+class Explained(Exception):
+    """Its message says all that its reader needs, so a command prints that and no traceback."""
+
+    exit_status = 1
+
+
+class ConfigError(Explained):
     """A setting is missing or wrong. The message says where, and how to put it right."""
+
+    exit_status = 2

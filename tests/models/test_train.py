@@ -5,7 +5,7 @@ from docx.oxml import parse_xml
 from docx.oxml.ns import nsdecls
 from typer.testing import CliRunner
 
-from enbanc.cli.train import app
+from enbanc.cli.main import build
 from enbanc.models.documents import read_document
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins, public_model, standin_tokenizer
@@ -21,7 +21,9 @@ def source(tmp_path):
 
 
 def train(source, *options):
-    return CliRunner().invoke(app, [str(source), "--out", str(source.parent / "model"), *map(str, options)])
+    return CliRunner().invoke(
+        build("train"), ["train", str(source), "--out", str(source.parent / "model"), *map(str, options)]
+    )
 
 
 @pytest.mark.parametrize(

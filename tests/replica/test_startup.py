@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from typer.testing import CliRunner
 
-from enbanc.cli.store import app
+from enbanc.cli.main import build
 from enbanc.lab.ports import Ports
 from enbanc.replica.programs import require_programs
 from enbanc.store import StoreError, Unavailable, open_store
@@ -25,7 +25,8 @@ def test_missing_programs_are_named_with_how_to_install_them(
 
 def test_nodes_whose_ports_overlap_are_refused(tmp_path: Path) -> None:
     nodes = [f"--nodes=127.0.0.1:{port}" for port in (7000, 7001, 7010)]
-    result = CliRunner().invoke(app, ["node", *nodes, "--index=0", f"--data-dir={tmp_path}", "--identity=x"])
+    command = ["store", "node", *nodes, "--index=0", f"--data-dir={tmp_path}", "--identity=x"]
+    result = CliRunner().invoke(build("store"), command)
     assert result.exit_code == 2
     assert "5 ports of its own" in result.output
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from enbanc.cli.store import app
+from enbanc.cli.main import build
 from enbanc.store import Store, StoreError, backups, copying, open_store
 from tests.store.samples import ROSTER, accepts, append, claim, create, request, roster, tokens
 
@@ -122,10 +122,10 @@ async def backup(tmp_path: Path) -> Path:
 
 def test_a_restore_with_no_record_of_removals_must_be_asked_for_and_revokes_every_key(backup: Path) -> None:
     command = ["restore", str(backup), "--store", f"{backup.parent}/new.db"]
-    refused = CliRunner().invoke(app, command)
+    refused = CliRunner().invoke(build("store"), ["store", *command])
     assert (refused.exit_code, "--removals" in refused.output) == (1, True)
     assert not (backup.parent / "new.db").exists()
-    done = CliRunner().invoke(app, [*command, "--revive-deleted"])
+    done = CliRunner().invoke(build("store"), ["store", *command, "--revive-deleted"])
     assert "Restored 1 sessions" in done.output
     assert "0 keys are valid" in done.output
 

@@ -24,11 +24,10 @@ def as_admin(command: Callable[..., None]) -> Callable[..., None]:
     def connected(
         url: str | None, key: str | None, ca_file: Path | None, directory: Path | None, **rest: Any
     ) -> None:
-        with remote.explained():
-            command(
-                remote.connect(url, key, ca_file, directory, admin=True, patience_s=5, timeout_s=_TIMEOUT_S),
-                **rest,
-            )
+        command(
+            remote.connect(url, key, ca_file, directory, admin=True, patience_s=5, timeout_s=_TIMEOUT_S),
+            **rest,
+        )
 
     parameters = list(inspect.signature(command).parameters.values())[1:]
     for name, annotation in _CONNECTION.items():

@@ -6,7 +6,6 @@ import shlex
 from pathlib import Path
 from typing import Annotated
 
-import aiohttp
 import msgspec
 import typer
 from typer import Argument, Option
@@ -16,7 +15,7 @@ from enbanc.domain.settings import Reconstruction
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.report import lines
 from enbanc.lab.bench.run import Plan, run
-from enbanc.lab.bench.workloads import SHAPES, WorkloadError
+from enbanc.lab.bench.workloads import SHAPES
 from enbanc.lab.conditions import load_conditions
 
 app = typer.Typer()
@@ -53,7 +52,7 @@ def bench(
     """
     timing = {"warm_up_s": warm_up, "window_s": window, "limit_s": limit}
     overrides = {"reconstruction": reconstruction, "k": k}
-    with orderly(WorkloadError, aiohttp.ClientError, interrupted=130):
+    with orderly(interrupted=130):
         if json is not None:
             json.parent.mkdir(parents=True, exist_ok=True)
         plan = Plan(

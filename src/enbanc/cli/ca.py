@@ -8,7 +8,6 @@ import msgspec
 import typer
 import uvloop
 
-from enbanc.cli.node import plainly
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.store import StoreError, open_store
@@ -24,8 +23,7 @@ Folder = Annotated[Path, typer.Option("--dir", envvar="ENBANC_CA", help="The aut
 @app.command()
 def init(folder: Folder) -> None:
     """Make the consortium's authority. One that exists is left as it is."""
-    with plainly():
-        Authority.create(folder)
+    Authority.create(folder)
     typer.echo(f"The authority is in {folder}. Back it up, and keep it off the nodes.")
 
 
@@ -38,12 +36,9 @@ def issue(
     host: Annotated[list[str] | None, typer.Option(help="Each name or address of a store node.")] = None,
 ) -> None:
     """Give a node a new key and a year's certificate. A running node picks them up by itself."""
-    with plainly():
-        if role == "store" and not host:
-            raise ConfigError(
-                "a store node's certificate needs --host, once for each address it is dialled by"
-            )
-        Authority(folder).issue(Role(role), name, out, hosts=host or ())
+    if role == "store" and not host:
+        raise ConfigError("a store node's certificate needs --host, once for each address it is dialled by")
+    Authority(folder).issue(Role(role), name, out, hosts=host or ())
     typer.echo(
         f"Copy the folder {out} to the machine of {name}, and name it in the `identity` setting there."
     )
@@ -57,12 +52,11 @@ def invite(
     folder: Folder,
 ) -> None:
     """Write the kit with which one firm can join, once."""
-    with plainly():
-        try:
-            targets = [address.join(*address.split(target)) for target in coordinator]
-        except ValueError as error:
-            raise ConfigError(f"--coordinator: {error}") from None
-        write_private(out, msgspec.json.format(msgspec.json.encode(Authority(folder).invite(firm, targets))))
+    try:
+        targets = [address.join(*address.split(target)) for target in coordinator]
+    except ValueError as error:
+        raise ConfigError(f"--coordinator: {error}") from None
+    write_private(out, msgspec.json.format(msgspec.json.encode(Authority(folder).invite(firm, targets))))
     typer.echo(f"Send {out} to {firm} privately. Within {KIT_DAYS} days they run:")
     typer.echo(f"  enbanc worker join {out.name} --model MODEL_FOLDER --dir FOLDER")
 
@@ -70,17 +64,14 @@ def invite(
 @app.command("list")
 def list_grants(folder: Folder) -> None:
     """Show everything that was issued."""
-    with plainly():
-        authority = Authority(folder)
-        revoked = authority.revoked()
-        for grant in authority.grants():
-            until = datetime.datetime.fromtimestamp(grant.expires_at, datetime.UTC).date()
-            state = {Role.INVITED: f"kit usable until {until}", Role.FIRM: "renews itself"}.get(
-                Role(grant.role)
-            )
-            state = "revoked" if grant.grant in revoked else state or f"until {until}"
-            role = "firm" if grant.role == Role.INVITED else grant.role
-            typer.echo(f"{f'{grant.grant:040x}'[:12]}  {role:<12} {grant.name:<24} {state}")
+    authority = Authority(folder)
+    revoked = authority.revoked()
+    for grant in authority.grants():
+        until = datetime.datetime.fromtimestamp(grant.expires_at, datetime.UTC).date()
+        state = {Role.INVITED: f"kit usable until {until}", Role.FIRM: "renews itself"}.get(Role(grant.role))
+        state = "revoked" if grant.grant in revoked else state or f"until {until}"
+        role = "firm" if grant.role == Role.INVITED else grant.role
+        typer.echo(f"{f'{grant.grant:040x}'[:12]}  {role:<12} {grant.name:<24} {state}")
 
 
 @app.command()
@@ -102,9 +93,8 @@ def revoke(
         except StoreError as error:
             raise ConfigError(f"not in force yet; run this again. --store: {error}") from None
 
-    with plainly():
-        authority = Authority(folder)
-        revoked = authority.revoke(which)
-        uvloop.run(publish(authority))
+    authority = Authority(folder)
+    revoked = authority.revoke(which)
+    uvloop.run(publish(authority))
     for grant in revoked:
         typer.echo(f"Revoked {f'{grant.grant:040x}'[:12]}, issued to {grant.name}.")

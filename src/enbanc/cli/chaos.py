@@ -9,7 +9,6 @@ import tempfile
 from pathlib import Path
 from typing import Annotated
 
-import aiohttp
 import msgspec
 import typer
 import uvloop
@@ -57,7 +56,7 @@ def chaos(
     """
     if context.invoked_subcommand:
         return
-    with orderly(ChaosError, aiohttp.ClientError, interrupted=130), contextlib.ExitStack() as stack:
+    with orderly(interrupted=130), contextlib.ExitStack() as stack:
         isolate()
         plan = run.Plan(
             seed=_drawn(seed),
@@ -95,7 +94,7 @@ def watch(
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         return await run.watch(directory, _drawn(seed), sessions, stop)
 
-    with orderly(ChaosError, aiohttp.ClientError, interrupted=130):
+    with orderly(interrupted=130):
         record.parent.mkdir(parents=True, exist_ok=True)
         gc.disable()
         uvloop.run(until_stopped()).save(record)
@@ -109,7 +108,7 @@ def check(
     json: _Json = None,
 ) -> None:
     """Check a saved record. It needs the firms' models, but no running cluster."""
-    with orderly(ChaosError, interrupted=130):
+    with orderly(interrupted=130):
         injected = load_episodes(episodes) if episodes else []
         loaded = load_record(record)
         loaded.episodes += injected

@@ -5,33 +5,20 @@ import signal
 from collections.abc import Iterator
 from types import FrameType
 
+import aiohttp
 import typer
 from rich.console import Console
 from rich.progress import Progress, TaskID
 
-from enbanc.config import ConfigError
 from enbanc.lab.cluster import ClusterError
-from enbanc.lab.conditions import ConditionsError
-from enbanc.lab.topology import TopologyError
-from enbanc.models.card import ModelError
-from enbanc.store import StoreError
 
 messages = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
-_EXPECTED: tuple[type[Exception], ...] = (
-    ClusterError,
-    ConditionsError,
-    ConfigError,
-    ModelError,
-    OSError,
-    StoreError,
-    TopologyError,
-)
 
 
 @contextlib.contextmanager
-def orderly(*expected: type[Exception], interrupted: int = 0) -> Iterator[None]:
-    """Unwind once on Ctrl-C or SIGTERM, and show an expected error as one line."""
+def orderly(*, interrupted: int = 0) -> Iterator[None]:
+    """Unwind once on Ctrl-C or SIGTERM, and then exit with `interrupted`."""
 
     def interrupt(_number: int, _frame: FrameType | None) -> None:
         for number in _STOP_SIGNALS:
@@ -41,14 +28,12 @@ def orderly(*expected: type[Exception], interrupted: int = 0) -> Iterator[None]:
     for number in _STOP_SIGNALS:
         if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, interrupt)
-    errors = _EXPECTED + expected
     try:
         yield
     except KeyboardInterrupt:
         raise typer.Exit(interrupted) from None
-    except errors as error:
-        messages.print(f"error: {error}")
-        raise typer.Exit(1) from None
+    except aiohttp.ClientError as error:
+        raise ClusterError(f"the cluster did not answer: {error}") from None
 
 
 class Bars:

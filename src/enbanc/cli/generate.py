@@ -49,39 +49,38 @@ def generate(
     """Continue a prompt, and print the committed text as it arrives. Ctrl-C cancels the session."""
     if sum(source is not None for source in (prompt, file, resume)) > 1:
         raise typer.BadParameter("give only one of a prompt, --file and --resume")
-    with remote.explained():
-        client = remote.connect(url, key, ca_file, directory)
-        if resume is not None:
-            session = client.get(resume)
-        else:
-            text = _read(prompt, file)
-            if not text.strip():
-                raise ClientError(f"{file or 'the prompt'} is empty; give the models some words to continue")
-            session = client.start(
-                prompts.tidy(text) if tidy else text,
-                max_tokens=max_tokens,
-                seed=seed,
-                temperature=temperature,
-                top_p=top_p,
-                k=k,
-                reconstruction=reconstruction,
-                stop=stop,
-                ignore_eos=ignore_eos,
-                matter=matter,
-            )
-        remote.note(f"session {session.id}, seed {session.seed}")
-        try:
-            done = _follow(client, session, quiet=as_json)
-        except (KeyboardInterrupt, BrokenPipeError):
-            if resume is None:
-                remote.connect(url, key, ca_file, directory, patience_s=0).cancel(session.id)
-            raise
-        except ClientError as error:
-            raise ClientError(f"{error}. To get its text later, use --resume {session.id}") from None
-        if as_json:
-            sys.stdout.buffer.write(msgspec.json.encode(client.get(session.id)) + b"\n")
-        if docx is not None:
-            docx.write_bytes(client.export(session.id))
+    client = remote.connect(url, key, ca_file, directory)
+    if resume is not None:
+        session = client.get(resume)
+    else:
+        text = _read(prompt, file)
+        if not text.strip():
+            raise ClientError(f"{file or 'the prompt'} is empty; give the models some words to continue")
+        session = client.start(
+            prompts.tidy(text) if tidy else text,
+            max_tokens=max_tokens,
+            seed=seed,
+            temperature=temperature,
+            top_p=top_p,
+            k=k,
+            reconstruction=reconstruction,
+            stop=stop,
+            ignore_eos=ignore_eos,
+            matter=matter,
+        )
+    remote.note(f"session {session.id}, seed {session.seed}")
+    try:
+        done = _follow(client, session, quiet=as_json)
+    except (KeyboardInterrupt, BrokenPipeError):
+        if resume is None:
+            remote.connect(url, key, ca_file, directory, patience_s=0).cancel(session.id)
+        raise
+    except ClientError as error:
+        raise ClientError(f"{error}. To get its text later, use --resume {session.id}") from None
+    if as_json:
+        sys.stdout.buffer.write(msgspec.json.encode(client.get(session.id)) + b"\n")
+    if docx is not None:
+        docx.write_bytes(client.export(session.id))
     reason = f": {done.error}" if done.error else ""
     remote.note(f"{done.count:,} tokens, {_ENDINGS[done.finish_reason]}{reason}")
     raise typer.Exit(0 if done.finish_reason in ("stop", "length") else 1)

@@ -5,11 +5,25 @@ import os
 import pkgutil
 import sys
 from importlib import metadata
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperGroup
 
 import enbanc.cli
+from enbanc.errors import Explained
+
+
+class _Commands(TyperGroup):
+    def invoke(self, ctx: Any) -> Any:
+        """Show any command's foreseen failure as one line."""
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # Typer ends quietly when the reader has gone.
+        except (Explained, OSError) as error:
+            typer.echo(f"error: {error}", err=True)
+            raise typer.Exit(getattr(error, "exit_status", 1)) from None
 
 
 def _show_version(wanted: bool) -> None:
@@ -26,7 +40,9 @@ def _root(
 
 def build(wanted: str | None = None) -> typer.Typer:
     """The command tree. Naming a subcommand imports only that one, so a node loads only its own role."""
-    root = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    root = typer.Typer(
+        cls=_Commands, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
+    )
     root.callback()(_root)
     modules = {
         module.name.replace("_", "-"): module.name for module in pkgutil.iter_modules(enbanc.cli.__path__)

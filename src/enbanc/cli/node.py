@@ -1,10 +1,9 @@
 """What the commands that run one node share."""
 
 import asyncio
-import contextlib
 import inspect
 import signal
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -13,20 +12,8 @@ import typer
 import uvloop
 
 from enbanc import config
-from enbanc.errors import ConfigError
 
 _Config = TypeVar("_Config", bound=config.Config)
-
-
-@contextlib.contextmanager
-def plainly(*others: type[Exception]) -> Iterator[None]:
-    """Show a mistake in the setup, or a file that cannot be written, as a message and not a traceback."""
-    expected: tuple[type[Exception], ...] = (ConfigError, OSError, *others)
-    try:
-        yield
-    except expected as error:
-        typer.echo(f"error: {error}", err=True)
-        raise typer.Exit(2) from None
 
 
 def configured(kind: type[_Config]) -> Callable[[Callable[[_Config], None]], Callable[..., None]]:
@@ -36,8 +23,7 @@ def configured(kind: type[_Config]) -> Callable[[Callable[[_Config], None]], Cal
         def command(context: typer.Context, file: Path | None, **flags: Any) -> None:
             if context.invoked_subcommand:
                 return
-            with plainly():
-                run(config.load(kind, file, flags))
+            run(config.load(kind, file, flags))
 
         options = {"file": (Path, typer.Option("--config", help="A TOML file. Flags override it."))}
         defaults = {field.name: field.default for field in msgspec.structs.fields(kind)}

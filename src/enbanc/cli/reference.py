@@ -11,6 +11,7 @@ import typer
 from enbanc import reference
 from enbanc.domain.request import parse_request, resolve
 from enbanc.domain.roster import Roster
+from enbanc.errors import ConfigError
 from enbanc.models.base import Model
 from enbanc.models.card import load_tokenizer
 from enbanc.models.firms import load_model
@@ -52,7 +53,6 @@ def main(
             roster, models, home = panel(request.roster or "current")
             prompt, settings = resolve(request, roster, tokenizer_of(home).encode)
         except ValueError as error:
-            typer.echo(f"error: {requests.name}, line {number}: {error}", err=True)
-            raise typer.Exit(2) from None
+            raise ConfigError(f"{requests.name}, line {number}: {error}") from None
         result = reference.generate(models, roster, tokenizer_of(home), prompt, settings)
         print(json.dumps({"tokens": result.tokens, "text": result.text}), flush=True)

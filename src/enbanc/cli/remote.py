@@ -1,7 +1,5 @@
-"""What the commands that talk to a gateway share: where it is, and how a failure is shown."""
+"""What the commands that talk to a gateway share: where it is, and how to reach it."""
 
-import contextlib
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 
@@ -68,15 +66,3 @@ def connect(
 
 def note(message: str) -> None:
     typer.echo(f"[{message}]", err=True)
-
-
-@contextlib.contextmanager
-def explained() -> Iterator[None]:
-    """Show a failure as one line."""
-    try:
-        yield
-    except BrokenPipeError:
-        raise
-    except (ClientError, OSError) as error:
-        typer.echo(f"error: {error}", err=True)
-        raise typer.Exit(1) from None

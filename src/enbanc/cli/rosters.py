@@ -9,7 +9,7 @@ from typer import Argument, Option
 from enbanc.cli.administration import as_admin, day, table
 from enbanc.client import Client, ClientError
 from enbanc.gateway.rosters import NewRoster, NewTokenizer, RosterList, Seat, StoredTokenizer
-from enbanc.models.card import ModelError, load_tokenizer
+from enbanc.models.card import load_tokenizer
 from enbanc.store import RosterRecord
 
 app = typer.Typer(help="Choose the firms, weights and models that new sessions get.", no_args_is_help=True)
@@ -162,10 +162,7 @@ def tokenizer(
     client: Client, source: Annotated[Path, Argument(help="A model's folder, or its `tokenizer` file.")]
 ) -> None:
     """Store the tokenizer that the firms' models share. A new installation needs this once."""
-    try:
-        content = load_tokenizer(source).to_bytes() if source.is_dir() else source.read_bytes()
-    except ModelError as error:
-        raise ClientError(str(error)) from None
+    content = load_tokenizer(source).to_bytes() if source.is_dir() else source.read_bytes()
     stored = client.call("POST", "/v1/admin/tokenizers", StoredTokenizer, NewTokenizer(content))
     typer.echo(f"Stored tokenizer {stored.fingerprint}, of {stored.size:,} tokens.")
 

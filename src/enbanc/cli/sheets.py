@@ -6,12 +6,14 @@ import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 
+from enbanc.errors import Explained
+
 _COLUMNS = ("name", "firm")
 _DELIMITERS = ",;\t|"
 _Rows = list[tuple[int, list[str]]]
 
 
-class SheetError(ValueError):
+class SheetError(Explained):
     """The message names the file, the line and the fix."""
 
 

@@ -4,7 +4,6 @@ from typing import Annotated
 
 import typer
 
-from enbanc.models.card import ModelError
 from enbanc.models.drafters import load_drafter
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins, held_out_documents, standin_tokenizer
@@ -25,11 +24,8 @@ def standins(
     tokens: Annotated[int, typer.Option(min=8, max=4096, help="How far to continue each.")] = 300,
 ) -> None:
     """Build the stand-in models, and measure how far they disagree and how well the drafter guesses."""
-    try:
-        built = build_standins(firms)
-        models, drafter = [load_model(folder) for folder in built.firms], load_drafter(built.drafter)
-    except ModelError as error:
-        raise typer.BadParameter(str(error)) from None
+    built = build_standins(firms)
+    models, drafter = [load_model(folder) for folder in built.firms], load_drafter(built.drafter)
     documents = map(standin_tokenizer().encode, held_out_documents())
     openings = [document[:_PROMPT_TOKENS] for document in documents if len(document) > _PROMPT_TOKENS]
     found = survey(models, drafter, openings[:prompts], tokens, temperature)

@@ -37,9 +37,8 @@ def status(
     directory: remote.Directory = None,
 ) -> None:
     """Show each firm's health and the load. It needs the admin key, and exits with 1 on any problem."""
-    with remote.explained():
-        client = remote.connect(url, key, ca_file, directory, admin=True, patience_s=2)
-        report = client.call("GET", "/v1/admin/status", Report)
+    client = remote.connect(url, key, ca_file, directory, admin=True, patience_s=2)
+    report = client.call("GET", "/v1/admin/status", Report)
     if as_json:
         sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")
     else:

@@ -28,30 +28,19 @@ _RENEW_DAYS = 14
 _Address = Annotated[str, typer.Option("--store", envvar="ENBANC_STORE", help="The store's address.")]
 
 
-@contextlib.contextmanager
-def _reporting() -> Iterator[None]:
-    try:
-        yield
-    except StoreError as error:
-        typer.echo(f"error: {error}", err=True)
-        raise typer.Exit(1) from None
-
-
 @app.command("node")
 @configured(StoreConfig)
 def node(config: StoreConfig) -> None:
     """Run one of the three nodes of the replicated store: PostgreSQL, Patroni and etcd."""
     log.configure(config.name)
-    with _reporting():
-        serve(lambda stop: run(config, stop))
+    serve(lambda stop: run(config, stop))
 
 
 @app.command()
 def status(store: _Address) -> None:
     """Show each store node. Exits with 1 unless all three are in service and their certificates will last."""
-    with _reporting():
-        nodes, identity = parse_address(store)
-        statuses = asyncio.run(survey(nodes, identity))
+    nodes, identity = parse_address(store)
+    statuses = asyncio.run(survey(nodes, identity))
     heard = [each for each in statuses if each]
     newest = max((each.position.lsn for each in heard), default=0)
     for address, each in zip(nodes, statuses, strict=True):
@@ -74,7 +63,7 @@ def backup(
     ] = False,
 ) -> None:
     """Back up a store of either kind into one file, while it serves."""
-    with _reporting(), _counting() as progress:
+    with _counting() as progress:
         asyncio.run(backups.back_up(store, file, removals_only=removals_only, progress=progress))
     typer.echo(f"Wrote {file} ({file.stat().st_size / 1e6:,.1f} MB).")
 
@@ -91,7 +80,7 @@ def restore(
     ] = False,
 ) -> None:
     """Restore a backup, and repeat the deletions and revocations made since it was taken."""
-    with _reporting(), _counting() as progress:
+    with _counting() as progress:
         if not (removals or revive_deleted):
             raise StoreError(
                 "sessions deleted and keys revoked since the backup would come back. Name the old store or a "
@@ -113,7 +102,7 @@ def move(
     store: Annotated[str, typer.Option(help="The address of the new, empty store.")],
 ) -> None:
     """Move an installation from SQLite to PostgreSQL. The old file is kept, but can no longer be served."""
-    with _reporting(), _counting() as progress:
+    with _counting() as progress:
         asyncio.run(backups.move(origin, store, progress=progress))
     typer.echo("Moved. Start the gateways and coordinators on the new address; open sessions will carry on.")
 

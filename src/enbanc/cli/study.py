@@ -61,7 +61,7 @@ def study(
     """Measure the skew, acceptance, rounds and bytes of each reconstruction and K, on the stand-ins."""
     if context.invoked_subcommand:
         return
-    with orderly(StudyError, interrupted=130):
+    with orderly(interrupted=130):
         if plots:
             if not importlib.util.find_spec("matplotlib"):
                 raise StudyError("--plots needs matplotlib: install enbanc with its `test` extra")
@@ -89,7 +89,7 @@ def check_exactness(
     processes: Processes = _PROCESSES,
 ) -> None:
     """Compare `exact`, as the engine proves it from short lists, with the reference's full blend."""
-    with orderly(StudyError, interrupted=130):
+    with orderly(interrupted=130):
         trials = exactness.plan(tokens, firms, full_lists, seed)
         comparisons = _run(exactness.compare, trials, firms, processes)
         print(exactness_report(comparisons))

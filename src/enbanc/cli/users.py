@@ -12,10 +12,10 @@ from typer import Argument, Option
 
 from enbanc.cli import remote
 from enbanc.cli.administration import as_admin, day, table
-from enbanc.cli.sheets import SheetError, inert, read_people
+from enbanc.cli.sheets import inert, read_people
 from enbanc.client import Client, ClientError
 from enbanc.gateway.admin import Account, Accounts, Issued, IssuedKeys, NewUser, NewUsers, Revoked
-from enbanc.store import StoreError, open_store
+from enbanc.store import open_store
 
 app = typer.Typer(help="Create, list and revoke users and their keys.", no_args_is_help=True)
 
@@ -47,10 +47,7 @@ def import_(
     client: Client, file: Annotated[Path, Argument(help="A CSV file with name and firm columns.")]
 ) -> None:
     """Create the users of a spreadsheet, and print their keys as CSV. Known users are left as they are."""
-    try:
-        people = read_people(file)
-    except SheetError as error:
-        raise ClientError(str(error)) from None
+    people = read_people(file)
     known = {(user.name, user.firm) for user in _accounts(client) if user.keys and not user.admin}
     new = [NewUser(*person) for person in people if person not in known]
     sys.stdout.reconfigure(encoding="utf-8" if sys.stdout.isatty() else "utf-8-sig")  # type: ignore[union-attr]
@@ -105,11 +102,7 @@ def admin(
             user = await opened.accounts.add_user(name, "consortium", admin=True)
             return await opened.accounts.add_key(user.id)
 
-    with remote.explained():
-        try:
-            typer.echo(asyncio.run(issue()))
-        except StoreError as error:
-            raise ClientError(str(error)) from None
+    typer.echo(asyncio.run(issue()))
 
 
 def _accounts(client: Client) -> list[Account]:

@@ -7,7 +7,7 @@ import typer
 import uvloop
 
 from enbanc import config, log
-from enbanc.cli.node import configured, plainly, serve
+from enbanc.cli.node import configured, serve
 from enbanc.config import WorkerConfig
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
@@ -40,22 +40,21 @@ def join(
     start: Annotated[bool, typer.Option(help="Whether to begin serving at once.")] = True,
 ) -> None:
     """Make this firm's key, have it certified, write worker.toml, and serve."""
-    with plainly():
-        kit, folder = read_kit(kit_file), folder.resolve()
-        file = folder / "worker.toml"
-        chosen = {"firm": kit.firm, "coordinators": kit.coordinators, "identity": str(folder / "identity")}
-        chosen["models"] = [str(path.resolve()) for path in model]
-        limits = {"server": server, "max_entries": max_entries, "audits": audits}
-        # What an earlier join or the firm has put in the file stays, its limits above all.
-        earlier, record = (file, None) if file.exists() else (None, str(folder / "disclosed.jsonl"))
-        settings = config.load(WorkerConfig, earlier, {**chosen, **limits, "record": record})
-        models = _load(settings.models)
-        uvloop.run(enrol(kit, folder / "identity"))
-        write_private(file, settings.toml().encode())
-        typer.echo(f"Joined as {kit.firm}, with model {', '.join(model.fingerprint for model in models)}.")
-        typer.echo(f"From now on, serve with: enbanc worker --config {file}")
-        if start:
-            _serve(settings, models)
+    kit, folder = read_kit(kit_file), folder.resolve()
+    file = folder / "worker.toml"
+    chosen = {"firm": kit.firm, "coordinators": kit.coordinators, "identity": str(folder / "identity")}
+    chosen["models"] = [str(path.resolve()) for path in model]
+    limits = {"server": server, "max_entries": max_entries, "audits": audits}
+    # What an earlier join or the firm has put in the file stays, its limits above all.
+    earlier, record = (file, None) if file.exists() else (None, str(folder / "disclosed.jsonl"))
+    settings = config.load(WorkerConfig, earlier, {**chosen, **limits, "record": record})
+    models = _load(settings.models)
+    uvloop.run(enrol(kit, folder / "identity"))
+    write_private(file, settings.toml().encode())
+    typer.echo(f"Joined as {kit.firm}, with model {', '.join(model.fingerprint for model in models)}.")
+    typer.echo(f"From now on, serve with: enbanc worker --config {file}")
+    if start:
+        _serve(settings, models)
 
 
 @app.command()
@@ -64,11 +63,10 @@ def check(folders: Annotated[list[Path], typer.Argument(help="Model folders.")])
     passed = True
     for folder in folders:
         typer.echo(str(folder))
-        with plainly(ModelError):
-            for finding in check_model(folder):
-                words = ": ".join(filter(None, (finding.name, finding.detail)))
-                typer.echo(f"  {'ok  ' if finding.passed else 'FAIL'}  {words}")
-                passed &= finding.passed
+        for finding in check_model(folder):
+            words = ": ".join(filter(None, (finding.name, finding.detail)))
+            typer.echo(f"  {'ok  ' if finding.passed else 'FAIL'}  {words}")
+            passed &= finding.passed
     raise typer.Exit(0 if passed else 1)
 
 

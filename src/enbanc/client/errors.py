@@ -1,7 +1,9 @@
 """What the client raises."""
 
+from enbanc.errors import Explained
 
-class ClientError(Exception):
+
+class ClientError(Explained):
     """The base of every error here. It is raised itself for faults that no retry can cure."""
 
 

@@ -15,6 +15,7 @@ from typing import Literal, Self
 import msgspec
 import psutil
 
+from enbanc.errors import Explained
 from enbanc.lab.conditions import Conditions, plain
 from enbanc.lab.manifest import Manifest, read_manifest, write_json
 
@@ -34,7 +35,7 @@ def fetch(url: str, key: str | None = None, body: bytes | None = None) -> bytes:
         raise ConnectionError(f"{url}: {error!r}") from None
 
 
-class ClusterError(RuntimeError):
+class ClusterError(Explained):
     """The cluster did not reach the state that was waited for."""
 
 

@@ -10,13 +10,14 @@ import msgspec
 from msgspec.structs import replace
 
 from enbanc.domain.roster import MAX_FIRMS
+from enbanc.errors import Explained
 
 _Content = TypeVar("_Content")
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
 _Amount = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 
 
-class ConditionsError(ValueError):
+class ConditionsError(Explained, ValueError):
     """A conditions or hosts file that cannot be used."""
 
 

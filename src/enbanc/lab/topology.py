@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from enbanc.errors import Explained
 from enbanc.lab.conditions import firm_name, read_json
 
 STORE_NODES = 3
@@ -17,7 +18,7 @@ StoreKind = Literal["sqlite", "postgres"]
 _NAME = re.compile(r"(gateway|coordinator|store)-\d+|firm-\d+/\d+")
 
 
-class TopologyError(ValueError):
+class TopologyError(Explained, ValueError):
     """Nodes that do not make a cluster."""
 
 

@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from enbanc.domain.tokenizer import Tokenizer, TokenizersJson
+from enbanc.errors import Explained
 
 CARD = "enbanc.json"
 TOKENIZER = "tokenizer"
@@ -14,7 +15,7 @@ _HUB_CONFIG, _HUB_TOKENIZER = "config.json", "tokenizer.json"
 _Content = TypeVar("_Content")
 
 
-class ModelError(ValueError):
+class ModelError(Explained, ValueError):
     """A model cannot be built or loaded. The message names the file and the fix."""
 
 

@@ -1,7 +1,9 @@
 """What the store raises."""
 
+from enbanc.errors import Explained
 
-class StoreError(Exception):
+
+class StoreError(Explained):
     """The store cannot do what was asked, and asking again will not help. The message says why."""
 
 

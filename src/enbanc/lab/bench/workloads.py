@@ -14,6 +14,7 @@ import numpy as np
 
 from enbanc.domain.request import MAX_SEED, RequestError, SessionRequest, convert, parse_object
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.errors import Explained
 
 USERS = 3000
 TEMPLATES = 1000
@@ -21,7 +22,7 @@ RAMP_S = 10.0
 """The lanes of a built-in workload join evenly over this time."""
 
 
-class WorkloadError(ValueError):
+class WorkloadError(Explained, ValueError):
     """A workload that cannot be played."""
 
 

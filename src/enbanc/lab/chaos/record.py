@@ -7,9 +7,10 @@ from typing import Any
 import msgspec
 
 from enbanc.domain.roster import Roster
+from enbanc.errors import Explained
 
 
-class ChaosError(RuntimeError):
+class ChaosError(Explained):
     """A run cannot be made, or a record cannot be read."""
 
 

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from enbanc.coordinator.engine import Engine
+from enbanc.errors import Explained
 from enbanc.lab.study.panel import Panel, Session
 from enbanc.worker.scorer import Scorer
 
@@ -12,7 +13,7 @@ _TURN_S = 0.05
 _IDLE_TURNS = 1000
 
 
-class StudyError(RuntimeError):
+class StudyError(Explained):
     """The engine did not finish a session."""
 
 
