@@ -116,3 +116,14 @@ def test_an_address_must_be_http(url: str) -> None:
 def test_the_client_and_its_commands_load_no_numeric_library() -> None:
     code = "import sys, enbanc.cli.generate, enbanc.cli.status; print({'numpy', 'numba'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"
+
+
+@pytest.mark.parametrize("path", ["/", "/v1", "/v1/"])
+async def test_the_address_may_be_written_as_for_an_openai_client(rig: Rig, path: str) -> None:
+    session = await rig.user.create()
+    assert (await to_thread(Client(rig.url + path, rig.user.key).get, session)).id == session
+
+
+async def test_an_address_with_a_wrong_path_is_named(rig: Rig) -> None:
+    with pytest.raises(ApiError, match=f"no route {rig.url}/status/v1/sessions; give its address"):
+        await to_thread(Client(f"{rig.url}/status", rig.user.key).start, "The")

@@ -54,7 +54,8 @@ class Transport:
         if hosts <= _LOOPBACK:
             handlers.append(urllib.request.ProxyHandler({}))
         self._opener = urllib.request.build_opener(*handlers)
-        self._urls = itertools.cycle([url.rstrip("/") for url in urls])
+        # OpenAI's clients are given the same address with /v1, and people copy it from there.
+        self._urls = itertools.cycle([url.rstrip("/").removesuffix("/v1") for url in urls])
         self._url = next(self._urls)
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
 
@@ -150,4 +151,6 @@ def _refusal(url: str, error: urllib.error.HTTPError) -> ApiError:
         return ApiError(
             error.code, f"{url} answered {error.code} {error.reason}", retry_after_s=retry_after_s
         )
+    if problem.code == "not_found":
+        problem.message = f"the gateway has no route {error.url}; give its address with no path"
     return ApiError(error.code, problem.message, problem.code, problem.param, retry_after_s)
