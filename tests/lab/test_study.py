@@ -11,7 +11,7 @@ from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.lab.study import compression, exactness, skew
 from enbanc.lab.study.hearing import hear
-from enbanc.lab.study.panel import Panel
+from enbanc.lab.study.panel import Panel, run_all
 from enbanc.lab.study.report import exactness_report
 from enbanc.models.base import Model
 
@@ -74,12 +74,13 @@ def test_the_bounds_hold_on_the_standins():
     assert exact.follow_ups > 0 == renormalize.follow_ups
 
 
-@pytest.mark.parametrize("tokens", [1440, pytest.param(24_000, marks=pytest.mark.heavy)])
-def test_exact_equals_the_reference_on_the_standins(tokens):
+@pytest.mark.parametrize(
+    ("tokens", "processes"), [(1440, 1), pytest.param(24_000, 6, marks=pytest.mark.heavy)]
+)
+def test_exact_equals_the_reference_on_the_standins(tokens, processes):
     trials = exactness.plan(tokens, firms=24, full_lists=0, seed=1)
-    found = [
-        exactness.compare(trial._replace(full_lists=0.1 * (at % 7 == 0))) for at, trial in enumerate(trials)
-    ]
+    trials = [trial._replace(full_lists=0.1 * (at % 7 == 0)) for at, trial in enumerate(trials)]
+    found = list(run_all(exactness.compare, trials, processes))
     assert [fault for each in found for fault in each.faults] == []
     assert exactness.distinct_prefixes(found) >= tokens
     assert all(sum(each.counts[name] for each in found) > 50 for name in ("follow_ups", "full_lists"))
