@@ -1,12 +1,17 @@
 import asyncio
 import random
+import threading
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.admission import Admission
+from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.tokenizing import Tokenizing
 from enbanc.lab.bench.workloads import USERS
-from tests.gateway.rig import Client, Rig, until
+from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
 
 async def queued(client: Client, count: int) -> None:
@@ -85,3 +90,64 @@ async def test_by_default_one_user_may_fill_an_idle_cluster_to_its_peak_but_not_
             started += 1
     assert 400 <= started <= 500
     assert admission.has_room("other")
+
+
+async def replace_roster(rig: Rig) -> str:
+    """Unseat the last firm, as an operator does when it has gone for good."""
+    rig.puppet.roster = roster = replace(rig.puppet.roster, members=rig.puppet.roster.members[:-1])
+    await rig.store.rosters.add(roster)
+    return roster.id
+
+
+@pytest.mark.parametrize("retire", [False, True])
+async def test_a_request_queued_across_a_roster_change_gets_the_new_roster(rig: Rig, retire: bool) -> None:
+    user, old = await rig.client("Ada", await rig.gateway(max_sessions=1)), rig.puppet.roster.id
+    first = await user.create()
+    waiting = asyncio.create_task(user.create())
+    await queued(user, 1)
+    new = await replace_roster(rig)
+    rig.puppet.report([])
+    await (rig.store.rosters.retire(old) if retire else rig.store.sessions.cancel(first))
+    assert (await user.get(f"/v1/sessions/{await waiting}"))["roster"] == new
+
+
+@pytest.mark.parametrize("fault", ["silent", "retired"])
+async def test_a_request_whose_roster_is_replaced_as_it_seeks_a_coordinator_gets_the_new_one(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, fault: str
+) -> None:
+    old, choose = rig.puppet.roster.id, Coordinators.choose
+
+    async def overtaken(self: Coordinators, roster: str, patience_s: float) -> str:
+        if roster != old:
+            rig.puppet.report([])
+            return await choose(self, roster, DEADLINE_S)
+        if fault == "silent":
+            rig.puppet.report(["firm-02"])
+            await until(lambda: self.feeds.absent(old))
+        await replace_roster(rig)
+        if fault == "retired":
+            await rig.store.rosters.retire(old)
+        return await choose(self, roster, patience_s)
+
+    monkeypatch.setattr(Coordinators, "choose", overtaken)
+    await rig.user.create()
+    assert [each["roster"] for each in (await rig.user.get("/v1/sessions"))["data"]] == [rig.puppet.roster.id]
+
+
+async def test_the_queue_of_long_prompts_is_bounded_for_each_user_and_in_all() -> None:
+    tokenizing, gate = Tokenizing(), threading.Event()
+
+    def submit(user: str) -> asyncio.Task[bool]:
+        return asyncio.create_task(tokenizing.run(user, 1_000_000, partial(gate.wait, DEADLINE_S)))
+
+    waiting = [submit(user) for user in "abc" for _ in range(32)]
+    refusals = await asyncio.gather(submit("a"), submit("d"), return_exceptions=True)
+    assert [refusal.body.error.code for refusal in refusals] == ["over_fair_share", "over_capacity"]
+    assert await tokenizing.run("a", 100, lambda: "short") == "short"
+    waiting[1].cancel()
+    await asyncio.wait([waiting.pop(1)])
+    waiting.append(submit("a"))
+    await asyncio.sleep(0)
+    gate.set()
+    assert all(await asyncio.gather(*waiting))
+    tokenizing.close()

@@ -6,10 +6,8 @@ import math
 import secrets
 import time
 from collections.abc import Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
-from weakref import WeakValueDictionary
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve
@@ -21,10 +19,9 @@ from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sessions import Sessions
+from enbanc.gateway.tokenizing import Tokenizing
 from enbanc.store import RosterRetired, Store, User
 
-_SHORT_PROMPT = 2000
-"""Characters. Tokenizing fewer takes about a millisecond, and is not worth a trip to a thread."""
 _LAST_WRITES_S = 2.0
 _LATE_WRITE_S = 1.0
 _Result = TypeVar("_Result")
@@ -51,8 +48,7 @@ class Intake:
         self._admission = admission
         self._sessions = sessions
         self._metrics = metrics
-        self._threads = ThreadPoolExecutor(2, "tokenize")
-        self._tokenizing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._tokenizing = Tokenizing()
         self._errands: set[asyncio.Task[Any]] = set()
 
     async def start(
@@ -66,19 +62,14 @@ class Intake:
         self._admission.refuse_if_full(user.id)  # before paying to tokenize
         began = time.monotonic()
         new = await self._draw_up(user, request)
+        queued = not self._admission.has_room(user.id)
         async with self._admission.place(user.id):
-            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s)
-            # The store's answer may be lost, so even a request with no key is written under one.
-            once = key or secrets.token_hex(16)
-            writing = self._errand(self._create(new, once, owner))
-            try:
-                session, created = await asyncio.shield(writing)
-            except (ApiError, asyncio.CancelledError):
-                if not key:  # Nobody will ever ask for this session.
-                    self._errand(self._undo(writing, user, once))
-                raise
+            if queued and await self._outdated(new):
+                new = await self._draw_up(user, request)
+            while not (started := await self._save(user, new, key)):
+                new = await self._draw_up(user, request)
         self._metrics.start_seconds.observe(time.monotonic() - began)
-        return session, created or not key
+        return started
 
     def abandon(self, user: User, session_id: str) -> None:
         """Cancel a session soon, whatever becomes of the request that asks."""
@@ -89,7 +80,7 @@ class Intake:
             await asyncio.wait(self._errands, timeout=_LAST_WRITES_S)
         for errand in self._errands:
             errand.cancel()
-        self._threads.shutdown(wait=False, cancel_futures=True)
+        self._tokenizing.close()
 
     async def _draw_up(self, user: User, request: SessionRequest) -> NewSession:
         entry = await self._catalog.current()
@@ -99,12 +90,8 @@ class Intake:
             parent = await self._store.sessions.get(request.parent)
             if parent is None or parent.user != user.id:
                 raise RequestError("parent must be the id of one of your sessions", "parent")
-        if len(request.prompt) < _SHORT_PROMPT:
-            return self._tokenize(user, request, entry)
-        # One at a time for each user, or a bulk job's long prompts would queue before everyone's.
-        async with self._tokenizing.setdefault(user.id, asyncio.Lock()):
-            loop = asyncio.get_running_loop()
-            return await loop.run_in_executor(self._threads, self._tokenize, user, request, entry)
+        tokenize = partial(self._tokenize, user, request, entry)
+        return await self._tokenizing.run(user.id, len(request.prompt), tokenize)
 
     def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
         prompt, settings = resolve(request, entry.roster, entry.tokenizer.encode, self.limits)
@@ -122,14 +109,35 @@ class Intake:
             clause_start=request.clause_start,
         )
 
-    async def _create(self, new: NewSession, once: str, owner: str) -> tuple[Session, bool]:
+    async def _outdated(self, new: NewSession) -> bool:
+        return (await self._catalog.current()).id != new.roster
+
+    async def _save(self, user: User, new: NewSession, key: str | None) -> tuple[Session, bool] | None:
+        """None if the roster that `new` was drawn up for cannot serve, and another has replaced it."""
         try:
-            session, created = await outwait(
-                lambda: self._store.sessions.create(new, idempotency_key=once, owner=owner),
-                self._config.store_wait_s,
-            )
+            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s)
+        except ApiError:
+            if await self._outdated(new):
+                return None
+            raise
+        # The store's answer may be lost, so even a request with no key is written under one.
+        once = key or secrets.token_hex(16)
+        writing = self._errand(self._create(new, once, owner))
+        try:
+            session, created = await asyncio.shield(writing)
         except RosterRetired:
-            raise ApiError(503, "roster_retired", "the roster has just changed", retry_after=1) from None
+            return None
+        except (ApiError, asyncio.CancelledError):
+            if not key:  # Nobody will ever ask for this session.
+                self._errand(self._undo(writing, user, once))
+            raise
+        return session, created or not key
+
+    async def _create(self, new: NewSession, once: str, owner: str) -> tuple[Session, bool]:
+        session, created = await outwait(
+            lambda: self._store.sessions.create(new, idempotency_key=once, owner=owner),
+            self._config.store_wait_s,
+        )
         self._coordinators.feeds.nudge(session.id, session.owner)
         return session, created
 
@@ -148,7 +156,7 @@ class Intake:
 
         def forget(task: asyncio.Task[_Result]) -> None:
             self._errands.discard(task)
-            with contextlib.suppress(ApiError, asyncio.CancelledError):
+            with contextlib.suppress(ApiError, RosterRetired, asyncio.CancelledError):
                 task.result()
 
         task = asyncio.create_task(work)
