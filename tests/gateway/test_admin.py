@@ -6,6 +6,7 @@ import io
 import time
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
@@ -156,14 +157,39 @@ async def test_deleting_ends_streams_and_leaves_only_a_tombstone(rig: Rig) -> No
 async def test_retention_is_for_ever_until_set_and_spares_open_sessions(rig: Rig) -> None:
     ended, running = await rig.user.create(max_tokens=1), await rig.user.create()
     await rig.puppet.commit(ended, [500])
-    next_year = time.time() + 365 * 86_400
-    assert await retention.expire(rig.store, next_year) == 0
+    await rig.store.uptime.advance(await rig.store.uptime.minutes() + 29 * 24 * 60 + 1)
+    assert await retention.expire(rig.store) == 0
     await enbanc(rig, "sessions", "retention", "30", "--yes")
     assert (await rig.user.get("/v1/me"))["retention_days"] == 30
-    assert await retention.expire(rig.store, time.time() + 29 * 86_400) == 0
-    assert await retention.expire(rig.store, next_year) == 1
+    assert await retention.expire(rig.store) == 0
+    await rig.store.uptime.advance(await rig.store.uptime.minutes() + 24 * 60)
+    assert await retention.expire(rig.store) == 1
     assert [session["id"] for session in (await rig.user.get("/v1/sessions"))["data"]] == [running]
     assert "for ever" in await enbanc(rig, "sessions", "retention", "forever")
+
+
+async def test_a_date_that_is_wrong_by_years_deletes_nothing(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await retention.save(rig.store, retention.Retention(1))
+    await rig.store.uptime.advance(10_000_000)
+    monkeypatch.setattr("time.time", lambda: 0.0)
+    await rig.store.sessions.cancel(await rig.user.create())
+    monkeypatch.setattr("time.time", lambda: 4e9)
+    assert await retention.expire(rig.store) == 0
+
+
+async def test_gateways_count_each_minute_once(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(retention, "_MINUTE_S", 0.1)
+    began, first = time.monotonic(), await rig.store.uptime.minutes()
+    for _ in range(3):
+        await rig.gateway()
+
+    async def counted() -> bool:
+        return await rig.store.uptime.minutes() >= first + 20
+
+    await until(counted)
+    assert time.monotonic() - began > 1.8
 
 
 async def test_a_gateway_outlives_a_roster_whose_tokenizer_it_cannot_load(rig: Rig) -> None:

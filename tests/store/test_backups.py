@@ -16,6 +16,7 @@ async def furnish(store: Store) -> tuple[list[str], str]:
     """More sessions than are copied at once, in every state, and one user's key."""
     await store.rosters.add(ROSTER)
     await store.rosters.add_tokenizer("pieces", b"\0pieces")
+    await store.uptime.advance(500)
     sessions = await asyncio.gather(*(create(store, prompt_text=f"clause {n}") for n in range(230)))
     for start in range(0, 300, 60):
         await store.ledger.append(
@@ -42,6 +43,8 @@ async def contents(store: Store) -> list[object]:
         [await store.sessions.provenance(session.id) for session in sessions[::10]],
         len(await store.sessions.history("ann", limit=1000, search="clause end")),
         (await store.sessions.by_idempotency_key("ann", "once")).id,
+        await store.uptime.minutes(),
+        await store.sessions.delete_older(500),
         await store.accounts.keys(),
         await store.accounts.users(),
         await store.rosters.all(),

@@ -1,7 +1,6 @@
 """The contract of sessions as users see them, which every database must keep."""
 
 import asyncio
-import time
 
 import pytest
 
@@ -106,9 +105,9 @@ async def test_deleting_erases_a_running_session_and_leaves_a_tombstone(store: S
 
 async def test_retention_spares_open_and_recent_sessions(store: Store) -> None:
     old, running = await create(store), await create(store)
-    cutoff = time.time()
+    await store.uptime.advance(1)
     recent = await create(store)
     for session in old, recent:
         await store.sessions.cancel(session.id)
-    assert await store.sessions.delete_older(cutoff) == 1
+    assert await store.sessions.delete_older(1) == 1
     assert [session.id for session in await store.sessions.history("ann")] == [recent.id, running.id]

@@ -51,6 +51,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.hub.sweep(),
         gateway.hub.repair(),
         gateway.admission.count(),
+        retention.count_minutes(store),
         retention.enforce(store),
     ]
     if secure:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from typing import Annotated, NoReturn
 
 import msgspec
@@ -11,10 +10,11 @@ import structlog
 from enbanc.store import Store, StoreError
 
 _DOCUMENT = "retention"
-_EVERY_S = 60.0
+_MINUTE_S = 60.0
+_RETRY_S = 1.0
 _BETWEEN_BATCHES_S = 0.1
 """Leaves the store's writer to the sessions that are running."""
-_DAY_S = 86_400
+_DAY_MINUTES = 24 * 60
 
 
 class Retention(msgspec.Struct, forbid_unknown_fields=True):
@@ -31,20 +31,31 @@ async def save(store: Store, retention: Retention) -> None:
     await store.registry.put(_DOCUMENT, msgspec.json.encode(retention))
 
 
-async def expire(store: Store, now: float) -> int:
+async def expire(store: Store) -> int:
     """Delete what is due. The period is read again for each batch, so that a mistake can be stopped."""
-    total = 0
+    total, now = 0, await store.uptime.minutes()
     while (days := (await load(store)).days) and (
-        deleted := await store.sessions.delete_older(now - days * _DAY_S)
+        deleted := await store.sessions.delete_older(now - days * _DAY_MINUTES)
     ):
         total += deleted
         await asyncio.sleep(_BETWEEN_BATCHES_S)
     return total
 
 
+async def count_minutes(store: Store) -> NoReturn:
+    """Age the sessions by the monotonic clock, which setting the date does not move."""
+    while True:
+        try:
+            minutes = await store.uptime.minutes()
+            await asyncio.sleep(_MINUTE_S)
+            await store.uptime.advance(minutes + 1)
+        except StoreError:
+            await asyncio.sleep(_RETRY_S)
+
+
 async def enforce(store: Store) -> NoReturn:
     while True:
-        await asyncio.sleep(_EVERY_S)
+        await asyncio.sleep(_MINUTE_S)
         with contextlib.suppress(StoreError):
-            if deleted := await expire(store, time.time()):
+            if deleted := await expire(store):
                 structlog.get_logger().info("deleted sessions past their retention", sessions=deleted)

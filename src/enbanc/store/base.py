@@ -11,6 +11,7 @@ from enbanc.store.ledger import Ledger
 from enbanc.store.registry import Registry
 from enbanc.store.rosters import Rosters
 from enbanc.store.sessions import Sessions
+from enbanc.store.uptime import Uptime
 
 
 class Store:
@@ -23,6 +24,7 @@ class Store:
         self.sessions = Sessions(database)
         self.ledger = Ledger(database, self.sessions)
         self.registry = Registry(database)
+        self.uptime = Uptime(database)
 
     async def close(self) -> None:
         await self.database.close()

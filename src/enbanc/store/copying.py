@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple
 
 from enbanc.store.database import Batch, Database, Row
+from enbanc.store.uptime import Uptime
 
 CLOSED = "closed"
 """The document that says why a database must not be served. It is never copied."""
@@ -45,7 +46,7 @@ _DOCUMENTS = _Table(
 )
 _TOMBSTONES = _Table("tombstones", "id TEXT, number BIGINT, deleted_at FLOAT")
 
-_FIXED = """id TEXT, once {blob}, user_id TEXT, roster TEXT, matter TEXT, created_at FLOAT,
+_FIXED = """id TEXT, once {blob}, user_id TEXT, roster TEXT, matter TEXT, created_at FLOAT, minute BIGINT,
             finish_reason TEXT, failure TEXT, words TEXT, request {blob}"""
 _MOVING = "epoch INTEGER, count INTEGER, dropped FLOAT"
 
@@ -78,6 +79,7 @@ async def copy_sessions(source: Database, target: Database, progress: Callable[[
         )
         after = rows[-1][-1]
         progress(len(rows))
+    await Uptime(target).advance(await Uptime(source).minutes())
 
 
 async def copy_directory(source: Database, target: Database) -> None:
@@ -105,6 +107,7 @@ async def clear(database: Database) -> None:
             pass
     for each in _KEYS, _USERS, _ROSTERS, _TOKENIZERS, _DOCUMENTS, _TOMBSTONES:
         await database.write(f"DELETE FROM {each.name} WHERE {each.where}")
+    await database.write("UPDATE uptime SET minutes = 0")
 
 
 def _delete_some(table: str) -> str:

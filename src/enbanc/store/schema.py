@@ -25,16 +25,20 @@ _INITIAL: Migration = (
     "CREATE TABLE tokenizers (fingerprint TEXT PRIMARY KEY, content {blob} NOT NULL)",
     "CREATE TABLE documents (name TEXT PRIMARY KEY, content {blob} NOT NULL)",
     """CREATE TABLE coordinators (
-        name TEXT PRIMARY KEY, address TEXT NOT NULL, draining BOOLEAN NOT NULL, beats BIGINT NOT NULL)""",
+        name TEXT PRIMARY KEY, address TEXT NOT NULL, draining BOOLEAN NOT NULL, beats BIGINT NOT NULL,
+        note {blob} NOT NULL DEFAULT {no_bytes})""",
+    "CREATE TABLE uptime (id INTEGER PRIMARY KEY, minutes BIGINT NOT NULL)",
+    "INSERT INTO uptime VALUES (0, 0)",
     """CREATE TABLE sessions (
         number {serial}, id TEXT NOT NULL UNIQUE, once {blob},
-        user_id TEXT NOT NULL, roster TEXT NOT NULL, matter TEXT NOT NULL, created_at FLOAT NOT NULL,
+        user_id TEXT NOT NULL, roster TEXT NOT NULL, matter TEXT NOT NULL,
+        created_at FLOAT NOT NULL, minute BIGINT NOT NULL DEFAULT 0,
         owner TEXT, epoch INTEGER NOT NULL DEFAULT 0, count INTEGER NOT NULL DEFAULT 0,
         dropped FLOAT NOT NULL DEFAULT 0, finish_reason TEXT, failure TEXT,
         words TEXT NOT NULL, request {blob} NOT NULL)""",
     "CREATE UNIQUE INDEX sessions_once ON sessions (once) WHERE once IS NOT NULL",
     "CREATE INDEX sessions_by_user ON sessions (user_id, number)",
-    "CREATE INDEX sessions_by_age ON sessions (created_at)",
+    "CREATE INDEX sessions_by_age ON sessions (minute)",
     """CREATE TABLE live (
         id TEXT PRIMARY KEY, number BIGINT NOT NULL, roster TEXT NOT NULL,
         owner TEXT, epoch INTEGER NOT NULL DEFAULT 0, count INTEGER NOT NULL DEFAULT 0,
@@ -87,9 +91,7 @@ _INITIAL: Migration = (
     ),
 )
 
-_COORDINATOR_NOTES: Migration = ("ALTER TABLE coordinators ADD note {blob} NOT NULL DEFAULT {no_bytes}",)
-
-MIGRATIONS: Sequence[Migration] = (_INITIAL, _COORDINATOR_NOTES)
+MIGRATIONS: Sequence[Migration] = (_INITIAL,)
 
 
 async def migrate(database: Database, migrations: Sequence[Migration] = MIGRATIONS) -> None:

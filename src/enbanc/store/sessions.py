@@ -13,6 +13,7 @@ from enbanc.domain.session import FinishReason, NewSession, Session, Span, Trans
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database, Row, Value
 from enbanc.store.errors import RosterRetired
+from enbanc.store.uptime import MINUTES
 
 _SELECT = """
     SELECT s.request, s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
@@ -45,10 +46,11 @@ class Sessions:
         session_id, now = secrets.token_hex(12), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
         if await self._database.write(
-            """INSERT INTO sessions (id, user_id, roster, once, request, matter, words, created_at, owner)
-               SELECT $1, $2, id, $4, $5, $6, $7, $8, $9 FROM rosters
-               WHERE id = $3 AND retired_at IS NULL {for_share}
-               ON CONFLICT DO NOTHING RETURNING 1""",
+            f"""INSERT INTO sessions
+                (id, user_id, roster, once, request, matter, words, created_at, owner, minute)
+                SELECT $1, $2, id, $4, $5, $6, $7, $8, $9, ({MINUTES}) FROM rosters
+                WHERE id = $3 AND retired_at IS NULL {{for_share}}
+                ON CONFLICT DO NOTHING RETURNING 1""",
             *(session_id, new.user, new.roster, once, msgspec.msgpack.encode(new), new.matter),
             *(searchable(f"{new.matter}\n{new.prompt_text}"), now, owner),
         ):
@@ -152,12 +154,12 @@ class Sessions:
         await self._database.write(f"{_BURY} WHERE id = $2 ON CONFLICT DO NOTHING", time.time(), session)
         return await self.deleted_at(session) is not None
 
-    async def delete_older(self, created_before: float, *, limit: int = 200) -> int:
-        """Erases up to `limit` ended sessions, and says how many."""
+    async def delete_older(self, minute: int, *, limit: int = 200) -> int:
+        """Erases up to `limit` ended sessions that began before this minute of uptime, and says how many."""
         rows = await self._database.write(
-            f"""{_BURY} WHERE created_at < $2 AND finish_reason IS NOT NULL ORDER BY created_at LIMIT $3
+            f"""{_BURY} WHERE minute < $2 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $3
                 ON CONFLICT DO NOTHING RETURNING 1""",
-            *(time.time(), created_before, limit),
+            *(time.time(), minute, limit),
         )
         return len(rows)
 
