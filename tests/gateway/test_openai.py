@@ -152,6 +152,22 @@ async def test_what_load_tools_send_is_understood(rig: Rig, client: openai.Async
         await stream.close()
 
 
+async def test_a_callers_own_notes_are_accepted_and_stay_out_of_the_prompt(
+    rig: Rig, client: openai.AsyncOpenAI
+) -> None:
+    stream = await client.chat.completions.create(
+        model="enbanc",
+        messages=[{"role": "user", "name": "ada", "content": "The Licensee"}],
+        safety_identifier="ada",
+        prompt_cache_key="leases",
+        parallel_tool_calls=False,
+        stream=True,
+        stream_options={"include_obfuscation": False},
+    )
+    assert (await rig.store.sessions.get(await rig.puppet.next_session())).prompt_text == "The Licensee"
+    await stream.close()
+
+
 async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
     anywhere = {
         "n": 2,
@@ -172,6 +188,7 @@ async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
         ("chat/completions", CHAT, *case)
         for case in [*anywhere.items(), ("max_completion_tokens", 0), ("prompt", "a")]
     ]
+    cases.append(("chat/completions", CHAT, "stream_options", {"include_obfuscation": True}))
     for messages in (
         [],
         image,

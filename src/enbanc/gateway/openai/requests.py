@@ -17,6 +17,7 @@ _NEUTRAL: dict[str, tuple[object, ...]] = {
     "metadata": ({},),
     "modalities": (["text"],),
     "n": (1,),
+    "parallel_tool_calls": (False, True),
     "presence_penalty": (0,),
     "response_format": ({"type": "text"},),
     "service_tier": ("auto", "default"),

@@ -13,6 +13,12 @@ MODEL = "enbanc"
 class StreamOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     include_usage: bool | None = None
     continuous_usage_stats: bool | None = None
+    include_obfuscation: bool | None = None
+    """Chunks are never padded, so only false is accepted."""
+
+    def __post_init__(self) -> None:
+        if self.include_obfuscation:
+            raise ValueError("include_obfuscation is not supported; leave it out or send false")
 
 
 class Delivery(Sampling, frozen=True, kw_only=True):
@@ -39,6 +45,8 @@ class Part(msgspec.Struct, forbid_unknown_fields=True):
 class Message(msgspec.Struct, forbid_unknown_fields=True):
     role: Literal["system", "developer", "user", "assistant"]
     content: str | list[Part]
+    name: str = ""
+    """Like the role, it is no part of the prompt."""
 
 
 class ChatRequest(Delivery, frozen=True, kw_only=True):
@@ -46,6 +54,9 @@ class ChatRequest(Delivery, frozen=True, kw_only=True):
 
     messages: list[Message]
     max_completion_tokens: int | None = None
+    safety_identifier: str = ""
+    prompt_cache_key: str = ""
+    """These two replace `user` in OpenAI's API, and like it are only the caller's own notes."""
 
 
 class Said(msgspec.Struct, gc=False):
