@@ -9,7 +9,7 @@ import asyncpg
 from enbanc.store.database import Batch, Row, Trigger, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.postgres.pool import Pool
-from enbanc.store.postgres.servers import LOST, Connection, Servers
+from enbanc.store.postgres.servers import LOST, Connection, Servers, fetch
 
 PATIENCE_S = 15.0
 
@@ -161,9 +161,9 @@ def _statement(sql: str, arguments: Sequence[Value], batch: Batch | None, writes
         values += zip(*batch.rows, strict=True) if batch.rows else [()] * len(batch.columns.split(","))
 
     async def work(connection: Connection) -> Sequence[Row]:
-        rows: Sequence[Row] = await connection.fetch(query, *values)
+        rows = await fetch(connection, query, *values)
         if not (writes and rows):
-            await connection.fetch(_BARRIER)
+            await fetch(connection, _BARRIER)
         return rows
 
     return work

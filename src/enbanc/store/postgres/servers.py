@@ -91,9 +91,10 @@ async def _connect(node: str, identity: Path, user: str) -> Connection:
         ssl=tls(identity),
         timeout=_CONNECT_S,
         server_settings=_SETTINGS,
+        direct_tls=False,  # These two would otherwise come from the environment.
+        target_session_attrs="any",
     )
-    if sys.platform == "linux":
-        link = connection._transport.get_extra_info("socket")
+    if sys.platform == "linux" and (link := connection._transport.get_extra_info("socket")):
         link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
@@ -101,11 +102,22 @@ async def _connect(node: str, identity: Path, user: str) -> Connection:
     return connection
 
 
+async def fetch(connection: Connection, sql: str, *values: object) -> Sequence[Any]:
+    """asyncpg trips over a connection that is dropped between preparing a statement and running it."""
+    try:
+        rows: Sequence[Any] = await connection.fetch(sql, *values)
+    except AttributeError:
+        if connection.is_closed():
+            raise ConnectionError("the connection was dropped") from None
+        raise
+    return rows
+
+
 async def glance(connection: Connection, sql: str, seconds: float) -> Any:
     """One row, or a dropped connection if it takes too long."""
     deadline = asyncio.get_running_loop().call_later(seconds, connection.terminate)
     try:
-        return await connection.fetchrow(sql)
+        return next(iter(await fetch(connection, sql)), None)
     finally:
         deadline.cancel()
 
