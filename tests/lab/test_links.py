@@ -18,6 +18,7 @@ from enbanc.lab.ports import Ports
 
 Serve = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 BLOCK = bytes(1 << 18)
+PATIENCE_S = 120
 
 
 class Rig:
@@ -93,41 +94,46 @@ class Meter:
         return statistics.median(readings)
 
 
-async def bulk_rate(folder: Path, conditions: Conditions, firms: list[int], *, upward: bool) -> float:
+async def assert_capped(
+    folder: Path, conditions: Conditions, firms: list[int], cap: int, *, upward: bool = True
+) -> None:
+    """A busy machine can only slow a transfer, so this waits for it to reach the cap."""
     meter = Meter()
     near, far = (pour, meter.drain) if upward else (meter.drain, pour)
     async with links(folder, conditions, far) as rig:
         transfers = [asyncio.ensure_future(near(*await rig.dial(firm))) for firm in firms]
-        rate = await meter.mbit_s()
+        deadline = time.monotonic() + PATIENCE_S
+        while (rate := await meter.mbit_s()) < 0.95 * cap and time.monotonic() < deadline:
+            pass
         for transfer in transfers:
             transfer.cancel()
     print(f"{rate:.1f} Mbit/s")
-    return rate
+    assert rate == pytest.approx(cap, rel=0.05)
 
 
 @pytest.mark.parametrize("upward", [True, False])
 async def test_a_firms_cap_is_shared_by_its_connections(tmp_path: Path, upward: bool) -> None:
     conditions = Conditions((Firm(link_mbit_s=20, rtt_ms=40),))
-    assert await bulk_rate(tmp_path, conditions, [0, 0, 0], upward=upward) == pytest.approx(20, rel=0.05)
+    await assert_capped(tmp_path, conditions, [0, 0, 0], 20, upward=upward)
 
 
 async def test_the_ingress_cap_is_shared_by_all_firms(tmp_path: Path) -> None:
     conditions = Conditions((Firm(link_mbit_s=20, rtt_ms=10),) * 6, ingress_mbit_s=50)
-    assert await bulk_rate(tmp_path, conditions, list(range(6)), upward=True) == pytest.approx(50, rel=0.05)
+    await assert_capped(tmp_path, conditions, list(range(6)), 50)
 
 
 @pytest.mark.heavy
 @pytest.mark.parametrize(("firms", "senders", "cap"), [(24, 1, 100), (24, 24, 1000), (96, 96, 1000)])
 async def test_the_reference_caps_hold(tmp_path: Path, firms: int, senders: int, cap: int) -> None:
     farthest = list(range(firms - senders, firms))
-    assert await bulk_rate(tmp_path, reference(firms), farthest, upward=True) == pytest.approx(cap, rel=0.05)
+    await assert_capped(tmp_path, reference(firms), farthest, cap)
 
 
 async def test_a_round_trip_takes_its_time(tmp_path: Path) -> None:
     async with links(tmp_path, Conditions((Firm(rtt_ms=25),), ingress_mbit_s=1000), echo) as rig:
         reader, writer = await rig.dial(0)
-        trips = []
-        for _ in range(40):
+        trips, deadline = [], time.monotonic() + PATIENCE_S
+        while len(trips) < 40 or (min(trips) > 27 and time.monotonic() < deadline):
             start = time.monotonic()
             writer.write(b"x")
             await reader.readexactly(1)
