@@ -1,7 +1,6 @@
 """Seeds a cluster's store, then mirrors its rosters into the directory for `enbanc reference`."""
 
 import asyncio
-import contextlib
 import threading
 from concurrent.futures import Future
 from typing import Self
@@ -24,34 +23,36 @@ class Keeper:
         self.seeded: Future[None] = Future()
         self._home = home
         self._roster = roster
-        self._loop = asyncio.new_event_loop()
-        self._task = self._loop.create_task(self._keep(address))
-        self._thread = threading.Thread(target=self._loop.run_until_complete, args=[self._task], daemon=True)
+        self._stop: Future[None] = Future()
+        self._thread = threading.Thread(target=lambda: asyncio.run(self._until_stopped(address)), daemon=True)
 
     def __enter__(self) -> Self:
         self._thread.start()
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._loop.call_soon_threadsafe(self._task.cancel)
+        self._stop.set_result(None)
         self._thread.join(timeout=5)
-        if not self._thread.is_alive():
-            self._loop.close()
+
+    async def _until_stopped(self, address: str) -> None:
+        keeping = asyncio.create_task(self._keep(address))
+        await asyncio.wrap_future(self._stop)
+        keeping.cancel()
+        await asyncio.wait([keeping])
 
     async def _keep(self, address: str) -> None:
-        with contextlib.suppress(asyncio.CancelledError):
-            while True:
-                try:
-                    async with await open_store(address) as store:
-                        if not self.seeded.done():
-                            await self._seed(store)
-                            self.seeded.set_result(None)
-                        await self._mirror(store)
-                except Exception as error:
-                    if not (self.seeded.done() or isinstance(error, Unavailable)):
-                        self.seeded.set_exception(error)
-                        return
-                await asyncio.sleep(_POLL_S)
+        while True:
+            try:
+                async with await open_store(address) as store:
+                    if not self.seeded.done():
+                        await self._seed(store)
+                        self.seeded.set_result(None)
+                    await self._mirror(store)
+            except Exception as error:
+                if not (self.seeded.done() or isinstance(error, Unavailable)):
+                    self.seeded.set_exception(error)
+                    return
+            await asyncio.sleep(_POLL_S)
 
     async def _seed(self, store: Store) -> None:
         """A roster that an admin chose stays current, unless the conditions now ask for other weights."""
