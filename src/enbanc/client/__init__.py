@@ -2,7 +2,8 @@
 
 from enbanc.client.api import Client
 from enbanc.client.errors import ApiError, ClientError, Unreachable
-from enbanc.client.shapes import Commit, Done, Event, Options, Paused, Resumed, Session, Span, Summary, Worker
+from enbanc.client.shapes import Options, Session, Span, Summary, Worker
+from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
 
 __all__ = [
     "ApiError",

@@ -9,8 +9,9 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from enbanc.client.errors import ClientError, Unreachable
-from enbanc.client.shapes import Commit, Done, Event, Options, Paused, Resumed, Session, Span, Summary
+from enbanc.client.shapes import Options, Session, Span, Summary
 from enbanc.client.transport import Patience, Transport
+from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
 
 _Shape = TypeVar("_Shape")
 _EVENTS: dict[bytes, type[Event]] = {b"commit": Commit, b"paused": Paused, b"resumed": Resumed, b"done": Done}

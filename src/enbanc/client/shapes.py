@@ -66,31 +66,3 @@ class Span(msgspec.Struct, frozen=True):
     start: int
     count: int
     workers: list[Worker]
-
-
-class Commit(msgspec.Struct, frozen=True):
-    """Durable tokens from output position `start` on, and the text that they release."""
-
-    start: int
-    tokens: list[int]
-    text: str
-
-
-class Paused(msgspec.Struct, frozen=True):
-    waiting_for: list[str]
-
-
-class Resumed(msgspec.Struct, frozen=True):
-    pass
-
-
-class Done(msgspec.Struct, frozen=True):
-    """The last event. Its `text` was held back until now, and ends the session's text."""
-
-    finish_reason: FinishReason
-    count: int
-    text: str
-    error: str | None = None
-
-
-Event = Commit | Paused | Resumed | Done

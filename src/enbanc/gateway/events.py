@@ -4,9 +4,8 @@ import math
 import time
 from collections.abc import AsyncGenerator, Callable
 
-import msgspec
-
-from enbanc.domain.session import FinishReason, Session
+from enbanc.domain.events import Commit, Done, Paused, Resumed
+from enbanc.domain.session import Session
 from enbanc.domain.text import TextStream
 from enbanc.gateway.hub import Tail
 from enbanc.wire.feeds import Feeds
@@ -15,30 +14,6 @@ _MOST_TOKENS = 1024
 """In one event, so that a backlog makes no line too long for a client's buffer."""
 _STATUS_LAG_S = 0.5
 """Tokens can show that a firm is back before its coordinator's status does."""
-
-
-class Commit(msgspec.Struct, gc=False):
-    """Durable tokens, from output position `start` on, and the text that they release."""
-
-    start: int
-    tokens: list[int]
-    text: str
-
-
-class Paused(msgspec.Struct):
-    waiting_for: list[str]
-
-
-class Resumed(msgspec.Struct):
-    pass
-
-
-class Done(msgspec.Struct, omit_defaults=True):
-    finish_reason: FinishReason
-    count: int
-    text: str
-    """The text that was still held back."""
-    error: str | None = None
 
 
 class Heartbeat:

@@ -9,7 +9,8 @@ from typing import NoReturn
 import structlog
 from cryptography import x509
 
-from enbanc.config import ConfigError, GatewayConfig
+from enbanc.config import GatewayConfig
+from enbanc.errors import ConfigError
 from enbanc.wire import address
 
 _WATCH_S = 2.0
@@ -48,9 +49,8 @@ class Https:
     def _load(self, context: ssl.SSLContext) -> None:
         try:
             context.load_cert_chain(self._certificate, self._key, password="")
-            self.expires_at = x509.load_pem_x509_certificates(self._seen[0])[
-                0
-            ].not_valid_after_utc.timestamp()
+            own, *_ = x509.load_pem_x509_certificates(self._seen[0])
+            self.expires_at = own.not_valid_after_utc.timestamp()
         except (OSError, ValueError):
             raise ConfigError(
                 f"tls_cert and tls_key: {self._certificate} must be a PEM certificate chain, "

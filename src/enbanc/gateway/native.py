@@ -3,11 +3,12 @@
 import msgspec
 from aiohttp import web
 
+from enbanc.domain.events import Commit
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import Transcript
 from enbanc.gateway import retention, sse, views
 from enbanc.gateway.context import GATEWAY, ID, Gateway, body, caller, query_text, whole_number
-from enbanc.gateway.events import Commit, Event, Heartbeat
+from enbanc.gateway.events import Event, Heartbeat
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import reply
 

@@ -6,9 +6,10 @@ The stream has no `id:` lines and no named events, since the stock client breaks
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import Session
 from enbanc.gateway import sse
-from enbanc.gateway.events import Commit, Done, Event
+from enbanc.gateway.events import Event
 from enbanc.gateway.openai.shapes import Choice, Completion, Said, StreamOptions, Usage
 from enbanc.gateway.replies import ApiError, draining
 

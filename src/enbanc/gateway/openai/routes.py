@@ -2,10 +2,10 @@
 
 from aiohttp import web
 
+from enbanc.domain.events import Commit, Done
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.gateway import sse
 from enbanc.gateway.context import GATEWAY, caller, fields
-from enbanc.gateway.events import Commit, Done
 from enbanc.gateway.openai import requests
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.shapes import Delivery, ModelCard, ModelList

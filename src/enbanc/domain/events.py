@@ -1,0 +1,33 @@
+"""The events of a session's stream, as a gateway sends them and a client reads them."""
+
+import msgspec
+
+from enbanc.domain.session import FinishReason
+
+
+class Commit(msgspec.Struct, frozen=True, gc=False):
+    """Durable tokens from output position `start` on, and the text that they release."""
+
+    start: int
+    tokens: list[int]
+    text: str
+
+
+class Paused(msgspec.Struct, frozen=True):
+    waiting_for: list[str]
+
+
+class Resumed(msgspec.Struct, frozen=True):
+    pass
+
+
+class Done(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The last event. Its `text` was held back until now, and ends the session's text."""
+
+    finish_reason: FinishReason
+    count: int
+    text: str
+    error: str | None = None
+
+
+Event = Commit | Paused | Resumed | Done
