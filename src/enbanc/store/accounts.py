@@ -6,7 +6,8 @@ import time
 
 import msgspec
 
-from enbanc.store.database import Database, Row
+from enbanc.store.database import Batch, Database, Row
+from enbanc.store.lookups import Lookups
 
 
 class User(msgspec.Struct, frozen=True):
@@ -37,6 +38,7 @@ def key_id(key: str) -> str:
 class Accounts:
     def __init__(self, database: Database) -> None:
         self._database = database
+        self._holders = Lookups(self._holders_of)
 
     async def add_user(
         self, name: str, firm: str, *, admin: bool = False, user_id: str | None = None
@@ -59,12 +61,7 @@ class Accounts:
         return key
 
     async def authenticate(self, key: str) -> User | None:
-        rows = await self._database.read(
-            """SELECT users.id, name, firm, admin FROM keys JOIN users ON users.id = keys.user_id
-               WHERE keys.id = $1 AND revoked_at IS NULL""",
-            key_id(key),
-        )
-        return _user(rows[0]) if rows else None
+        return await self._holders.get(key_id(key))
 
     async def users(self) -> list[User]:
         rows = await self._database.read("SELECT id, name, firm, admin FROM users ORDER BY firm, name")
@@ -85,6 +82,14 @@ class Accounts:
             *(key_or_user_id, time.time()),
         )
         return len(rows)
+
+    async def _holders_of(self, keys: list[str]) -> dict[str, User]:
+        rows = await self._database.read(
+            """SELECT users.id, name, firm, admin, keys.id FROM keys JOIN users ON users.id = keys.user_id
+               WHERE keys.id IN (SELECT id FROM {batch}) AND revoked_at IS NULL""",
+            batch=Batch("id TEXT", [(key,) for key in keys]),
+        )
+        return {row[4]: _user(row) for row in rows}
 
 
 def _user(row: Row) -> User:

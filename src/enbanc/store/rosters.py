@@ -7,6 +7,7 @@ import msgspec
 from enbanc.domain.roster import Roster
 from enbanc.store.database import Database
 from enbanc.store.errors import RosterRetired, StoreError
+from enbanc.store.lookups import Lookups
 
 
 class RosterRecord(msgspec.Struct, frozen=True):
@@ -22,6 +23,7 @@ class RosterRecord(msgspec.Struct, frozen=True):
 class Rosters:
     def __init__(self, database: Database) -> None:
         self._database = database
+        self._current = Lookups(self._read_current)
 
     async def add(self, roster: Roster, *, current: bool = True) -> None:
         await self._database.write(
@@ -54,8 +56,7 @@ class Rosters:
         return _decode(rows[0][0]) if rows else None
 
     async def current(self) -> Roster | None:
-        rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({_CURRENT})")
-        return _decode(rows[0][0]) if rows else None
+        return await self._current.get(None)
 
     async def all(self) -> list[RosterRecord]:
         rows = await self._database.read(
@@ -77,6 +78,10 @@ class Rosters:
     async def tokenizer(self, fingerprint: str) -> bytes | None:
         rows = await self._database.read("SELECT content FROM tokenizers WHERE fingerprint = $1", fingerprint)
         return rows[0][0] if rows else None
+
+    async def _read_current(self, _: list[None]) -> dict[None, Roster]:
+        rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({_CURRENT})")
+        return {None: _decode(rows[0][0])} if rows else {}
 
 
 _CURRENT = "SELECT id FROM rosters WHERE adopted > 0 AND retired_at IS NULL ORDER BY adopted DESC, id LIMIT 1"

@@ -13,6 +13,7 @@ from enbanc.domain.session import FinishReason, NewSession, Session, Span, Trans
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database, Row, Value
 from enbanc.store.errors import RosterRetired
+from enbanc.store.lookups import Lookups
 from enbanc.store.uptime import MINUTES
 
 _SELECT = """
@@ -35,6 +36,8 @@ class Sessions:
 
     def __init__(self, database: Database) -> None:
         self._database = database
+        self._keyed = Lookups(self._ids_by_digest)
+        self._whole = Lookups(self._transcripts)
 
     async def create(
         self, new: NewSession, *, idempotency_key: str | None = None, owner: str | None = None
@@ -63,7 +66,8 @@ class Sessions:
         return next(iter(await self._find("s.id = $1", session)), None)
 
     async def by_idempotency_key(self, user: str, key: str) -> Session | None:
-        return next(iter(await self._find("s.once = $1", _digest(user, key))), None)
+        session = await self._keyed.get(_digest(user, key))
+        return None if session is None else await self.get(session)
 
     async def get_many(self, sessions: Sequence[str]) -> list[Session]:
         return await self._find("s.id IN (SELECT id FROM {batch})", batch=_ids(sessions))
@@ -87,6 +91,8 @@ class Sessions:
 
     async def read(self, session: str, after: int = 0) -> Transcript | None:
         """The session and its committed tokens from position `after` on."""
+        if after == 0:
+            return await self._whole.get(session)
         return next(iter(await self.read_many([session], after)), None)
 
     async def read_many(self, sessions: Sequence[str], after: int = 0) -> list[Transcript]:
@@ -166,6 +172,16 @@ class Sessions:
     async def deleted_at(self, session: str) -> float | None:
         rows = await self._database.read("SELECT deleted_at FROM tombstones WHERE id = $1", session)
         return rows[0][0] if rows else None
+
+    async def _ids_by_digest(self, digests: list[bytes]) -> dict[bytes, str]:
+        rows = await self._database.read(
+            "SELECT once, id FROM sessions WHERE once IN (SELECT digest FROM {batch}) AND once IS NOT NULL",
+            batch=Batch("digest {blob}", [(digest,) for digest in digests]),
+        )
+        return {row[0]: row[1] for row in rows}
+
+    async def _transcripts(self, sessions: list[str]) -> dict[str, Transcript]:
+        return {transcript.session.id: transcript for transcript in await self.read_many(sessions)}
 
     async def _find(self, where: str, *arguments: Value, batch: Batch | None = None) -> list[Session]:
         rows = await self._database.read(f"{_SELECT} WHERE {where}", *arguments, batch=batch)
