@@ -1,11 +1,15 @@
 """One node at a time fails under load. `loaded` fails a test if anything acknowledged or shown is lost."""
 
 import asyncio
+import contextlib
+import os
 import signal
+from collections.abc import Iterator
 
 import psutil
 import pytest
 
+from enbanc.replica.status import survey
 from tests.replica.load import loaded
 from tests.replica.trio import Trio
 
@@ -55,6 +59,43 @@ async def test_a_crash_of_postgres_alone_is_survived(trio: Trio) -> None:
         trio.program(primary, "bin/postgres").kill()
         await load.advance()
         await trio.healthy()
+
+
+@contextlib.contextmanager
+def _stuck_pulse(trio: Trio, index: int) -> Iterator[None]:
+    """A write to a pipe that nobody reads never returns, as on a disk that hangs."""
+    pulse = trio.folder(index) / "run" / "pulse"
+    os.mkfifo(pipe := pulse.with_name("pipe"))
+    pipe.replace(pulse)
+    try:
+        yield
+    finally:
+        pulse.replace(pipe)
+        reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+        pipe.unlink()
+        os.close(reader)
+
+
+async def test_a_primary_whose_disk_hangs_is_replaced_only_by_sounder_nodes(trio: Trio) -> None:
+    primary, standby, _ = await trio.healthy()
+    async with loaded(trio.address) as load:
+        with _stuck_pulse(trio, standby), contextlib.ExitStack() as stack:
+            await _ailing(trio, standby)
+            stack.enter_context(_stuck_pulse(trio, primary))
+            await _ailing(trio, primary)
+            await load.advance(30)
+            assert (await trio.roles())[primary] == "primary"
+            still_stuck = stack.pop_all()
+        with still_stuck:
+            await trio.wait_for(lambda roles: "primary" in roles and roles[primary] != "primary")
+            await load.advance()
+        await trio.healthy()
+
+
+async def _ailing(trio: Trio, index: int) -> None:
+    async with asyncio.timeout(120):
+        while not any(each and each.ailing for each in await survey([trio.nodes[index]], trio.identity)):  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
 
 
 async def test_a_killed_node_takes_its_programs_with_it(trio: Trio) -> None:

@@ -48,8 +48,9 @@ def status(store: _Address) -> None:
             typer.echo(f"{address}  no answer")
             continue
         lag = f", {newest - each.position.lsn:,} bytes behind" if each.role == "standby" else ""
-        typer.echo(f"{address}  {each.role}{lag}; certificate good for {_days_left(each):.0f} days")
-    in_service = sorted(each.role for each in heard) == ["primary", "standby", "standby"]
+        disk = "; its disk is full or stuck" if each.ailing else ""
+        typer.echo(f"{address}  {each.role}{lag}{disk}; certificate good for {_days_left(each):.0f} days")
+    in_service = sorted(each.role for each in heard if not each.ailing) == ["primary", "standby", "standby"]
     if not in_service or min(map(_days_left, heard)) < _RENEW_DAYS:
         raise typer.Exit(1)
 

@@ -25,6 +25,7 @@ class Disk:
         self.etcd = self.run / "etcd"
         self.identity = self.run / "identity"
         self.careful_rewind = self.run / "pg_rewind"
+        self.pulse = self.run / "pulse"
         self.permit = self.run / "permit"
         """Patroni must remove this file to promote, and only winning an election creates it."""
         self._incoming = folder / "postgres.new"

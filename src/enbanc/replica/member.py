@@ -13,6 +13,7 @@ from enbanc.replica.election import EMPTY, Position, Term, Vote
 from enbanc.replica.etcd import Etcd, EtcdError, Record
 from enbanc.replica.patroni import any_one_of
 from enbanc.replica.probe import Probe, Reading
+from enbanc.replica.pulse import Pulse
 from enbanc.replica.status import POLL_S, Peers, Role, Status
 
 _PROMOTION_S = 30.0
@@ -37,6 +38,7 @@ class Member:
         self._disk = disk
         self._etcd = etcd
         self._peers = peers
+        self._pulse = Pulse(disk.pulse, config.failover_after_s)
         self._proven = False
         self._target: Position | None = None
         self._vote: Vote | None = None
@@ -53,6 +55,7 @@ class Member:
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
             suspects=term.id if term and self._suspects() else "",
+            ailing=self._pulse.ailing,
             vote=self._vote,
         )
 
@@ -80,6 +83,7 @@ class Member:
         async with asyncio.TaskGroup() as tasks:
             for job in self._observe, self._follow_terms, self._qualify, self._admit, self._excuse:
                 tasks.create_task(job())
+            tasks.create_task(self._pulse.run())
 
     async def _observe(self) -> None:
         with contextlib.closing(self._probe(self._config.index)) as probe:
@@ -203,7 +207,12 @@ class Member:
     def _suspects(self) -> bool:
         self._note_primary()
         silent = time.monotonic() - self._primary_seen_at > self._config.failover_after_s
-        return bool(self.term and not self.term.in_recess and silent)
+        return bool(self.term and not self.term.in_recess and (silent or self._fitter_than_primary()))
+
+    def _fitter_than_primary(self) -> bool:
+        primary = self.working_primary()
+        theirs = None if primary is None else self._peers.current().get(primary)
+        return bool(theirs and theirs.ailing and self._proven and self._pulse.sound)
 
     def _deposed(self, term: Term) -> bool:
         """It takes two, so that one node's bad link does not end a healthy reign."""

@@ -34,7 +34,9 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     leads: str = ""
     """The term in which it is a working primary."""
     suspects: str = ""
-    """The term whose primary it has stopped hearing from."""
+    """The term whose primary it wants replaced."""
+    ailing: bool = False
+    """Whether its disk is full, or has stopped taking writes."""
     vote: Vote | None = None
     expires_at: float = 0.0
     """When the certificate that it started with runs out."""
