@@ -31,6 +31,8 @@ class Plan:
     sessions: int
     conditions: Conditions
     store: StoreKind
+    spares: bool
+    """Whether every firm has a second server, and not only those that are hit."""
     faults: list[str]
     hold_s: float
     away_s: float
@@ -46,7 +48,7 @@ async def inject(directory: Path, plan: Plan, say: Callable[[str], None]) -> Rec
     if not can_lose_writes():
         say("Without root and loop devices, a loss of power keeps unflushed writes and does not test fsync.")
     episodes: list[Episode] = []
-    with Site(directory, plan.conditions, plan.store, clocks=clocks) as site:
+    with Site(directory, plan.conditions, plan.store, spares=plan.spares, clocks=clocks) as site:
         await site.started()
         async with _load(directory, plan.seed, plan.sessions) as clients:
             going = await clients.progress()

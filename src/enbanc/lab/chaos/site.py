@@ -31,13 +31,16 @@ _SERVING = re.compile(r"^enbanc_server_up\{.*\} 1", re.MULTILINE)
 class Site:
     """Two gateways, two coordinators, the firms' servers and the store."""
 
-    def __init__(self, directory: Path, conditions: Conditions, store: StoreKind, *, clocks: bool) -> None:
+    def __init__(
+        self, directory: Path, conditions: Conditions, store: StoreKind, *, spares: bool, clocks: bool
+    ) -> None:
         self._home = Home(directory)
         self._conditions = conditions
         self._clocks = clocks
-        self._firms = [firm_name(firm) for firm in range(len(conditions.firms))][:EXPOSED_FIRMS]
+        firms = [firm_name(firm) for firm in range(len(conditions.firms))]
+        self._firms = firms[:EXPOSED_FIRMS]
         self._nodes = node_names(len(conditions.firms), coordinators=2, gateways=2, store=store)
-        self._nodes += [f"{firm}/1" for firm in self._firms]
+        self._nodes += [f"{firm}/1" for firm in (firms if spares else self._firms)]
         self._stores = of_role("store", self._nodes)
         self._machines: dict[str, Machine] = {}
         self._disks: dict[str, Disk] = {}
