@@ -11,6 +11,7 @@ from enbanc.cli.main import build
 @pytest.mark.parametrize(
     ("command", "status"),
     [
+        ("audit \udcff --url http://127.0.0.1:1 --key k", 1),
         ("bench gone.jsonl", 1),
         ("ca init --dir file/below", 1),
         ("ca issue gateway g --out out --dir gone", 2),

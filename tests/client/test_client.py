@@ -107,7 +107,10 @@ async def test_the_key_does_not_follow_a_redirect() -> None:
     assert asked == ["/v1/sessions/one"]
 
 
-@pytest.mark.parametrize("url", ["localhost:8400", "file:///tmp", "http://", "http://host:port"])
+@pytest.mark.parametrize(
+    "url",
+    ["localhost:8400", "file:///tmp", "http://", "http://host:port", "http://host/#draft", "http://host/é"],
+)
 def test_an_address_must_be_http(url: str) -> None:
     with pytest.raises(ClientError, match="is not an address"):
         Client(url, "key")
@@ -127,3 +130,8 @@ async def test_the_address_may_be_written_as_for_an_openai_client(rig: Rig, path
 async def test_an_address_with_a_wrong_path_is_named(rig: Rig) -> None:
     with pytest.raises(ApiError, match=f"no route {rig.url}/status/v1/sessions; give its address"):
         await to_thread(Client(f"{rig.url}/status", rig.user.key).start, "The")
+
+
+def test_a_number_that_json_cannot_hold_does_not_become_the_default() -> None:
+    with pytest.raises(ClientError, match="temperature"):
+        Client("http://127.0.0.1:1", "key", patience_s=0).start("The", temperature=float("nan"))

@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import docx
+import pytest
 
 from enbanc.client import Client
 from enbanc.lab.cluster import Cluster
@@ -57,6 +58,14 @@ def test_status_lists_every_firm(shared_cluster: Cluster) -> None:
     rows = [line.split()[:4] for line in result.stdout.decode().splitlines() if line.startswith("firm-")]
     shares = "13.3%", "26.7%", "60.0%"
     assert rows == [[f"firm-0{seat}", "serving", share, "1/1"] for seat, share in enumerate(shares)]
+
+
+def test_a_locale_that_lacks_a_character_still_gets_the_rest(
+    shared_cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    assert run(shared_cluster, "users", "add", "Émile", "--firm", "firm-00").returncode == 0
+    assert b"?mile" in run(shared_cluster, "users", "list").stdout
 
 
 async def test_a_pause_is_reported_and_an_interrupt_cancels(rig: Rig) -> None:

@@ -1,6 +1,7 @@
 """The `enbanc` command. Each module beside this one that defines `app` is a subcommand."""
 
 import importlib
+import io
 import os
 import pkgutil
 import sys
@@ -21,7 +22,7 @@ class _Commands(TyperGroup):
             return super().invoke(ctx)
         except BrokenPipeError:
             raise  # Typer ends quietly when the reader has gone.
-        except (Explained, OSError) as error:
+        except (Explained, OSError, UnicodeEncodeError) as error:  # The last: bytes in an argument.
             typer.echo(f"error: {error}", err=True)
             raise typer.Exit(getattr(error, "exit_status", 1)) from None
 
@@ -61,4 +62,6 @@ def build(wanted: str | None = None) -> typer.Typer:
 def main() -> None:
     # Nothing here uses BLAS, whose idle pool would cost every node a thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):  # A narrow locale should cost characters, not the output.
+        sys.stdout.reconfigure(errors="replace")
     build(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="enbanc")

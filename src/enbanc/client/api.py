@@ -1,5 +1,6 @@
 """The client's calls."""
 
+import math
 import os
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -63,6 +64,9 @@ class Client:
         self, prompt: str, *, idempotency_key: str | None = None, **options: Unpack[Options]
     ) -> Session:
         """Start a session. However often the request is retried, it makes only one."""
+        for name, value in options.items():
+            if isinstance(value, float) and not math.isfinite(value):  # As null, it would mean the default.
+                raise ClientError(f"{name} must be a finite number")
         try:
             body = msgspec.json.encode({"prompt": prompt, **options})
         except UnicodeEncodeError:

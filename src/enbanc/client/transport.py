@@ -5,6 +5,7 @@ import http.client
 import itertools
 import os
 import random
+import re
 import ssl
 import time
 import urllib.error
@@ -19,6 +20,7 @@ from enbanc.client.errors import ApiError, ClientError, Unreachable
 
 _PASSING = {408, 429, 502, 503, 504}
 _FIRST_DELAY_S, _LONGEST_DELAY_S = 0.1, 3.0
+_PATH = re.compile("[!-~]*")
 _LOOPBACK = {"localhost", "127.0.0.1", "::1"}
 
 
@@ -130,7 +132,8 @@ class Patience:
 def _host(url: str) -> str:
     with contextlib.suppress(ValueError):
         parts = urlsplit(url)
-        if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:
+        plain = _PATH.fullmatch(parts.path) and not {"?", "#"} & set(url)
+        if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0 and plain:
             return parts.hostname
     raise ClientError(f"{url!r} is not an address like https://drafting.example.org")
 
