@@ -13,7 +13,7 @@ erases everything within a minute. One whose date is years behind makes sessions
 | Ask the database for the date | No | Under SQLite it is the same clock, and under PostgreSQL it is one more that can be wrong |
 | Refuse to delete after a jump in the date | No | It cannot tell a jump from a long shutdown, and does nothing about a wrong stamp |
 | Note the newest session's number once a day | No | A restore numbers the sessions again, so the notes would point at younger ones |
-| Count the minutes served, and stamp sessions with the count | Yes | No date is involved |
+| Count the minutes served, and stamp sessions with the count | `2e897bd` | No date is involved |
 
 A gateway reads the count, sleeps a minute on its monotonic clock, and raises the count to one more than it read.
 The count therefore gains at most a minute in a minute, however many gateways there are, and a frozen gateway's

@@ -50,6 +50,13 @@ Turning sequential scans off was meant to keep every statement a look-up by key.
 plan walked the whole index of open sessions and scanned the batch for each: 2.7 s for 3,000 appends, until the next analysis. That is a quiet night
 followed by a burst. Writing the join as `= ANY (ARRAY[batch.id])` leaves only the look-up, and the same batch took 0.06 s (d478bd7).
 
+## A wrong guess about the driver
+
+The pool drops connections and never cancels, on the belief that asyncpg then fails the statement with a connection error. Its source showed
+one gap: a new statement takes two round trips, and a connection dropped between them raises `AttributeError`, which no retry expected.
+It needs the server's answer and the drop in one turn of the event loop, which is just what a process finds on waking from a freeze.
+A test that blocks the loop at that point failed every time, and passes since dfdaf5e.
+
 ## Restoring without reviving
 
 Tombstones live in the store, so a lost store loses the list of what must stay deleted. A restore therefore asks for something newer than the backup,
