@@ -15,6 +15,8 @@ from enbanc.wire import address
 LIMITS = {"max_connections": 400, "max_wal_senders": 10}
 """A standby needs these at least as high as its primary had them."""
 
+_LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
+"""Left alone, a program that only reads takes two hours to learn that its server has gone."""
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
 
 
@@ -54,13 +56,17 @@ class Disk:
         self.identity.mkdir(parents=True)
         for name in "ca.pem", "cert.pem", "key.pem", "crl.pem":
             Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
-        rewind, marker, failed = (
+        defaults = self.write(
+            "service.conf", "[rewind]\n" + "".join(f"{k}={v}\n" for k, v in _LIVENESS.items())
+        )
+        rewind, marker, failed, service = (
             shlex.quote(str(path))
-            for path in (self.programs.postgres / "pg_rewind", self._rewinding, self._rewind_failed)
+            for path in (self.programs.postgres / "pg_rewind", self._rewinding, self._rewind_failed, defaults)
         )
         script = f"""#!/bin/sh
             [ "$1" = --help ] && exec {rewind} --help
             touch {marker} && sync {marker} "$(dirname {marker})" || exit
+            export PGSERVICEFILE={service} PGSERVICE=rewind
             {rewind} "$@" && rm {marker} && exec sync "$(dirname {marker})"
             touch {failed}; exit 1
         """
@@ -82,6 +88,7 @@ class Disk:
             "user": "postgres",
             "sslmode": "verify-full",
             "connect_timeout": 3,
+            **_LIVENESS,
         }
         files = {"sslrootcert": "ca.pem", "sslcert": "cert.pem", "sslkey": "key.pem"}
         values |= {key: self.identity / name for key, name in files.items()}

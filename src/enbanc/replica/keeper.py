@@ -92,8 +92,15 @@ class Keeper:
         return useful
 
     async def _watch(self, process: Process) -> bool:
-        moved_at, lsn = time.monotonic(), 0
+        moved_at, lsn, rewinding_in = time.monotonic(), 0, None
         while process.poll() is None and self._disk.exists and not self._disk.rewind_failed:
+            if not self._disk.rewinding:
+                rewinding_in = None
+            elif rewinding_in is None and self._member.working_primary() is not None:
+                rewinding_in = self._member.term
+            elif rewinding_in not in (None, self._member.term):
+                log.warning("the primary was lost during a rewind")
+                return False
             reading = self._member.reading
             following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
             if following or self._disk.rewinding or self._member.working_primary() is None:
