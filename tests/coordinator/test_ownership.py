@@ -117,3 +117,16 @@ def test_overloaded_coordinators_stop_passing_sessions_back_and_forth() -> None:
     assert 1 <= moves <= 3
     bench.rounds("ab", 80)
     assert bench.rounds(idle, DEAD_ROUNDS + 1) == {idle: 300}
+
+
+def test_coordinators_that_fail_in_turn_are_replaced_as_quickly_each_time() -> None:
+    bench = Bench()
+    failed, heir = "a", "b"
+    bench.rounds("ab", SETTLE)
+    for _ in range(6):
+        assert bench.rounds(heir, DEAD_ROUNDS + 1) == {heir: 300}
+        bench.rounds(heir, SETTLE)
+        bench.rounds(failed, 1)
+        bench.nodes[failed].lost_sessions()
+        bench.rounds("ab", 1)
+        failed, heir = heir, failed

@@ -18,6 +18,7 @@ ROUND_S = 0.25
 DEAD_ROUNDS = 4
 """A coordinator whose heartbeat count has stood still for this many rounds is taken for dead."""
 _MOST_ROUNDS = 64
+_ADOPTING_ROUNDS = 8
 _GRACE_ROUNDS = 8
 _STEADY_ROUNDS = 8
 _HEARD_ROUNDS = 4
@@ -53,6 +54,7 @@ class Ownership:
         self._late: deque[set[str]] = deque(maxlen=_HEARD_ROUNDS)
         self._shunned: Lacking = {}
         self._lost_at = -2 * _WARY_ROUNDS
+        self._adopting_until = 0
         self._patience = DEAD_ROUNDS
         self._gone: set[str] = set()
 
@@ -104,11 +106,11 @@ class Ownership:
     def lost_sessions(self) -> None:
         """Keep them from bouncing back.
 
-        If we were only overloaded, then so is their new owner, so we give it longer each time. If we lacked
-        a firm, we go on saying so, since with nothing to ask we would seem to lack none.
+        If we had only just taken sessions, their weight silenced us and will silence the next owner, so we
+        give it longer. If we lacked a firm, we go on saying so, or, asking nothing, we would seem well.
         """
-        if self._round - self._lost_at > 1:  # several heirs make one loss
-            self._patience = min(2 * self._patience, _MOST_ROUNDS)
+        if self._round <= self._adopting_until:
+            self._patience, self._adopting_until = min(4 * self._patience, _MOST_ROUNDS), 0
         self._lost_at = self._round
         if lacking := {roster: heard.lacking for roster, heard in self._reach.items() if heard.lacking}:
             self._shunned = lacking
@@ -120,12 +122,15 @@ class Ownership:
     def claims(self, leases: Sequence[Lease]) -> list[Lease]:
         """Our share of the sessions that need a new owner. Read `leases` before the registry."""
         rivals = {case: self._rivals(*case) for case in {(lease.owner, lease.roster) for lease in leases}}
-        return [
+        ours = [
             lease
             for lease in leases
             if (among := rivals[lease.owner, lease.roster])
             and max(among, key=lambda name: _affinity(name, lease.session)) == self._name
         ]
+        if ours:
+            self._adopting_until = self._round + _ADOPTING_ROUNDS
+        return ours
 
     def standing(self, owner: str | None) -> str:
         """An owner and what is amiss with it, for the log."""
