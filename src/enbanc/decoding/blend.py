@@ -26,6 +26,8 @@ class Blend(NamedTuple):
     """Each token's place among the candidates, or -1."""
     tokens: I32
     sums: I64
+    loudest: I64
+    """The largest part of each sum that one firm gave."""
     scores: F64
 
 
@@ -45,7 +47,8 @@ def new_blend(roster: Roster) -> tuple[Blend, Sweep]:
     asks = np.zeros(1, ASK)
     asks["k"], asks["top_p"] = 1, UNIT
     sweep = Sweep(np.empty(size, np.float32), asks, new_lists(asks, size), new_scratch(size))
-    return Blend(units, banned, seat, tokens, np.zeros(size + 1, np.int64), np.empty(size)), sweep
+    sums, loudest = np.zeros((2, size + 1), np.int64)
+    return Blend(units, banned, seat, tokens, sums, loudest, np.empty(size)), sweep
 
 
 @lean_kernel
@@ -56,7 +59,7 @@ def tally(
 
     Returns the number of candidates, the sum that each unlisted token has, and the weighted dropped mass.
     """
-    units, banned, seat, tokens, sums, scores = blend
+    units, banned, seat, tokens, sums, loudest, scores = blend
     count, shared, dropped = 0, 0, 0
     for span in spans:  # The lists lie far apart. Touching them all first overlaps the cache misses.
         if span["count"] > 0:
@@ -80,10 +83,11 @@ def tally(
         shared += units[firm] * fill
         for at in range(start, end):
             token = entry_token(entries[at])
-            fresh, tokens[count], sums[count] = seat[token] < 0, token, 0
+            fresh, tokens[count], sums[count], loudest[count] = seat[token] < 0, token, 0, 0
             seat[token] = place = count if fresh else seat[token]
             count += fresh
-            sums[place] += units[firm] * (int(entry_mass(entries[at]) * scale) - fill)
+            part = units[firm] * (int(entry_mass(entries[at]) * scale) - fill)
+            sums[place], loudest[place] = sums[place] + part, max(loudest[place], part)
     for at in range(count):
         seat[tokens[at]] = -1
         sums[at] += shared

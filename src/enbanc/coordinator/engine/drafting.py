@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from enbanc.coordinator.engine.odds import DRAFTER_SURPRISE, GUESSES, firms_surprise, set_odds
+from enbanc.coordinator.engine.odds import GUESSES, breadth, discount, set_odds
 from enbanc.coordinator.engine.trees import Editor, Trees, edit, spare_nodes, sprout
 from enbanc.coordinator.engine.verdicts import Verdicts, verdict_at
 from enbanc.decoding.arrays import I64, Batch, Lists
@@ -29,9 +29,11 @@ MAX_AHEAD = 128
 
 KEEP = 0.2
 """A node is withdrawn when it falls below this fraction of the bar."""
-REWEIGH = 0.7
+REWEIGH = 0.8
 """A node is weighed again when the missing weight has shrunk to this fraction. It starts at 1."""
 
+TYPICAL = 0.85
+"""The drafter is not asked about a node unless a guess with this chance would reach the bar."""
 SETTLED = 0.985
 """A node whose leader has this chance is not weighed again before its verdict."""
 
@@ -41,7 +43,7 @@ _pool = ThreadPoolExecutor(_THREADS, "draft")
 
 
 @kernel
-def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) -> None:
+def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, spread: float) -> None:
     """Bring a node's chances up to date with the lists that have come."""
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
     if verdict_at(trees, blend, sweep, entries, number) >= 0:
@@ -55,7 +57,8 @@ def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) 
     if missing <= mark["missing"] * REWEIGH and mark["chances"][0] < SETTLED:
         plan = trees.plans[node["slot"]]
         count, _, _ = tally(blend, entries, cells, plan["mode"], mix(plan["key"], node["size"]), plan["heat"])
-        set_odds(mark, blend.tokens, blend.scores, count, missing, firms_surprise(missing))
+        discount(blend, count, missing)
+        set_odds(mark, blend.tokens, blend.scores, count, missing, spread)
         mark["missing"] = missing
 
 
@@ -76,7 +79,7 @@ def _branch(trees: Trees, number: int) -> None:
 
 @kernel
 def _wants_draft(mark: np.void, plan: np.void, size: int) -> bool:
-    worth_it = mark["likely"] * (1 - 2 * DRAFTER_SURPRISE) >= plan["bar"] and plan["nodes"] < plan["quota"]
+    worth_it = mark["likely"] * TYPICAL >= plan["bar"] and plan["nodes"] < plan["quota"]
     unknown = mark["missing"] == 1 and mark["guess"] == NONE
     return bool(worth_it and unknown and mark["run"] < plan["longest_run"] and size + 1 < plan["draft_limit"])
 
@@ -84,7 +87,7 @@ def _wants_draft(mark: np.void, plan: np.void, size: int) -> bool:
 @kernel
 def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64) -> I64:
     """Walk every tree from its root, pruning and branching. Returns the nodes for the drafter."""
-    nodes, marks = trees.nodes, trees.marks
+    nodes, marks, spread = trees.nodes, trees.marks, breadth(blend.units)
     tips, count = np.empty(len(nodes), np.int64), 0
     for index in range(len(trees.slots)):
         slot, plan = trees.slots[index], trees.plans[index]
@@ -95,7 +98,7 @@ def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64) -> I64:
         while number != NONE:
             node, mark = nodes[number], marks[number]
             if mark["news"] and (node["child"] != NONE or mark["likely"] >= plan["bar"]):
-                _weigh(trees, blend, sweep, entries, number)
+                _weigh(trees, blend, sweep, entries, number, spread)
             child, wanted = node["child"], 0
             for rank in range(GUESSES):
                 wanted += mark["likely"] * mark["chances"][rank] >= plan["bar"]
@@ -136,7 +139,7 @@ def _extend(trees: Trees, blend: Blend, tips: I64, lists: Lists) -> I64:
             entry = lists.entries[lists.ends[index] + at]
             blend.tokens[at] = entry_token(entry)
             blend.scores[at] = entry_mass(entry) * boost(key, entry_token(entry), plan["heat"])
-        set_odds(mark, blend.tokens, blend.scores, size, 1.0, DRAFTER_SURPRISE)
+        set_odds(mark, blend.tokens, blend.scores, size, 1.0, 1.0)
         mark["guess"] = mark["guesses"][0]
         _branch(trees, tips[index])
         child = node["child"]

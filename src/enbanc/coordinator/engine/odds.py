@@ -5,43 +5,56 @@ These are guesses about where to spend the firms' time. They never decide a toke
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I32
+from enbanc.decoding.arrays import F64, I32, I64
+from enbanc.decoding.blend import Blend
 from enbanc.jit import kernel, lean_kernel
 
 GUESSES = 6
 """How many candidates a node remembers."""
 
-DRAFTER_SURPRISE = 0.066
-_FIRMS_SURPRISE = 0.023
-"""The odds, against the leader, that the token is none of the candidates, when little has been heard."""
+_FITTED_FIRMS = 24
 
 
 @kernel
-def firms_surprise(missing: float) -> float:
-    return float(_FIRMS_SURPRISE * missing * np.sqrt(missing))
+def breadth(units: I64) -> float:
+    """How many equal firms would disagree as much as these, over the number that the odds were fitted to."""
+    shares = units / units.sum()
+    return float(1 / (shares * shares).sum() / _FITTED_FIRMS)
 
 
 @lean_kernel
-def set_odds(mark: np.void, tokens: I32, scores: F64, count: int, missing: float, surprise: float) -> None:
+def discount(blend: Blend, count: int, missing: float) -> None:
+    """Expect the firms yet to answer to resemble those heard, except for each candidate's loudest backer.
+
+    A token that one firm favours is mostly that firm's house style, which nobody else will repeat.
+    """
+    for at in range(count):
+        blend.scores[at] *= 1 - missing * blend.loudest[at] / max(blend.sums[at], 1)
+
+
+@lean_kernel
+def set_odds(mark: np.void, tokens: I32, scores: F64, count: int, missing: float, spread: float) -> None:
     """Remember the best candidates and their chances, with that share of the weight yet to answer.
 
-    A rival's odds fall with its distance from the leader, and more steeply as less weight is missing.
-    The curve was fitted to the stand-ins; see journal/run-ahead.md. This overwrites `scores`.
+    A rival's odds fall with its distance from the leader, and more steeply as less weight is missing
+    or as it is `spread` over more firms. The closer the last rival is, the likelier that the token is
+    none of them. The curve was fitted to the stand-ins; see journal/odds.md. This overwrites `scores`.
     """
     guesses, chances = mark["guesses"], mark["chances"]
-    steepness = 1 + 3.7 * ((1 - missing) / missing) ** 0.75
-    top, total = 0.0, surprise
+    steepness = 0.9 + 4.1 * (spread * (1 - missing) / missing) ** 0.62
+    top, total, ratio = 0.0, 0.001, 0.0
     for rank in range(GUESSES):
         best, best_score = -1, 0.0
         for at in range(count):
             if scores[at] > best_score:
                 best, best_score = at, scores[at]
-        guesses[rank], chances[rank] = -1, 0
+        guesses[rank], chances[rank], ratio = -1, 0, 0.0
         if best >= 0:
             top = max(top, best_score)
-            distance = 1 + (1 - best_score / top) * steepness
-            guesses[rank], chances[rank] = tokens[best], best_score / top / (distance * distance * distance)
+            ratio = best_score / top
+            guesses[rank], chances[rank] = tokens[best], ratio / (1 + (1 - ratio) * steepness) ** 3
             total += chances[rank]
             scores[best] = 0
+    total += 5 * missing**4 * ratio**2
     for rank in range(GUESSES):
         chances[rank] /= total
