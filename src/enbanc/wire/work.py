@@ -69,10 +69,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
     opens: list[Open]
     edits: bytes
-    origin: Int64 = 0
-    """A random name for the sender, the same on all its links."""
-    in_step: bool = True
-    """Whether the sender asks to share its passes with every other coordinator, or to take turns."""
+    pacing: bool = False
+    """Whether this server is among those whose answers the sender's rounds wait for."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -1,12 +1,19 @@
-"""Reads prompts in parts between the scoring, so that a long one delays nobody much."""
+"""Reads prompts in parts between the scoring, so that a long one delays nobody much.
+
+A server is idle while its answers travel and the next batch is drafted. One whose answers a round
+waits for leaves its reading to that gap, as a pass of its own, unless there is little to read.
+"""
 
 import numpy as np
 
+from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 
 READ_S = 0.06
 """How long a pass usually reads for."""
+WORTH_A_PASS_S = 0.008
+"""Less reading than this is not worth one more pass, which may stall like any other."""
 PATIENCE = 100
 """For each token that a session has yet to write, its prompt lets this many of later ones go first."""
 
@@ -15,24 +22,32 @@ class Reader:
     def __init__(self) -> None:
         self.backlog = 0
         """The tokens that the last pass left unread."""
+        self.scored = 0
+        """The tokens that the last pass scored."""
         self._total = 0
+        self._put_off = False
 
     def enqueue(self, mirror: Mirror, slot: int) -> None:
         row = mirror.forest.slots[slot]
         row["due"] = self._total + row["size"] - row["read"] + PATIENCE * (row["room"] - row["size"])
 
-    def allowance(self, most: int, token_s: float, scored: int) -> int:
-        """How much a pass may read. It keeps pace with what the last one `scored`, and with the backlog."""
-        usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 2 * scored, min(self.backlog // 8, 4 * usual))
+    def read(self, work: Pass, mirrors: dict[int, Mirror], meter: Meter, held_up: int) -> set[int]:
+        """Read the prompts that are due first, in a pass that `held_up` sessions wait for.
 
-    def read(self, work: Pass, mirrors: dict[int, Mirror], allowance: int) -> set[int]:
-        """Spend the allowance on the prompts that are due first. Returns the feeds that have any."""
+        Returns the feeds that have any prompt to read.
+        """
         waiting = []
         for feed, mirror in mirrors.items():
             unread, due = mirror.unread(), mirror.forest.slots["due"]
             for slot in np.flatnonzero(unread).tolist():
                 waiting.append((due[slot], feed, slot, int(unread[slot])))
+        total = sum(left for *_, left in waiting)
+        most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
+        allowance = self._allowance(most, meter.token_s)
+        reading_s = min(total, allowance) * meter.token_s
+        pays = reading_s >= WORTH_A_PASS_S and (held_up - len(waiting)) * reading_s > 2 * meter.usual_s
+        self._put_off = pays and not self._put_off
+        allowance *= not self._put_off
         for _, feed, slot, left in sorted(waiting):
             size, forest = min(left, allowance - work.read), mirrors[feed].forest
             if size == 0:
@@ -45,5 +60,10 @@ class Reader:
                     (mirrors[feed].model, int(row["handle"]), forest.trunk(slot)[: row["read"]])
                 )
         self._total += work.read
-        self.backlog = sum(left for *_, left in waiting) - work.read
+        self.backlog = total - work.read
         return {feed for _, feed, *_ in waiting}
+
+    def _allowance(self, most: int, token_s: float) -> int:
+        """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
+        usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
+        return max(usual, 2 * self.scored, min(self.backlog // 8, 4 * usual))

@@ -30,7 +30,6 @@ class Scorer:
         self._gathering = Gathering()
         self._meter = Meter()
         self._running: tuple[Pass, float] | None = None
-        self._last_scored = 0
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
@@ -53,7 +52,7 @@ class Scorer:
             self._orphan(feed)
             raise
         if len(mirror.handles()):
-            self._gathering.note(feed, work.origin, in_step=work.in_step)
+            self._gathering.note(feed, pacing=work.pacing)
         else:
             self._gathering.leave(feed)
         slots = mirror.forest.slots[: len(before)]
@@ -70,39 +69,31 @@ class Scorer:
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
-        work = self._plan(self._gathering.begin()) or self._plan(set())
-        if work:
-            self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
-        return work
-
-    def _plan(self, left_out: set[int]) -> Pass | None:
-        work = Pass()
-        mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
-        most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
-        allowance = self._reader.allowance(most, self._meter.token_s, self._last_scored)
-        reading = self._reader.read(work, mirrors, allowance)
+        work, mirrors = Pass(), self._mirrors
+        sessions = sum(len(mirror.handles()) for mirror in mirrors.values())
+        reading = self._reader.read(work, mirrors, self._meter, sessions * self._gathering.begin())
+        price = self._meter.token_s * sessions * (1 + self._reader.backlog * self._meter.token_s / BACKLOG_S)
         for feed, mirror in mirrors.items():
             chosen = mirror.claim()
             if len(chosen) or feed in reading:
-                work.shares.append(self._share(feed, mirror, chosen))
-        return work if work.shares else None
+                work.shares.append(self._share(feed, mirror, chosen, price))
+        if not work.shares:
+            return None
+        self._running, work.forgets = (work, now), self._caches.expire(mirrors.values())
+        return work
 
     def _end_pass(self, now: float) -> None:
         if self._running:
             last, started = self._running
             self._meter.record(last.tokens, now - started)
-            self._last_scored, self._running = last.scored, None
+            self._reader.scored, self._running = last.scored, None
 
-    def _price(self) -> float:
-        token_s, sessions = self._meter.token_s, sum(len(m.handles()) for m in self._mirrors.values())
-        return token_s * sessions * (1 + self._reader.backlog * token_s / BACKLOG_S)
-
-    def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
+    def _share(self, feed: int, mirror: Mirror, chosen: I64, price: float) -> Share:
         forest = mirror.forest
         batch = forest.batch(chosen)
         nodes = forest.nodes[chosen]
         batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
-        head = mirror.next_head(self._price())
+        head = mirror.next_head(price)
         return Share(
             feed, mirror.model, head, chosen, nodes["digest"], nodes["level"].astype(np.int64), batch
         )

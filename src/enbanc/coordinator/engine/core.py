@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from enbanc.coordinator.engine.answers import Answers, Source
 from enbanc.coordinator.engine.budget import Budget
@@ -209,16 +210,21 @@ class Engine:
             self._slots[session], self._names[slot] = slot, session
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
-        if added := self._editor.added():
-            self._clock.start(self._sources.values(), self._editor.serial, now)
+        """The servers that made the quorum set the pace, so they go first, and the farthest of them first."""
+        editor, clock, sends = self._editor, self._clock, []
+        order = sorted((not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items())
+        if added := editor.added():
+            clock.start(editor.serial, now)
         self.counters["nodes"] += added
-        changes, sends = self._editor.flush(in_step=self._clock.in_step), []
-        for link, source in self._sources.items():
+        changes = editor.flush()
+        payloads = changes and (replace(changes, pacing=True).encode(), changes.encode())
+        for late, _, link in order:
+            source = self._sources[link]
             if source.heard_at is None:
                 source.heard_at = now
-                sends.append((link, self._editor.snapshot(source.mirror)))
-            elif changes:
-                sends.append((link, changes))
+                sends.append((link, editor.snapshot(source.mirror).encode()))
+            elif payloads:
+                sends.append((link, payloads[late]))
         return sends
 
     def _halt(self, slot: int, firm: int, reason: Reason) -> None:

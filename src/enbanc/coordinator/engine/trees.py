@@ -1,6 +1,5 @@
 """The coordinator's side of the forest: it edits the trees, and journals each edit for the mirrors."""
 
-import secrets
 from typing import NamedTuple
 
 import numpy as np
@@ -125,7 +124,6 @@ class Editor:
         self._cursor: Records = np.zeros(1, CURSOR)
         self._cursor["serial"] = 1
         self._opens: list[Open] = []
-        self._origin = secrets.randbits(63)
 
     @property
     def serial(self) -> int:
@@ -159,20 +157,20 @@ class Editor:
     def close(self, slot: int) -> None:
         edit(self.trees(), CLOSE, self.forest.slots[slot]["root"], 0, 0)
 
-    def flush(self, *, in_step: bool) -> bytes | None:
+    def flush(self) -> Work | None:
         """The changes since the last flush, if there are any."""
         edits = self._journal[: self._cursor[0]["edits"]]
         if not (len(edits) or self._opens):
             return None
-        payload = self._work(self.serial, None, self._opens, edits, in_step)
+        work = self._work(self.serial, None, self._opens, edits)
         self._opens = []
         self._cursor["serial"] += 1
         self._cursor["edits"] = self._cursor["taken"] = 0
         self._free = np.flatnonzero(self.forest.nodes["size"] == 0)
         self._free_slots = np.flatnonzero(self.forest.slots["size"] == 0)[::-1].tolist()
-        return payload
+        return work
 
-    def snapshot(self, mirror: int) -> bytes:
+    def snapshot(self, mirror: int) -> Work:
         """The whole forest, just after a flush, for a new mirror."""
         nodes = self.forest.nodes
         opens = [self.forest.opening(int(slot)) for slot in np.flatnonzero(self.forest.slots["size"])]
@@ -181,11 +179,11 @@ class Editor:
         adds = np.full(len(drafts), ADD), nodes["parent"][drafts], drafts, nodes["token"][drafts]
         deep = np.flatnonzero((nodes["size"] > 0) & (nodes["level"] > 1))
         follow_ups = np.full(len(deep), DEEPEN), deep, nodes["level"][deep], 0 * deep
-        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T, True)
+        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T)
 
-    def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64, in_step: bool) -> bytes:
+    def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64) -> Work:
         sizes = len(self.forest.nodes), len(self.forest.slots)
-        return Work(serial, mirror, *sizes, opens, varint.pack(edits), self._origin, in_step).encode()
+        return Work(serial, mirror, *sizes, opens, varint.pack(edits))
 
     def _widen(self, nodes: int, slots: int) -> None:
         self._free = np.concatenate((self._free, np.arange(len(self.marks), nodes)))
