@@ -56,8 +56,16 @@ def new_scratch(size: int) -> Scratch:
     )
 
 
+@lean_kernel
+def _room(asks: Records, size: int) -> int:
+    room = 0
+    for ask in asks:
+        room += min(ask["k"], size)
+    return room
+
+
 def new_lists(asks: Records, size: int) -> Lists:
-    room = int(np.minimum(asks["k"], size).sum())
+    room = _room(asks, size)
     return Lists(np.zeros(len(asks) + 1, np.int64), np.empty(room, np.int64), np.empty(len(asks)))
 
 

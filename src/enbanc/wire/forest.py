@@ -143,6 +143,14 @@ def _plant_root(nodes: Records, slots: Records, slot: int, named: I64) -> None:
 
 
 @lean_kernel
+def _depths(nodes: Records, slots: Records, chosen: I64) -> int:
+    total = 0
+    for node in chosen:
+        total += nodes[node]["size"] - slots[nodes[node]["slot"]]["size"]
+    return total
+
+
+@lean_kernel
 def _spell(nodes: Records, slots: Records, tokens: I32, chosen: I64, branch: int, asks: Records) -> None:
     for index in range(len(chosen)):
         node, ask = nodes[chosen[index]], asks[index]
@@ -196,8 +204,7 @@ class Forest:
 
     def batch(self, chosen: I64) -> Batch:
         """The prefixes of some nodes. Later edits do not disturb them."""
-        depths = self.nodes["size"][chosen] - self.slots["size"][self.nodes["slot"][chosen]]
-        branch, asks = self._take(int(depths.sum())), np.empty(len(chosen), ASK)
+        branch, asks = self._take(_depths(self.nodes, self.slots, chosen)), np.empty(len(chosen), ASK)
         _spell(self.nodes, self.slots, self.tokens, chosen, branch, asks)
         return Batch(self.tokens, asks)
 

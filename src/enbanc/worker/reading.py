@@ -10,7 +10,7 @@ from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 
-READ_S = 0.06
+READ_S = 0.03
 """How long a pass usually reads for."""
 WORTH_A_PASS_S = 0.008
 """Less reading than this is not worth one more pass, which may stall like any other."""
@@ -22,8 +22,6 @@ class Reader:
     def __init__(self) -> None:
         self.backlog = 0
         """The tokens that the last pass left unread."""
-        self.scored = 0
-        """The tokens that the last pass scored."""
         self._total = 0
         self._put_off = False
 
@@ -64,6 +62,6 @@ class Reader:
         return {feed for _, feed, *_ in waiting}
 
     def _allowance(self, most: int, token_s: float) -> int:
-        """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
+        """How much a pass may read. More while prompts queue, so that reading keeps pace."""
         usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 2 * self.scored, min(self.backlog // 8, 4 * usual))
+        return min(max(usual, self.backlog // 4), 8 * usual)

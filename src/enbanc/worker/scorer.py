@@ -79,6 +79,7 @@ class Scorer:
                 work.shares.append(self._share(feed, mirror, chosen, price))
         if not work.shares:
             return None
+        work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
         self._running, work.forgets = (work, now), self._caches.expire(mirrors.values())
         return work
 
@@ -86,7 +87,7 @@ class Scorer:
         if self._running:
             last, started = self._running
             self._meter.record(last.tokens, now - started)
-            self._reader.scored, self._running = last.scored, None
+            self._running = None
 
     def _share(self, feed: int, mirror: Mirror, chosen: I64, price: float) -> Share:
         forest = mirror.forest

@@ -21,6 +21,8 @@ FAIR_SHARE = 0.16
 """A user who holds more than this share of the sessions gets smaller trees."""
 MAX_NODES = 512
 """In one session's tree."""
+STUCK_S = 1.5
+"""With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
 _LEAST_PRICE = 2e-4
 """For each session. However slow they are, a round stays a few thousand nodes and a step stays short."""
 _FIRST_TOKENS, _FIRST_SECONDS = 2, 0.1
@@ -35,25 +37,29 @@ class Budget:
         self._window = window
         self._now: float | None = None
         self._tokens = self._ahead = 0.0
-        self._session_seconds = 0.0
+        self._session_seconds = self._moved_at = 0.0
+        self.stuck = False
+        self.set_at = -np.inf
 
     def note(self, sessions: int, decided: int, now: float) -> None:
         """Keep a fading average of how fast a session goes.
 
         Drafts count too, by their probability. Decided tokens alone stop when one firm falls behind,
         and the price would then drop just when that firm needs less work.
+        A pause says nothing about how fast sessions go, so it does not count.
         """
+        paused = now - self._moved_at > STUCK_S
+        if decided or not sessions or self._now is None:
+            self._moved_at = now
+        self.stuck = now - self._moved_at > STUCK_S
+        self._now = now if paused else self._now
         passed, self._now = min(now - (now if self._now is None else self._now), _MEMORY_S), now
         fading = math.exp(-passed / _MEMORY_S)
         self._tokens = self._tokens * fading + decided
         self._session_seconds = self._session_seconds * fading + sessions * passed
 
-    def skip_to(self, now: float) -> None:
-        """A pause says nothing about how fast sessions go."""
-        self._now = now
-
     def set_bars(self, slots: Records, plans: Records, prices: list[float], now: float) -> None:
-        live = np.flatnonzero(slots["size"])
+        live, self.set_at = np.flatnonzero(slots["size"]), now
         if not len(live):
             return
         ahead = float(plans["ahead"][live].sum())

@@ -28,6 +28,7 @@ COUNTERS = (
     "drafted",
     "accepted",
     "rounds",
+    "batches",
     "nodes",
     "lists",
     "entries",
@@ -40,8 +41,10 @@ FIRST_LIST, REACH = 32, 15
 """Under `exact`, a first list is at most this long, and holds scores within this factor of its best."""
 REST_S = 0.005
 """Between steps that only take in news, so that each handles a batch."""
-STUCK_S = 1.5
-"""With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
+TENDING_S = 0.03
+"""Between drafts while the firms work. Late answers are acted on then, when nobody waits for it."""
+_MANY = 8
+_BARS_S = 0.15
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
@@ -76,8 +79,9 @@ class Engine:
         """Whether anything has happened since the last step that acted."""
         self._held = False
         """Whether that step's edits are waiting for the clock."""
-        self._rested_at = -np.inf
-        self._moved_at = 0.0
+        self._rested_at = self._tended_at = -np.inf
+        self._hurried = False
+        """Whether that step left the verdicts for later."""
 
     @property
     def sessions(self) -> int:
@@ -154,26 +158,24 @@ class Engine:
             self._halt(slot, source.firm, "audit_refused" if refused else "disclosure_cap")
 
     def step(self, now: float) -> Step:
-        """Act on all that has happened: decide, admit, draft and, if the clock says so, send."""
-        editor, sources = self._editor, self._sources.values()
+        """Act on all that has happened: decide, admit, draft and, if the clock says so, send.
+
+        While every firm waits for the next batch, proofs wait for the step after it.
+        """
+        sources = self._sources.values()
         drafting, sending = self._clock.read(sources, now)
         sending |= any(source.heard_at is None for source in sources)
         if not ((self._news and now >= self._rested_at) or (self._held and sending)):
             return Step([], [], [], self._wake_at())
-        editor.set_time(now)
-        decided = self._decide()
-        if decided or not self._slots:
-            if now - self._moved_at > STUCK_S:
-                self._budget.skip_to(now)
-            self._moved_at = now
+        self._editor.set_time(now)
+        self._hurried = drafting and self._clock.running and len(self._slots) >= _MANY
+        decided = [] if self._hurried else self._decide()
         self._admit()
-        if not (stuck := now - self._moved_at > STUCK_S):
-            self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
-        if (drafting or sending) and not stuck:
-            self._budget.set_bars(editor.forest.slots, editor.plans, [s.price for s in sources], now)
-            self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter)
+        self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
+        if (drafting or sending or now >= self._tended_at + TENDING_S) and not self._budget.stuck:
+            self._tend(now)
         halted, self._halted, self._debts = self._halted, [], None
-        self._news = bool(decided or halted) and self._verdicts.following_up()
+        self._news = self._hurried or (bool(decided or halted) and self._verdicts.following_up())
         self._held, self._rested_at = not sending, now + REST_S
         return Step(self._send(now) if sending else [], decided, halted, self._wake_at())
 
@@ -198,6 +200,13 @@ class Engine:
             self._halt(slot, firm, "disclosure_cap")
         return decided
 
+    def _tend(self, now: float) -> None:
+        editor, self._tended_at = self._editor, now
+        if not self._hurried or editor.plans["bar"][editor.forest.slots["size"] > 0].min() == 0 or now > self._budget.set_at + _BARS_S:
+            prices = [source.price for source in self._sources.values()]
+            self._budget.set_bars(editor.forest.slots, editor.plans, prices, now)
+        self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter, not self._hurried)
+
     def _admit(self) -> None:
         slots = self._editor.forest.slots
         long_lists = int(slots["k"][(slots["size"] > 0) & (slots["k"] > LONG_LIST)].sum())
@@ -215,6 +224,9 @@ class Engine:
         order = sorted((not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items())
         if added := editor.added():
             clock.start(editor.serial, now)
+        else:
+            clock.stop()
+        self.counters["batches"] += added > 0
         self.counters["nodes"] += added
         changes = editor.flush()
         payloads = changes and (replace(changes, pacing=True).encode(), changes.encode())

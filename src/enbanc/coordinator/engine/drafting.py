@@ -15,7 +15,7 @@ import numpy as np
 from enbanc.coordinator.engine.odds import GUESSES, breadth, discount, set_odds
 from enbanc.coordinator.engine.trees import Editor, Trees, edit, spare_nodes, sprout
 from enbanc.coordinator.engine.verdicts import Verdicts, verdict_at
-from enbanc.decoding.arrays import I64, Batch, Lists
+from enbanc.decoding.arrays import I64, Batch, Lists, Records
 from enbanc.decoding.blend import Blend, Sweep, tally
 from enbanc.decoding.codes import entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
@@ -43,10 +43,10 @@ _pool = ThreadPoolExecutor(_THREADS, "draft")
 
 
 @kernel
-def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, spread: float) -> None:
+def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, spread: float, proving: bool) -> None:
     """Bring a node's chances up to date with the lists that have come."""
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
-    if verdict_at(trees, blend, sweep, entries, number) >= 0:
+    if (verdict_at(trees, blend, sweep, entries, number) if proving else mark["verdict"]) >= 0:
         mark["chances"][:] = 0
         mark["guesses"][:] = NONE
         mark["guesses"][0], mark["chances"][0], mark["missing"] = mark["verdict"], 1, 0
@@ -85,7 +85,7 @@ def _wants_draft(mark: np.void, plan: np.void, size: int) -> bool:
 
 
 @kernel
-def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64) -> I64:
+def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, proving: bool) -> I64:
     """Walk every tree from its root, pruning and branching. Returns the nodes for the drafter."""
     nodes, marks, spread = trees.nodes, trees.marks, breadth(blend.units)
     tips, count = np.empty(len(nodes), np.int64), 0
@@ -98,7 +98,7 @@ def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64) -> I64:
         while number != NONE:
             node, mark = nodes[number], marks[number]
             if mark["news"] and (node["child"] != NONE or mark["likely"] >= plan["bar"]):
-                _weigh(trees, blend, sweep, entries, number, spread)
+                _weigh(trees, blend, sweep, entries, number, spread, proving)
             child, wanted = node["child"], 0
             for rank in range(GUESSES):
                 wanted += mark["likely"] * mark["chances"][rank] >= plan["bar"]
@@ -123,6 +123,14 @@ def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64) -> I64:
             number = following(nodes, slot["root"], number)
         plan["nodes"], plan["ahead"] = seen, ahead
     return tips[:count]
+
+
+@lean_kernel
+def _aim(trees: Trees, tips: I64, asks: Records) -> None:
+    """Ask the drafter for its best few under each session's noise, whatever the firms are asked for."""
+    for index in range(len(tips)):
+        ask, plan = asks[index], trees.plans[trees.nodes[tips[index]]["slot"]]
+        ask["k"], ask["reach"], ask["key"], ask["heat"] = GUESSES, 0, plan["key"], plan["heat"]
 
 
 @kernel
@@ -156,21 +164,20 @@ def _score(drafter: Model, batch: Batch) -> list[Lists]:
     threads = min(_THREADS, len(batch.asks) // _THREAD_SHARE) if drafter.thread_safe else 1
     if threads < 2:
         return [drafter.score(batch)]
-    first, *rest = (Batch(batch.tokens, asks) for asks in np.array_split(batch.asks, threads))
+    size = -(-len(batch.asks) // threads)
+    first, *rest = (Batch(batch.tokens, batch.asks[at : at + size]) for at in range(0, len(batch.asks), size))
     others = _pool.map(drafter.score, rest)
     return [drafter.score(first), *others]
 
 
-def tend(editor: Editor, verdicts: Verdicts, drafter: Model | None) -> int:
+def tend(editor: Editor, verdicts: Verdicts, drafter: Model | None, proving: bool) -> int:
     """Fit every tree to its session's bar. Returns how many positions the drafter scored."""
     trees = editor.trees(64 + 2 * len(editor.plans))
-    tips = _survey(trees, verdicts.blend, verdicts.sweep, verdicts.entries)
+    tips = _survey(trees, verdicts.blend, verdicts.sweep, verdicts.entries, proving)
     scored = 0
     while drafter and len(tips):
-        batch, plans = editor.forest.batch(tips), editor.plans[editor.forest.nodes["slot"][tips]]
-        asks = batch.asks
-        asks["k"], asks["reach"], asks["key"], asks["heat"] = GUESSES, 0, plans["key"], plans["heat"]
-        trees, further = editor.trees(len(tips) * GUESSES), []
+        batch, trees, further = editor.forest.batch(tips), editor.trees(len(tips) * GUESSES), []
+        _aim(trees, tips, batch.asks)
         scored += len(tips)
         for lists in _score(drafter, batch):
             further.append(_extend(trees, verdicts.blend, tips[: len(lists.cutoffs)], lists))
