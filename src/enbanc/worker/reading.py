@@ -10,9 +10,9 @@ from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 
-READ_S = 0.03
+READ_S = 0.06
 """How long a pass usually reads for."""
-WORTH_A_PASS_S = 0.008
+WORTH_A_PASS_S = 0.02
 """Less reading than this is not worth one more pass, which may stall like any other."""
 PATIENCE = 100
 """For each token that a session has yet to write, its prompt lets this many of later ones go first."""
@@ -22,6 +22,8 @@ class Reader:
     def __init__(self) -> None:
         self.backlog = 0
         """The tokens that the last pass left unread."""
+        self.scored = 0
+        """The tokens that the last pass scored."""
         self._total = 0
         self._put_off = False
 
@@ -62,6 +64,6 @@ class Reader:
         return {feed for _, feed, *_ in waiting}
 
     def _allowance(self, most: int, token_s: float) -> int:
-        """How much a pass may read. More while prompts queue, so that reading keeps pace."""
+        """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
         usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return min(max(usual, self.backlog // 4), 8 * usual)
+        return max(usual, 2 * self.scored, min(self.backlog // 8, 4 * usual))

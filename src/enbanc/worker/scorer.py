@@ -87,7 +87,7 @@ class Scorer:
         if self._running:
             last, started = self._running
             self._meter.record(last.tokens, now - started)
-            self._running = None
+            self._reader.scored, self._running = last.scored, None
 
     def _share(self, feed: int, mirror: Mirror, chosen: I64, price: float) -> Share:
         forest = mirror.forest

@@ -12,7 +12,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import F64, Records
 
-MARKUP = 2.2
+MARKUP = 2.0
 """A node also costs the time to draft and upload it, and each token gained brings more prompts to read."""
 STEEPNESS = 2.0
 """Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
@@ -26,8 +26,9 @@ STUCK_S = 1.5
 _LEAST_PRICE = 2e-4
 """For each session. However slow they are, a round stays a few thousand nodes and a step stays short."""
 _FIRST_TOKENS, _FIRST_SECONDS = 2, 0.1
-_HASTE = (0.5, 1.7)
+_HASTE = (0.5, 2.0)
 """No tree makes a session much faster than this, so a hopeless one does not take everything."""
+END_WAIT, LUCK, AIM = 2, 2, 0.4
 _MEMORY_S = 2.0
 _ORDINARY_K = 32
 
@@ -82,10 +83,10 @@ class Budget:
         Time is counted in tokens at the usual rate.
         """
         spent = np.maximum(now - plans["started"], 0) * rate
-        spent += 2 * plans["ahead"].mean()  # the wait for the last firm, at the end
+        spent += END_WAIT * plans["ahead"].mean()  # the wait for the last firm, at the end
         left = np.maximum(slots["room"] - slots["size"] - plans["ahead"], 1)
-        left += 2 * np.sqrt(left)  # and some bad luck on the way
+        left += LUCK * np.sqrt(left)  # and some bad luck on the way
         length = slots["room"] - plans["prompt"]
         speeds = length / (spent + left)
-        allowed = length / np.quantile(speeds, 0.4) - spent
+        allowed = length / np.quantile(speeds, AIM) - spent
         return np.asarray(np.clip(left / np.maximum(allowed, 1e-9), *_HASTE))
