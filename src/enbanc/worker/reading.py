@@ -66,4 +66,4 @@ class Reader:
     def _allowance(self, most: int, token_s: float) -> int:
         """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
         usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 2 * self.scored, min(self.backlog // 8, 4 * usual))
+        return max(usual, 3 * self.scored // 2, min(self.backlog // 8, 3 * usual))

@@ -16,7 +16,9 @@ MARKUP = 2.0
 """A node also costs the time to draft and upload it, and each token gained brings more prompts to read."""
 STEEPNESS = 2.0
 """Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
-BARS = (0.005, 0.55)
+BARS = (0.005, 0.85)
+DEAREST = 0.45
+"""The highest average bar. Even in overload some sessions must go faster than others."""
 FAIR_SHARE = 0.16
 """A user who holds more than this share of the sessions gets smaller trees."""
 MAX_NODES = 512
@@ -71,7 +73,7 @@ class Budget:
         shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
         _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
         shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
-        bars = MARKUP * price * shares.mean() / shares
+        bars = min(MARKUP * price, DEAREST) * shares.mean() / shares
         k = slots["k"][live]
         plans["bar"][live] = np.clip(bars * np.maximum(k / _ORDINARY_K, 1), *BARS)
         quotas = np.minimum(self._window // (len(live) * k), MAX_NODES)

@@ -25,12 +25,15 @@ class Clock:
         self._shares = (np.array(units) / sum(units)).tolist()
         self._quorum = QUORUM / (QUORUM + (1 - QUORUM) * breadth(np.array(units)) ** 0.6) - 1e-9
         self._awaited = 0
+        self.period = 0.0
+        """How long the last round took."""
         self.running = False
         """Whether the last batch asked for anything, so that the next should follow as soon as it can."""
         self._sent_at = self.deadline = -np.inf
 
     def start(self, serial: int, now: float) -> None:
         """Wait for the answers to the work of that serial."""
+        self.period = min(now - self._sent_at, LONGEST_S)
         self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
         self.running = True
 

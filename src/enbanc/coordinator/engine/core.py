@@ -41,10 +41,9 @@ FIRST_LIST, REACH = 32, 15
 """Under `exact`, a first list is at most this long, and holds scores within this factor of its best."""
 REST_S = 0.005
 """Between steps that only take in news, so that each handles a batch."""
-TENDING_S = 0.03
-"""Between drafts while the firms work. Late answers are acted on then, when nobody waits for it."""
+TENDING = 0.4
+"""The part of a round between drafts while the firms work. Late answers are acted on then, when nobody waits for it."""
 _MANY = 8
-_BARS_S = 0.15
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
@@ -172,7 +171,7 @@ class Engine:
         decided = [] if self._hurried else self._decide()
         self._admit()
         self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
-        if (drafting or sending or now >= self._tended_at + TENDING_S) and not self._budget.stuck:
+        if (drafting or sending or now >= self._tended_at + TENDING * self._clock.period) and not self._budget.stuck:
             self._tend(now)
         halted, self._halted, self._debts = self._halted, [], None
         self._news = self._hurried or (bool(decided or halted) and self._verdicts.following_up())
@@ -202,7 +201,7 @@ class Engine:
 
     def _tend(self, now: float) -> None:
         editor, self._tended_at = self._editor, now
-        if not self._hurried or editor.plans["bar"][editor.forest.slots["size"] > 0].min() == 0 or now > self._budget.set_at + _BARS_S:
+        if not self._hurried or editor.plans["bar"][editor.forest.slots["size"] > 0].min() == 0 or now > self._budget.set_at + 1.5 * self._clock.period:
             prices = [source.price for source in self._sources.values()]
             self._budget.set_bars(editor.forest.slots, editor.plans, prices, now)
         self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter, not self._hurried)
