@@ -13,7 +13,7 @@ from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.work import LEVELS
 
-_HEAD = struct.Struct("<qq8sIHII")
+_HEAD = struct.Struct("<qq8sIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
 
 _CUTOFF_SHIFT, _CUTOFF_BIAS = 43, 1023 - 16 << 9
@@ -33,8 +33,6 @@ class Head(NamedTuple):
     model: bytes
     number: int
     """Counts this mirror's answers, so that a gap shows."""
-    price: int = 0
-    """The delay that one more node in a pass causes, summed over all sessions, in 1/65536 s."""
 
 
 class Columns(NamedTuple):

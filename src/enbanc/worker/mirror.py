@@ -3,7 +3,6 @@
 import numpy as np
 
 from enbanc.decoding.arrays import I32, I64, Records
-from enbanc.decoding.codes import UNIT
 from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.wire import varint
@@ -68,8 +67,8 @@ class Mirror:
         """Every node that can be scored now and has not been, parents first. They count as scored."""
         return _unscored(self.forest.nodes, self.forest.slots)
 
-    def next_head(self, price: float) -> Head:
-        self._head = self._head._replace(number=self._head.number + 1, price=int(min(price, 0.99) * UNIT))
+    def next_head(self) -> Head:
+        self._head = self._head._replace(number=self._head.number + 1)
         return self._head
 
     def _open(self, opening: Open) -> None:

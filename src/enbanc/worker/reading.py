@@ -20,7 +20,7 @@ PATIENCE = 100
 
 class Reader:
     def __init__(self) -> None:
-        self.backlog = 0
+        self._backlog = 0
         """The tokens that the last pass left unread."""
         self.scored = 0
         """The tokens that the last pass scored."""
@@ -60,10 +60,10 @@ class Reader:
                     (mirrors[feed].model, int(row["handle"]), forest.trunk(slot)[: row["read"]])
                 )
         self._total += work.read
-        self.backlog = total - work.read
+        self._backlog = total - work.read
         return {feed for _, feed, *_ in waiting}
 
     def _allowance(self, most: int, token_s: float) -> int:
         """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
         usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 3 * self.scored // 2, min(self.backlog // 8, 3 * usual))
+        return max(usual, 3 * self.scored // 2, min(self._backlog // 8, 3 * usual))

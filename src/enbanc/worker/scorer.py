@@ -16,9 +16,6 @@ from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
 from enbanc.worker.reading import Reader
 
-BACKLOG_S = 0.5
-"""Each this much of reading left over after a pass adds the plain price again, so that trees make way."""
-
 
 class Scorer:
     def __init__(self, *, max_entries: int, audits: bool) -> None:
@@ -72,11 +69,10 @@ class Scorer:
         work, mirrors = Pass(), self._mirrors
         sessions = sum(len(mirror.handles()) for mirror in mirrors.values())
         reading = self._reader.read(work, mirrors, self._meter, sessions * self._gathering.begin())
-        price = self._meter.token_s * sessions * (1 + self._reader.backlog * self._meter.token_s / BACKLOG_S)
         for feed, mirror in mirrors.items():
             chosen = mirror.claim()
             if len(chosen) or feed in reading:
-                work.shares.append(self._share(feed, mirror, chosen, price))
+                work.shares.append(self._share(feed, mirror, chosen))
         if not work.shares:
             return None
         work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
@@ -89,12 +85,12 @@ class Scorer:
             self._meter.record(last.tokens, now - started)
             self._reader.scored, self._running = last.scored, None
 
-    def _share(self, feed: int, mirror: Mirror, chosen: I64, price: float) -> Share:
+    def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
         forest = mirror.forest
         batch = forest.batch(chosen)
         nodes = forest.nodes[chosen]
         batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
-        head = mirror.next_head(price)
+        head = mirror.next_head()
         return Share(
             feed, mirror.model, head, chosen, nodes["digest"], nodes["level"].astype(np.int64), batch
         )

@@ -7,7 +7,7 @@ import numpy as np
 
 from enbanc.coordinator.engine.trees import Editor, Trees
 from enbanc.decoding.arrays import F64, I32, I64, Lists, Records
-from enbanc.decoding.codes import MAX_CODE, UNIT, WHOLE, entry_mass, entry_token
+from enbanc.decoding.codes import MAX_CODE, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import within
 from enbanc.domain.roster import Roster
@@ -31,7 +31,6 @@ class Source:
     mirror: int
     answers: int = 0
     serial: int = 0
-    price: float = 0.0
     heard_at: float | None = None
     """None until its snapshot has been sent."""
 
@@ -157,7 +156,7 @@ class Answers:
             editor.trees(), self.entries, scores, head.serial, source.firm, caps, self._words, kinds
         ):
             raise ProtocolError("a list does not answer what was asked")
-        source.answers, source.serial, source.price = head.number, head.serial, head.price / UNIT
+        source.answers, source.serial = head.number, head.serial
         listed = scores.lists.entries
         start = self._arena.take(len(listed), self._runs)
         self.entries[start : start + len(listed)] = listed

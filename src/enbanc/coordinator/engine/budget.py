@@ -1,8 +1,9 @@
 """Sets each session's bar: how likely a draft must be to be worth the firms' time.
 
-One more node makes a pass longer for everybody. Each firm quotes that delay, summed over all the
-sessions that it serves. At the usual speed of a session the delay is worth some fraction of a token,
-and the node gains as many tokens as its probability, so that fraction is the bar of an average session.
+Part of a round's time is fixed: the round trip and the least that a pass takes. The rest grows with
+the nodes, whether it goes to drafting, scoring or uploading them. Tokens come fastest when the last
+node added brings as many, for its time, as the whole round does. So the bar of an average session is
+the tokens that a node yields, times the share of the round that is not fixed.
 A session that is set to finish slower than the others gets a lower bar, hence a wider and deeper tree.
 """
 
@@ -12,12 +13,11 @@ import numpy as np
 
 from enbanc.decoding.arrays import F64, Records
 
-MARKUP = 2.0
-"""A node also costs the time to draft and upload it, and each token gained brings more prompts to read."""
+MARKUP = 1.0
 STEEPNESS = 2.0
 """Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
 BARS = (0.005, 0.85)
-DEAREST = 0.45
+DEAREST = 0.6
 """The highest average bar. Even in overload some sessions must go faster than others."""
 FAIR_SHARE = 0.16
 """A user who holds more than this share of the sessions gets smaller trees."""
@@ -25,9 +25,7 @@ MAX_NODES = 512
 """In one session's tree."""
 STUCK_S = 1.5
 """With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
-_LEAST_PRICE = 2e-4
-"""For each session. However slow they are, a round stays a few thousand nodes and a step stays short."""
-_FIRST_TOKENS, _FIRST_SECONDS = 2, 0.1
+_FIRST_TOKENS, _FIRST_NODES, _FIRST_SECONDS = 2, 8, 0.1
 _HASTE = (0.5, 2.0)
 """No tree makes a session much faster than this, so a hopeless one does not take everything."""
 END_WAIT, LUCK, AIM = 2, 2, 0.4
@@ -39,7 +37,7 @@ class Budget:
     def __init__(self, window: int) -> None:
         self._window = window
         self._now: float | None = None
-        self._tokens = self._ahead = 0.0
+        self._tokens = self._nodes = self._ahead = 0.0
         self._session_seconds = self._moved_at = 0.0
         self.stuck = False
         self.set_at = -np.inf
@@ -59,17 +57,22 @@ class Budget:
         passed, self._now = min(now - (now if self._now is None else self._now), _MEMORY_S), now
         fading = math.exp(-passed / _MEMORY_S)
         self._tokens = self._tokens * fading + decided
+        self._nodes *= fading
         self._session_seconds = self._session_seconds * fading + sessions * passed
 
-    def set_bars(self, slots: Records, plans: Records, prices: list[float], now: float) -> None:
+    def spend(self, nodes: int) -> None:
+        self._nodes += nodes
+
+    def set_bars(self, slots: Records, plans: Records, load: float, now: float) -> None:
+        """`load` is the share of a round's time that its nodes took."""
         live, self.set_at = np.flatnonzero(slots["size"]), now
         if not len(live):
             return
         ahead = float(plans["ahead"][live].sum())
         self._tokens, self._ahead = self._tokens + ahead - self._ahead, ahead
-        rate = (max(self._tokens, 0) + _FIRST_TOKENS) / (self._session_seconds + _FIRST_SECONDS)
-        quote = sorted(prices)[len(prices) * 3 // 4] if prices else 0
-        price = max(rate * quote, len(live) * _LEAST_PRICE)
+        tokens = max(self._tokens, 0) + _FIRST_TOKENS
+        rate = tokens / (self._session_seconds + _FIRST_SECONDS)
+        price = load * tokens / (self._nodes + _FIRST_NODES)
         shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
         _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
         shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2

@@ -18,6 +18,7 @@ HEAD_START = 0.5
 PATIENCE = 1.4
 """Once half of the firms have answered, the rest get until this multiple of the time that took."""
 LONGEST_S = 0.5
+_FADING = 0.25
 
 
 class Clock:
@@ -26,19 +27,26 @@ class Clock:
         self._quorum = QUORUM / (QUORUM + (1 - QUORUM) * breadth(np.array(units)) ** 0.6) - 1e-9
         self._awaited = 0
         self.period = 0.0
-        """How long the last round took."""
+        """How long rounds have taken lately."""
+        self._fastest = np.inf
         self.running = False
         """Whether the last batch asked for anything, so that the next should follow as soon as it can."""
         self._sent_at = self.deadline = -np.inf
 
     def start(self, serial: int, now: float) -> None:
         """Wait for the answers to the work of that serial."""
-        self.period = min(now - self._sent_at, LONGEST_S)
+        if self.running:
+            self.period += _FADING * (now - self._sent_at - self.period)
         self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
         self.running = True
 
     def stop(self) -> None:
         self.running = False
+
+    @property
+    def load(self) -> float:
+        """The share of a round that an empty one would not take. The fastest so far stands for that."""
+        return max(1 - self._fastest / self.period, 0.0) if self._fastest < np.inf and self.period else 1.0
 
     def has_heard(self, source: Source) -> bool:
         return source.serial >= self._awaited
@@ -51,4 +59,5 @@ class Clock:
         share = sum(self._shares[firm] for firm in heard)
         if share >= self._quorum:
             self.deadline = -np.inf
+            self._fastest = min(self._fastest, now - self._sent_at)
         return share >= HEAD_START * self._quorum or now >= self.deadline, now >= self.deadline

@@ -202,8 +202,7 @@ class Engine:
     def _tend(self, now: float) -> None:
         editor, self._tended_at = self._editor, now
         if not self._hurried or editor.plans["bar"][editor.forest.slots["size"] > 0].min() == 0 or now > self._budget.set_at + 1.5 * self._clock.period:
-            prices = [source.price for source in self._sources.values()]
-            self._budget.set_bars(editor.forest.slots, editor.plans, prices, now)
+            self._budget.set_bars(editor.forest.slots, editor.plans, self._clock.load, now)
         self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter, not self._hurried)
 
     def _admit(self) -> None:
@@ -227,6 +226,7 @@ class Engine:
             clock.stop()
         self.counters["batches"] += added > 0
         self.counters["nodes"] += added
+        self._budget.spend(added)
         changes = editor.flush()
         payloads = changes and (replace(changes, pacing=True).encode(), changes.encode())
         for late, _, link in order:
