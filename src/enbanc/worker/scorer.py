@@ -44,12 +44,12 @@ class Scorer:
             raise ProtocolError("edits came before a snapshot")
         before = mirror.forest.slots["size"] > 0
         try:
-            mirror.follow(work)
+            added = mirror.follow(work)
         except ProtocolError:
             self._orphan(feed)
             raise
         if len(mirror.handles()):
-            self._gathering.note(feed, pacing=work.pacing)
+            self._gathering.note(feed, added, pacing=work.pacing)
         else:
             self._gathering.leave(feed)
         slots = mirror.forest.slots[: len(before)]
@@ -61,7 +61,7 @@ class Scorer:
     def linger(self, now: float) -> float:
         """How much longer to wait for other coordinators before the next pass."""
         self._end_pass(now)
-        return self._gathering.linger(now, self._meter.usual_s)
+        return self._gathering.linger(now, self._meter)
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
