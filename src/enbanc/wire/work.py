@@ -69,6 +69,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
     opens: list[Open]
     edits: bytes
+    origin: Int64 = 0
+    """A random name for the sender, the same on all its links."""
+    turns: bool = False
+    """Whether the sender asks to take turns with other coordinators, in place of sharing passes with all."""
     pacing: bool = False
     """Whether this server is among those whose answers the sender's rounds wait for."""
 

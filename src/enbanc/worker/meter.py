@@ -12,8 +12,6 @@ class Meter:
     def __init__(self) -> None:
         self.token_s = 0.0
         """How much longer one more token makes a pass."""
-        self.fixed_s = 0.0
-        """How long a pass of no tokens would take."""
         self.usual_s = 0.0
         """The median length of a pass."""
         self._passes: deque[tuple[int, float]] = deque(maxlen=_PASSES)
@@ -28,4 +26,3 @@ class Meter:
         apart = more > max(np.std(sizes), sizes.mean() / 16)
         slope = float(np.median(longer[apart] / more[apart])) if apart.sum() >= _FEWEST_PAIRS else at_most / 2
         self.token_s = min(max(slope, at_most / 1000), at_most)
-        self.fixed_s = max(float(np.median(seconds - self.token_s * sizes)), 0.0)

@@ -32,8 +32,8 @@ class Mirror:
         self.forest = Forest()
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
 
-    def follow(self, work: Work) -> int:
-        """Make the coordinator's changes, which must be the next in order. Returns how many nodes they add."""
+    def follow(self, work: Work) -> None:
+        """Make the coordinator's changes, which must be the next in order."""
         if work.serial != self._head.serial + 1:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
@@ -43,10 +43,14 @@ class Mirror:
         if len(numbers) % 4:
             raise ProtocolError("an edit is cut short")
         edits = numbers.reshape(-1, 4)
-        self._check(added := edits[edits[:, 0] == ADD, 3])
+        self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
         self._head = self._head._replace(serial=work.serial)
-        return len(added)
+
+    @property
+    def answers(self) -> int:
+        """Even an empty snapshot gets one, which shows the coordinator how short a round can be."""
+        return self._head.number
 
     def handles(self) -> I64:
         slots = self.forest.slots

@@ -14,7 +14,7 @@ READ_S = 0.06
 """How long a pass usually reads for."""
 WORTH_A_PASS_S = 0.02
 """Less reading than this is not worth one more pass, which may stall like any other."""
-PATIENCE = 100
+PATIENCE = 500
 """For each token that a session has yet to write, its prompt lets this many of later ones go first."""
 
 
@@ -31,11 +31,8 @@ class Reader:
         row = mirror.forest.slots[slot]
         row["due"] = self._total + row["size"] - row["read"] + PATIENCE * (row["room"] - row["size"])
 
-    def read(self, work: Pass, mirrors: dict[int, Mirror], meter: Meter, held_up: int) -> set[int]:
-        """Read the prompts that are due first, in a pass that `held_up` sessions wait for.
-
-        Returns the feeds that have any prompt to read.
-        """
+    def read(self, work: Pass, mirrors: dict[int, Mirror], meter: Meter, *, gap_follows: bool) -> set[int]:
+        """Read the prompts that are due first. Returns the feeds that have any to read."""
         waiting = []
         for feed, mirror in mirrors.items():
             unread, due = mirror.unread(), mirror.forest.slots["due"]
@@ -45,8 +42,9 @@ class Reader:
         most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
         allowance = self._allowance(most, meter.token_s)
         reading_s = min(total, allowance) * meter.token_s
-        pays = reading_s >= WORTH_A_PASS_S and (held_up - len(waiting)) * reading_s > 2 * meter.usual_s
-        self._put_off = pays and not self._put_off
+        held_up = sum(len(mirror.handles()) for mirror in mirrors.values()) - len(waiting)
+        pays = reading_s >= WORTH_A_PASS_S and held_up * reading_s > 2 * meter.usual_s
+        self._put_off = gap_follows and pays and not self._put_off
         allowance *= not self._put_off
         for _, feed, slot, left in sorted(waiting):
             size, forest = min(left, allowance - work.read), mirrors[feed].forest
@@ -66,4 +64,4 @@ class Reader:
     def _allowance(self, most: int, token_s: float) -> int:
         """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
         usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 3 * self.scored // 2, min(self._backlog // 8, 3 * usual))
+        return max(usual, 2 * self.scored, min(self._backlog // 4, 3 * usual))

@@ -44,12 +44,12 @@ class Scorer:
             raise ProtocolError("edits came before a snapshot")
         before = mirror.forest.slots["size"] > 0
         try:
-            added = mirror.follow(work)
+            mirror.follow(work)
         except ProtocolError:
             self._orphan(feed)
             raise
         if len(mirror.handles()):
-            self._gathering.note(feed, added, pacing=work.pacing)
+            self._gathering.note(feed, work)
         else:
             self._gathering.leave(feed)
         slots = mirror.forest.slots[: len(before)]
@@ -61,23 +61,27 @@ class Scorer:
     def linger(self, now: float) -> float:
         """How much longer to wait for other coordinators before the next pass."""
         self._end_pass(now)
-        return self._gathering.linger(now, self._meter)
+        return self._gathering.linger(now, self._meter.usual_s)
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
-        work, mirrors = Pass(), self._mirrors
-        sessions = sum(len(mirror.handles()) for mirror in mirrors.values())
-        reading = self._reader.read(work, mirrors, self._meter, sessions * self._gathering.begin())
+        gap_follows = self._gathering.gap_follows()
+        work = self._plan(self._gathering.begin(), gap_follows) or self._plan(set(), False)
+        if work:
+            self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
+        return work
+
+    def _plan(self, left_out: set[int], gap_follows: bool) -> Pass | None:
+        work = Pass()
+        mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
+        reading = self._reader.read(work, mirrors, self._meter, gap_follows=gap_follows)
         for feed, mirror in mirrors.items():
             chosen = mirror.claim()
-            if len(chosen) or feed in reading:
+            if len(chosen) or feed in reading or not mirror.answers:
                 work.shares.append(self._share(feed, mirror, chosen))
-        if not work.shares:
-            return None
         work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
-        self._running, work.forgets = (work, now), self._caches.expire(mirrors.values())
-        return work
+        return work if work.shares else None
 
     def _end_pass(self, now: float) -> None:
         if self._running:

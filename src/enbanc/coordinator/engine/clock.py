@@ -4,6 +4,7 @@ A batch waits until enough of the weight has answered the last one. That keeps t
 step, makes them few and full, and lets each draft start from a well-informed guess.
 """
 
+import statistics
 from collections.abc import Iterable
 
 import numpy as np
@@ -18,6 +19,8 @@ HEAD_START = 0.5
 PATIENCE = 1.4
 """Once half of the firms have answered, the rest get until this multiple of the time that took."""
 LONGEST_S = 0.5
+TURNS = (0.72, 0.6)
+"""The loads at which to begin taking turns, and to stop."""
 _FADING = 0.25
 
 
@@ -28,25 +31,26 @@ class Clock:
         self._awaited = 0
         self.period = 0.0
         """How long rounds have taken lately."""
-        self._fastest = np.inf
+        self.load = 1.0
+        """The share of that which an empty round would not take."""
+        self.turns = False
+        """Whether coordinators should form two groups, so that one is scored while the other uploads."""
         self.running = False
         """Whether the last batch asked for anything, so that the next should follow as soon as it can."""
-        self._sent_at = self.deadline = -np.inf
+        self.sent_at = self.deadline = -np.inf
 
-    def start(self, serial: int, now: float) -> None:
+    def start(self, sources: Iterable[Source], serial: int, now: float) -> None:
         """Wait for the answers to the work of that serial."""
         if self.running:
-            self.period += _FADING * (now - self._sent_at - self.period)
-        self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
+            self.period += _FADING * (now - self.sent_at - self.period)
+            known = [source.quickest for source in sources if source.quickest < np.inf] or [0.0]
+            self.load = 1 - min(statistics.median(known) / max(self.period, 1e-9), 1)
+            self.turns = self.load > TURNS[self.turns]
+        self._awaited, self.sent_at, self.deadline = serial, now, now + LONGEST_S
         self.running = True
 
     def stop(self) -> None:
         self.running = False
-
-    @property
-    def load(self) -> float:
-        """The share of a round that an empty one would not take. The fastest so far stands for that."""
-        return max(1 - self._fastest / self.period, 0.0) if self._fastest < np.inf and self.period else 1.0
 
     def has_heard(self, source: Source) -> bool:
         return source.serial >= self._awaited
@@ -55,9 +59,8 @@ class Clock:
         """Whether it is time to draft, and whether it is time to send."""
         heard = {source.firm for source in sources if source.serial >= self._awaited}
         if 2 * len(heard) >= len(self._shares):
-            self.deadline = min(self.deadline, self._sent_at + PATIENCE * (now - self._sent_at))
+            self.deadline = min(self.deadline, self.sent_at + PATIENCE * (now - self.sent_at))
         share = sum(self._shares[firm] for firm in heard)
         if share >= self._quorum:
             self.deadline = -np.inf
-            self._fastest = min(self._fastest, now - self._sent_at)
         return share >= HEAD_START * self._quorum or now >= self.deadline, now >= self.deadline

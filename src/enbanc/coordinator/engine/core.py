@@ -73,6 +73,7 @@ class Engine:
         self._halted: list[Halted] = []
         self._debts: F64 | None = None
         self._clock = Clock(roster.units())
+        self._origin = secrets.randbits(63)
         self._budget = Budget(self._window)
         self._news = False
         """Whether anything has happened since the last step that acted."""
@@ -146,8 +147,12 @@ class Engine:
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
         source = self._sources[link]
+        awaited = not self._clock.has_heard(source)
         contradicted, withheld = self._answers.take(source, payload, self._sources.values())
         if source.heard_at is not None:
+            if source.answers == 1 or (awaited and self._clock.has_heard(source)):
+                asked_at = source.heard_at if source.answers == 1 else self._clock.sent_at
+                source.quickest = min(source.quickest, now - asked_at)
             source.heard_at = now
         self._debts, self._news = None, True
         for slot in contradicted:
@@ -221,14 +226,17 @@ class Engine:
         editor, clock, sends = self._editor, self._clock, []
         order = sorted((not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items())
         if added := editor.added():
-            clock.start(editor.serial, now)
+            clock.start(self._sources.values(), editor.serial, now)
         else:
             clock.stop()
         self.counters["batches"] += added > 0
         self.counters["nodes"] += added
         self._budget.spend(added)
         changes = editor.flush()
-        payloads = changes and (replace(changes, pacing=True).encode(), changes.encode())
+        payloads = changes and [
+            replace(changes, origin=self._origin, turns=clock.turns, pacing=pacing).encode()
+            for pacing in (True, False)
+        ]
         for late, _, link in order:
             source = self._sources[link]
             if source.heard_at is None:
