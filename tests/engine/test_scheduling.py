@@ -3,13 +3,21 @@
 import numpy as np
 import pytest
 
+from enbanc.coordinator.engine.answers import Source
 from enbanc.coordinator.engine.budget import Budget
+from enbanc.coordinator.engine.clock import Clock
 from enbanc.coordinator.engine.drafting import MAX_AHEAD
+from enbanc.coordinator.engine.odds import discount
 from enbanc.coordinator.engine.trees import PLAN
+from enbanc.decoding.blend import new_blend
 from enbanc.domain.settings import Settings
 from enbanc.wire.forest import SLOT
+from enbanc.wire.work import Work
 from enbanc.worker.gathering import LINGER_S, Gathering
 from enbanc.worker.meter import Meter
+from enbanc.worker.mirror import Mirror
+from enbanc.worker.passes import Pass
+from enbanc.worker.reading import Reader
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT = [1, 7, 9]
@@ -68,29 +76,36 @@ def test_a_long_prompt_is_read_although_short_ones_keep_coming():
     assert "long" in rig.written
 
 
-def bars(*, price, lengths=(500,) * 10, started=0, users=range(10)):
+def bars(*, load=0.4, lengths=(500,) * 10, started=0, users=range(10), queued=0):
     slots, plans = np.zeros(len(lengths), SLOT), np.zeros(len(lengths), PLAN)
     slots["size"], slots["room"], slots["k"] = 101, 100 + np.array(lengths), 32
     plans["prompt"], plans["ahead"], plans["started"], plans["user"] = 100, 10, started, list(users)
+    slots["size"][len(lengths) - queued :] = 100
     budget = Budget(10**6)
-    budget.note(len(lengths), 0, -2)
-    budget.note(len(lengths), 400, 0)
-    budget.set_bars(slots, plans, [price], 0)
+    budget.note(len(lengths), 0, -1)
+    budget.note(len(lengths), 200, 0)
+    budget.spend(750)
+    budget.set_bars(slots, plans, load, 0)
     return plans["bar"]
 
 
-def test_the_bar_follows_the_firms_price():
-    assert bars(price=0.002) == pytest.approx(2 * bars(price=0.001))
+def test_the_bar_follows_the_load():
+    assert bars(load=0.4) == pytest.approx(2 * bars(load=0.2))
+
+
+def test_short_sessions_are_favoured_more_while_prompts_queue():
+    calm, rush = (bars(lengths=(150,) + (900,) * 9, started=-2, queued=queued) for queued in (0, 3))
+    assert rush[0] / rush[1] < 0.7 * calm[0] / calm[1]
 
 
 @pytest.mark.parametrize("handicap", [{"lengths": (100,) + (500,) * 9}, {"started": [-3] + [0] * 9}])
 def test_a_session_that_is_set_to_finish_slowly_gets_a_lower_bar(handicap):
-    first, *others = bars(price=0.002, **handicap)
+    first, *others = bars(**handicap)
     assert first < 0.9 * min(others)
 
 
 def test_a_bulk_job_gets_a_higher_bar():
-    first, *bulk = bars(price=0.002, users=[1] + [0] * 9)
+    first, *bulk = bars(users=[1] + [0] * 9)
     assert first < min(bulk) / 5
 
 
@@ -101,24 +116,58 @@ def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
     assert meter.token_s == pytest.approx(1e-5)
 
 
+def batch(origin, **flags):
+    return Work(1, None, 0, 0, [], b"", origin, **flags)
+
+
 def test_a_pass_waits_for_the_other_coordinator_but_not_for_a_dead_one():
     gathering = Gathering()
     for feed in (0, 1):
-        gathering.note(feed, feed, in_step=True)
+        gathering.note(feed, batch(feed))
     assert gathering.linger(0, 0.05) == 0
     waits = []
     for now in (1, 2, 3):
         gathering.begin()
-        gathering.note(0, 0, in_step=True)
+        gathering.note(0, batch(0))
         waits.append(gathering.linger(now, 0.05))
     assert waits == pytest.approx([LINGER_S, LINGER_S, 0])
 
 
-def test_coordinators_that_are_out_of_step_take_turns_in_two_groups():
+def test_coordinators_that_ask_for_turns_form_two_groups():
     gathering = Gathering()
     for feed, origin in enumerate([40, 10, 30, 20]):
-        gathering.note(feed, origin, in_step=False)
+        gathering.note(feed, batch(origin, turns=True))
     assert [gathering.begin(), gathering.begin(), gathering.begin()] == [{1, 2}, {0, 3}, set()]
+
+
+@pytest.mark.parametrize(("round_s", "load", "turns"), [(0.1, 0.5, False), (0.25, 0.8, True)])
+def test_heavy_rounds_ask_for_turns(round_s, load, turns):
+    clock, source = Clock([1]), Source(0, 0, np.array([1, 1]), mirror=0, quickest=0.05)
+    for serial in range(40):
+        clock.start([source], serial, serial * round_s)
+    assert (clock.load, clock.turns) == (pytest.approx(load, abs=0.01), turns)
+
+
+@pytest.mark.parametrize(("gap_follows", "passes"), [(True, [0, 300]), (False, [300, 0])])
+def test_a_server_that_a_round_waits_for_reads_prompts_after_it(gap_follows, passes):
+    rig = Rig([1])
+    for session in range(20):
+        rig.engine.open(str(session), [1], 0, Settings(seed=1, max_tokens=50), 0)
+    rig.engine.open("long", [1] * 301, 0, Settings(seed=1, max_tokens=50), 0)
+    rig.step()
+    mirror, reader, meter = Mirror(rig.models[0], 0, 1), Reader(), Meter()
+    mirror.follow(Work.decode(rig.down[0][0]))
+    meter.token_s, meter.usual_s, works = 1e-4, 0.05, [Pass(), Pass()]
+    for work in works:
+        reader.read(work, {0: mirror}, meter, gap_follows=gap_follows)
+    assert [work.read for work in works] == passes
+
+
+def test_a_token_that_one_firm_backs_is_a_worse_guess_than_one_that_all_back():
+    blend, _ = new_blend(Rig([1] * 4).roster)
+    blend.sums[:2], blend.loudest[:2], blend.scores[:2] = (100, 90), (100, 45), (100, 90)
+    discount(blend, 2, 0.5)
+    assert blend.scores[:2] == pytest.approx([50, 67.5])
 
 
 def test_a_firm_that_was_away_returns_to_no_more_work_than_a_stall_leaves():

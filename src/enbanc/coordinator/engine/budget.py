@@ -13,7 +13,6 @@ import numpy as np
 
 from enbanc.decoding.arrays import F64, Records
 
-MARKUP = 1.0
 STEEPNESS = 2.0
 """Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
 BARS = (0.005, 0.85)
@@ -28,7 +27,10 @@ STUCK_S = 1.5
 _FIRST_TOKENS, _FIRST_NODES, _FIRST_SECONDS = 2, 8, 0.1
 _HASTE = (0.5, 2.0)
 """No tree makes a session much faster than this, so a hopeless one does not take everything."""
-END_WAIT, LUCK, AIM = 2, 2, 0.4
+RECOVERY = 9
+"""While prompts queue, everybody is slow for a time. Long sessions can make up for it later and short
+ones cannot, so the aim rises by this multiple of the share of sessions that are queued."""
+_QUEUED_S = 1.5
 _MEMORY_S = 2.0
 _ORDINARY_K = 32
 
@@ -76,7 +78,7 @@ class Budget:
         shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
         _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
         shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
-        bars = min(MARKUP * price, DEAREST) * shares.mean() / shares
+        bars = min(price, DEAREST) * shares.mean() / shares
         k = slots["k"][live]
         plans["bar"][live] = np.clip(bars * np.maximum(k / _ORDINARY_K, 1), *BARS)
         quotas = np.minimum(self._window // (len(live) * k), MAX_NODES)
@@ -88,10 +90,12 @@ class Budget:
         Time is counted in tokens at the usual rate.
         """
         spent = np.maximum(now - plans["started"], 0) * rate
-        spent += END_WAIT * plans["ahead"].mean()  # the wait for the last firm, at the end
+        spent += 2 * plans["ahead"].mean()  # the wait for the last firm, at the end
         left = np.maximum(slots["room"] - slots["size"] - plans["ahead"], 1)
-        left += LUCK * np.sqrt(left)  # and some bad luck on the way
+        left += 2 * np.sqrt(left)  # and some bad luck on the way
         length = slots["room"] - plans["prompt"]
         speeds = length / (spent + left)
-        allowed = length / np.quantile(speeds, AIM) - spent
-        return np.asarray(np.clip(left / np.maximum(allowed, 1e-9), *_HASTE))
+        queued = np.mean((slots["size"] == plans["prompt"]) & (now - plans["started"] > _QUEUED_S))
+        allowed = length / (np.quantile(speeds, 0.4) * (1 + RECOVERY * queued)) - spent
+        haste = left / np.maximum(allowed, 1e-9)
+        return np.asarray(np.clip(haste / max(np.median(haste), 1), *_HASTE))

@@ -43,7 +43,8 @@ REST_S = 0.005
 """Between steps that only take in news, so that each handles a batch."""
 TENDING = 0.4
 """The part of a round between drafts while the firms work. Late answers are acted on then, when nobody waits for it."""
-_MANY = 8
+MANY = 8
+"""With fewer sessions, proofs take too little time to be worth putting off."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
@@ -80,6 +81,8 @@ class Engine:
         self._held = False
         """Whether that step's edits are waiting for the clock."""
         self._rested_at = self._tended_at = -np.inf
+        self._newcomers = False
+        """Whether any session has yet to get its bar."""
         self._hurried = False
         """Whether that step left the verdicts for later."""
 
@@ -172,11 +175,13 @@ class Engine:
         if not ((self._news and now >= self._rested_at) or (self._held and sending)):
             return Step([], [], [], self._wake_at())
         self._editor.set_time(now)
-        self._hurried = drafting and self._clock.running and len(self._slots) >= _MANY
+        self._hurried = drafting and self._clock.running and len(self._slots) >= MANY
         decided = [] if self._hurried else self._decide()
         self._admit()
         self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
-        if (drafting or sending or now >= self._tended_at + TENDING * self._clock.period) and not self._budget.stuck:
+        if (
+            drafting or sending or now >= self._tended_at + TENDING * self._clock.period
+        ) and not self._budget.stuck:
             self._tend(now)
         halted, self._halted, self._debts = self._halted, [], None
         self._news = self._hurried or (bool(decided or halted) and self._verdicts.following_up())
@@ -206,7 +211,8 @@ class Engine:
 
     def _tend(self, now: float) -> None:
         editor, self._tended_at = self._editor, now
-        if not self._hurried or editor.plans["bar"][editor.forest.slots["size"] > 0].min() == 0 or now > self._budget.set_at + 1.5 * self._clock.period:
+        if self._newcomers or not self._hurried or now > self._budget.set_at + 1.5 * self._clock.period:
+            self._newcomers = False
             self._budget.set_bars(editor.forest.slots, editor.plans, self._clock.load, now)
         self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter, not self._hurried)
 
@@ -219,12 +225,14 @@ class Engine:
                     continue
                 long_lists += arrival.terms.k
             slot = self._editor.open(*self._arrivals.pop(session))
-            self._slots[session], self._names[slot] = slot, session
+            self._slots[session], self._names[slot], self._newcomers = slot, session, True
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         """The servers that made the quorum set the pace, so they go first, and the farthest of them first."""
         editor, clock, sends = self._editor, self._clock, []
-        order = sorted((not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items())
+        order = sorted(
+            (not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items()
+        )
         if added := editor.added():
             clock.start(self._sources.values(), editor.serial, now)
         else:

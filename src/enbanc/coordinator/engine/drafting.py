@@ -43,7 +43,9 @@ _pool = ThreadPoolExecutor(_THREADS, "draft")
 
 
 @kernel
-def _weigh(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, spread: float, proving: bool) -> None:
+def _weigh(
+    trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, spread: float, proving: bool
+) -> None:
     """Bring a node's chances up to date with the lists that have come."""
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
     if (verdict_at(trees, blend, sweep, entries, number) if proving else mark["verdict"]) >= 0:
