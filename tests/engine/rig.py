@@ -13,6 +13,8 @@ from enbanc.models.base import Model
 from enbanc.worker.scorer import Scorer
 
 VOCABULARY = Vocabulary("made-up", size=60, eos=2, banned=(0, 1))
+STEP_S = 0.05
+"""An answer takes a whole step, as a pass and a round trip would."""
 
 
 class MadeUp(Model):
@@ -59,7 +61,7 @@ class Rig:
         self.engine.attach(link, firm, server, max_entries=self.max_entries, audits=True)
 
     def step(self):
-        self.now += 0.05
+        self.now += STEP_S
         step = self.engine.step(self.now)
         for link, payload in step.sends:
             self.down[link].append(payload)
@@ -78,7 +80,7 @@ class Rig:
 
     def deliver(self, link):
         while self.up[link]:
-            self.engine.receive(link, self.up[link].popleft(), self.now)
+            self.engine.receive(link, self.up[link].popleft(), self.now + STEP_S)
 
     def run(self, seed=0, links=None, steps=20000):
         """Let servers work in a random order until every session is over, or for that many steps."""

@@ -170,6 +170,20 @@ def test_a_token_that_one_firm_backs_is_a_worse_guess_than_one_that_all_back():
     assert blend.scores[:2] == pytest.approx([50, 67.5])
 
 
+def test_proofs_are_not_put_off_for_long_although_every_step_has_a_batch_to_send():
+    rig = Rig([1, 1], drafter=MadeUp(9))
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=390), 0)
+    written = []
+    for turn in range(24):
+        rig.now -= 0.04 * (turn >= 12)  # rounds become much shorter than they were
+        rig.step()
+        written.append(len(rig.written["s"]))
+        for link in range(2):
+            rig.score(link)
+            rig.deliver(link)
+    assert written[12] == written[11] < written[14] < written[19] < written[23]
+
+
 def test_a_firm_that_was_away_returns_to_no_more_work_than_a_stall_leaves():
     rig = Rig([1000, 1], models=agreeing_firms(2), drafter=MadeUp(9))
     settings = Settings(seed=1, max_tokens=390)

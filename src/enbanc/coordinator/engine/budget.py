@@ -42,7 +42,6 @@ class Budget:
         self._tokens = self._nodes = self._ahead = 0.0
         self._session_seconds = self._moved_at = 0.0
         self.stuck = False
-        self.set_at = -np.inf
 
     def note(self, sessions: int, decided: int, now: float) -> None:
         """Keep a fading average of how fast a session goes.
@@ -67,7 +66,7 @@ class Budget:
 
     def set_bars(self, slots: Records, plans: Records, load: float, now: float) -> None:
         """`load` is the share of a round's time that its nodes took."""
-        live, self.set_at = np.flatnonzero(slots["size"]), now
+        live = np.flatnonzero(slots["size"])
         if not len(live):
             return
         ahead = float(plans["ahead"][live].sum())

@@ -29,28 +29,37 @@ class Clock:
         self._shares = (np.array(units) / sum(units)).tolist()
         self._quorum = QUORUM / (QUORUM + (1 - QUORUM) * breadth(np.array(units)) ** 0.6) - 1e-9
         self._awaited = 0
+        self._running = False
+        self._sent_at = self.deadline = -np.inf
         self.period = 0.0
         """How long rounds have taken lately."""
         self.load = 1.0
         """The share of that which an empty round would not take."""
         self.turns = False
         """Whether coordinators should form two groups, so that one is scored while the other uploads."""
-        self.running = False
-        """Whether the last batch asked for anything, so that the next should follow as soon as it can."""
-        self.sent_at = self.deadline = -np.inf
 
-    def start(self, sources: Iterable[Source], serial: int, now: float) -> None:
-        """Wait for the answers to the work of that serial."""
-        if self.running:
-            self.period += _FADING * (now - self.sent_at - self.period)
+    def start(self, sources: Iterable[Source], serial: int | None, now: float) -> None:
+        """Wait for the answers to the work of that serial. With none, the round asks for nothing."""
+        was_running, self._running = self._running, serial is not None
+        if serial is None:
+            return
+        if was_running:
+            self.period += _FADING * (now - self._sent_at - self.period)
             known = [source.quickest for source in sources if source.quickest < np.inf] or [0.0]
             self.load = 1 - min(statistics.median(known) / max(self.period, 1e-9), 1)
             self.turns = self.load > TURNS[self.turns]
-        self._awaited, self.sent_at, self.deadline = serial, now, now + LONGEST_S
-        self.running = True
+        self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
 
-    def stop(self) -> None:
-        self.running = False
+    def asked_at(self, source: Source) -> float:
+        """When a server was sent what it has yet to answer: its snapshot, or this round's batch."""
+        if source.answers == 0 and source.heard_at is not None:
+            return source.heard_at
+        return -np.inf if self.has_heard(source) else self._sent_at
+
+    def time(self, source: Source, asked_at: float, now: float) -> None:
+        """A server has answered, perhaps what it was asked at that time."""
+        if source.answers == 1 or self.has_heard(source):
+            source.quickest = min(source.quickest, now - asked_at)
 
     def has_heard(self, source: Source) -> bool:
         return source.serial >= self._awaited
@@ -59,7 +68,7 @@ class Clock:
         """Whether it is time to draft, and whether it is time to send."""
         heard = {source.firm for source in sources if source.serial >= self._awaited}
         if 2 * len(heard) >= len(self._shares):
-            self.deadline = min(self.deadline, self.sent_at + PATIENCE * (now - self.sent_at))
+            self.deadline = min(self.deadline, self._sent_at + PATIENCE * (now - self._sent_at))
         share = sum(self._shares[firm] for firm in heard)
         if share >= self._quorum:
             self.deadline = -np.inf

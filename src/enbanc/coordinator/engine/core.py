@@ -42,9 +42,7 @@ FIRST_LIST, REACH = 32, 15
 REST_S = 0.005
 """Between steps that only take in news, so that each handles a batch."""
 TENDING = 0.4
-"""The part of a round between drafts while the firms work. Late answers are acted on then, when nobody waits for it."""
-MANY = 8
-"""With fewer sessions, proofs take too little time to be worth putting off."""
+"""How far into a round to draft for late answers. The firms are busy then, so nobody waits for it."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
@@ -80,11 +78,9 @@ class Engine:
         """Whether anything has happened since the last step that acted."""
         self._held = False
         """Whether that step's edits are waiting for the clock."""
-        self._rested_at = self._tended_at = -np.inf
+        self._rested_at = self._tended_at = self._proved_at = -np.inf
         self._newcomers = False
         """Whether any session has yet to get its bar."""
-        self._hurried = False
-        """Whether that step left the verdicts for later."""
 
     @property
     def sessions(self) -> int:
@@ -150,12 +146,10 @@ class Engine:
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
         source = self._sources[link]
-        awaited = not self._clock.has_heard(source)
+        asked_at = self._clock.asked_at(source)
         contradicted, withheld = self._answers.take(source, payload, self._sources.values())
         if source.heard_at is not None:
-            if source.answers == 1 or (awaited and self._clock.has_heard(source)):
-                asked_at = source.heard_at if source.answers == 1 else self._clock.sent_at
-                source.quickest = min(source.quickest, now - asked_at)
+            self._clock.time(source, asked_at, now)
             source.heard_at = now
         self._debts, self._news = None, True
         for slot in contradicted:
@@ -167,7 +161,7 @@ class Engine:
     def step(self, now: float) -> Step:
         """Act on all that has happened: decide, admit, draft and, if the clock says so, send.
 
-        While every firm waits for the next batch, proofs wait for the step after it.
+        While the firms wait for the next batch, proofs wait for them in turn, for up to half a round.
         """
         sources = self._sources.values()
         drafting, sending = self._clock.read(sources, now)
@@ -175,16 +169,14 @@ class Engine:
         if not ((self._news and now >= self._rested_at) or (self._held and sending)):
             return Step([], [], [], self._wake_at())
         self._editor.set_time(now)
-        self._hurried = drafting and self._clock.running and len(self._slots) >= MANY
-        decided = [] if self._hurried else self._decide()
+        hurried = drafting and now < self._proved_at + self._clock.period / 2
+        decided = [] if hurried else self._decide(now)
         self._admit()
         self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
-        if (
-            drafting or sending or now >= self._tended_at + TENDING * self._clock.period
-        ) and not self._budget.stuck:
-            self._tend(now)
+        if drafting or sending or now >= self._tended_at + TENDING * self._clock.period:
+            self._tend(now, hurried)
         halted, self._halted, self._debts = self._halted, [], None
-        self._news = self._hurried or (bool(decided or halted) and self._verdicts.following_up())
+        self._news = hurried or (bool(decided or halted) and self._verdicts.following_up())
         self._held, self._rested_at = not sending, now + REST_S
         return Step(self._send(now) if sending else [], decided, halted, self._wake_at())
 
@@ -200,7 +192,8 @@ class Engine:
         times = [self._rested_at] * self._news + [self._clock.deadline] * self._held
         return min(times, default=None)
 
-    def _decide(self) -> list[Decided]:
+    def _decide(self, now: float) -> list[Decided]:
+        self._proved_at = now
         decided, slots = self._verdicts.advance(self._names), self._editor.forest.slots
         for run in decided:
             if not slots[self._slots[run.session]]["size"]:
@@ -209,12 +202,14 @@ class Engine:
             self._halt(slot, firm, "disclosure_cap")
         return decided
 
-    def _tend(self, now: float) -> None:
+    def _tend(self, now: float, hurried: bool) -> None:
+        if self._budget.stuck:
+            return
         editor, self._tended_at = self._editor, now
-        if self._newcomers or not self._hurried or now > self._budget.set_at + 1.5 * self._clock.period:
+        if self._newcomers or not hurried:
             self._newcomers = False
             self._budget.set_bars(editor.forest.slots, editor.plans, self._clock.load, now)
-        self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter, not self._hurried)
+        self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter, proving=not hurried)
 
     def _admit(self) -> None:
         slots = self._editor.forest.slots
@@ -233,10 +228,8 @@ class Engine:
         order = sorted(
             (not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items()
         )
-        if added := editor.added():
-            clock.start(self._sources.values(), editor.serial, now)
-        else:
-            clock.stop()
+        added = editor.added()
+        clock.start(self._sources.values(), editor.serial if added else None, now)
         self.counters["batches"] += added > 0
         self.counters["nodes"] += added
         self._budget.spend(added)

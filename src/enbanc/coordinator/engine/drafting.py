@@ -172,7 +172,7 @@ def _score(drafter: Model, batch: Batch) -> list[Lists]:
     return [drafter.score(first), *others]
 
 
-def tend(editor: Editor, verdicts: Verdicts, drafter: Model | None, proving: bool) -> int:
+def tend(editor: Editor, verdicts: Verdicts, drafter: Model | None, *, proving: bool) -> int:
     """Fit every tree to its session's bar. Returns how many positions the drafter scored."""
     trees = editor.trees(64 + 2 * len(editor.plans))
     tips = _survey(trees, verdicts.blend, verdicts.sweep, verdicts.entries, proving)
