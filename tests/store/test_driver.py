@@ -43,3 +43,15 @@ async def test_the_environment_of_other_postgres_tools_is_ignored(
     monkeypatch.setenv("PGSSLNEGOTIATION", "direct")
     async with await open_store(replicated.address) as store:
         assert await store.registry.get("nothing") is None
+
+
+async def test_a_server_too_busy_for_new_connections_is_used_through_the_old_ones(
+    replicated: Trio, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def too_slow(*_: object) -> None:
+        raise TimeoutError
+
+    async with await open_store(replicated.address) as store:
+        monkeypatch.setattr("enbanc.store.postgres.pool.dial", too_slow)
+        stored = await asyncio.gather(*(store.registry.put_once("busy", bytes([n])) for n in range(8)))
+    assert len(set(stored)) == 1

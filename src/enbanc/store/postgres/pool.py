@@ -29,8 +29,11 @@ class Pool:
 
     @contextlib.asynccontextmanager
     async def borrow(self) -> AsyncIterator[Connection]:
-        """If the borrower or the connection fails, every connection is dropped."""
-        primary, loan = self.primary, object()
+        """If the borrower or the connection fails, every connection is dropped.
+
+        A dial that fails spares those that work, or an overloaded server would have to accept them all again.
+        """
+        primary, loan, connection = self.primary, object(), None
         if primary is None:
             raise ConnectionError("the primary is changing")
         alarm = asyncio.get_running_loop().call_later(_SLOW_S, self._suspect, loan)
@@ -39,7 +42,7 @@ class Pool:
             self._lent.add(connection)
             yield connection
         except Exception:
-            if self.primary is primary:
+            if self.primary is primary and (connection or not (self._idle or self._lent)):
                 self._adopt(None)
             raise
         else:
