@@ -2,24 +2,13 @@
 
 import bisect
 import itertools
-import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
 
-Entry = dict[str, Any]
-SETTINGS = (
-    "prompt",
-    "max_tokens",
-    "seed",
-    "temperature",
-    "top_p",
-    "k",
-    "reconstruction",
-    "stop",
-    "ignore_eos",
-)
+from tests.independent import episodes
+from tests.independent.record import SETTINGS, Record, reference_request
+
 ENDINGS = {"stop": "finished", "length": "finished", "cancelled": "cancelled"}
 STATUSES = {
     "start": {201, 429},
@@ -31,38 +20,6 @@ STATUSES = {
     "read": {200, 404},
     "provenance": {200, 404},
 }
-
-
-def reference_request(session: Entry) -> str:
-    return json.dumps({name: session[name] for name in (*SETTINGS, "roster")})
-
-
-class Record:
-    """The entries by kind, with each session as it was last read."""
-
-    def __init__(self, entries: list[Entry]) -> None:
-        self.entries = entries
-        self.kinds: dict[str, list[Entry]] = defaultdict(list)
-        for entry in entries:
-            self.kinds[entry["kind"]].append(entry)
-        self.views = sorted(self.answered("start", "read", "cancel"), key=lambda entry: entry["got"])
-        self.last = {entry["body"]["id"]: entry["body"] for entry in self.views}
-        self.listed = [summary for page in self.answered("list") for summary in page["body"]["data"]]
-        self.deleted = {entry["session"]: entry["sent"] for entry in reversed(self.kinds["delete"])}
-
-    def answered(self, *kinds: str) -> list[Entry]:
-        return [entry for kind in kinds for entry in self.kinds[kind] if entry["status"] in (200, 201)]
-
-    def events(self, name: str) -> Iterator[tuple[str, Entry]]:
-        for stream in self.kinds["stream"]:
-            yield from ((stream["session"], event) for event in stream["events"] if event["event"] == name)
-
-    def sightings(self) -> Iterator[tuple[str, float, int, list[int]]]:
-        """Every run of tokens that a client was shown: its session, when, its start and the tokens."""
-        for session, event in self.events("commit"):
-            yield session, event["at"], event["data"]["start"], event["data"]["tokens"]
-        for view in self.views:
-            yield view["body"]["id"], view["got"], 0, view["body"]["tokens"]
 
 
 def tokens_never_change(record: Record) -> Iterator[str]:
@@ -147,29 +104,19 @@ def every_token_names_every_firm(record: Record) -> Iterator[str]:
     }
     longest: dict[str, list[tuple[str, ...]]] = defaultdict(list)
     for entry in record.answered("provenance"):
-        session, servers = entry["session"], []
+        session, workers, servers = entry["session"], entry["body"]["workers"], []
         for span in entry["body"]["spans"]:
-            seats = sorted((worker["firm"], worker["model"], worker["weight"]) for worker in span["workers"])
+            named = [workers[index] for index in span["workers"]]
+            seats = sorted((firm, model, weight) for firm, _, model, weight in named)
             if seats != rosters[record.last[session]["roster"]] or span["start"] != len(servers):
                 yield f"{session}: the span at {span['start']} is out of place or is not its roster"
-            servers += [tuple(worker["server"] for worker in span["workers"])] * span["count"]
+            servers += [tuple(server for _, server, _, _ in named)] * span["count"]
         if any(a != b for a, b in zip(servers, longest[session], strict=False)):
             yield f"{session}: its provenance changed"
         longest[session] = max(servers, longest[session], key=len)
     for session in record.last.keys() - record.deleted.keys():
         if len(longest[session]) != len(record.last[session]["tokens"]):
             yield f"{session}: its provenance does not cover its tokens"
-
-
-def nothing_is_written_without_a_firm_or_a_second_disk(record: Record) -> Iterator[str]:
-    first_sent = {start["label"]: start["sent"] for start in reversed(record.kinds["start"])}
-    born = {start["body"]["id"]: first_sent[start["label"]] for start in record.answered("start")}
-    for session, at, _, tokens in record.sightings():
-        for kind in ("firm_away", "no_quorum") if tokens else ("no_quorum",):
-            if any(
-                fault["sent"] < born.get(session, 0) and at < fault["got"] for fault in record.kinds[kind]
-            ):
-                yield f"{session}: was both submitted and answered during {kind}"
 
 
 def sessions_end_as_asked(record: Record) -> Iterator[str]:
@@ -179,6 +126,11 @@ def sessions_end_as_asked(record: Record) -> Iterator[str]:
         unasked = last["state"] == "cancelled" and session in native and session not in cancelled
         if unasked or ENDINGS.get(last["finish_reason"]) != last["state"]:
             yield f"{session}: is {last['state']}, {last['finish_reason']}, {last.get('error')}"
+        room = last["max_tokens"] - len(last["tokens"])
+        if room < 0 or (room and last["finish_reason"] == "length"):
+            yield f"{session}: has {len(last['tokens'])} tokens of {last['max_tokens']}"
+        if any(stop in last["text"] for stop in last["stop"]):
+            yield f"{session}: ran past a stop string"
     for entry in record.answered("cancel"):
         if entry["body"]["finish_reason"] is None:
             yield f"{entry['session']}: open after its cancellation"
@@ -235,7 +187,10 @@ RULES = [
     streams_only_grow,
     output_is_the_references,
     every_token_names_every_firm,
-    nothing_is_written_without_a_firm_or_a_second_disk,
+    episodes.nothing_is_written_without_a_firm_or_a_second_disk,
+    episodes.no_token_names_a_server_that_was_down,
+    episodes.a_pause_names_the_absent_firms,
+    episodes.sessions_carry_on_through_a_survivable_fault,
     sessions_end_as_asked,
     one_request_makes_one_session_or_none,
     completions_send_only_committed_text,
@@ -245,7 +200,6 @@ RULES = [
 ]
 
 
-def check(entries: list[Entry]) -> dict[str, list[str]]:
+def check(record: Record) -> dict[str, list[str]]:
     """The breaches, by rule. An empty answer means that every promise held."""
-    record = Record(entries)
     return {rule.__name__: breaches for rule in RULES if (breaches := list(rule(record)))}

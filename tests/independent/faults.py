@@ -10,13 +10,13 @@ import random
 import shutil
 import signal
 import subprocess
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
 from pathlib import Path
 
 from tests.independent.cluster import Cluster, enbanc, freeze, kill, send, until
-from tests.independent.recorder import Entry, Recorder
+from tests.independent.record import Entry, now
+from tests.independent.recorder import Recorder
 
 HOLD_S = 4
 Fault = Callable[[], Awaitable[None]]
@@ -49,11 +49,11 @@ class Faults:
     async def recovered(self) -> None:
         """Wait until all nodes are back, and each session that was running has moved on or ended."""
         await self.cluster.whole()
-        now, following = time.monotonic(), self.clients.following
+        back, following = now(), self.clients.following
         watched = list(following)
 
         def moved(event: Entry | None) -> bool:
-            return event is None or (event["event"] == "commit" and event["at"] > now)
+            return event is None or (event["event"] == "commit" and event["at"] > back)
 
         await until("every session to move on", lambda: all(moved(following.get(s)) for s in watched))
         await until("sessions to run", lambda: following)
@@ -77,7 +77,7 @@ class Faults:
     async def cut(self, direction: str) -> None:
         firm = self.rng.choice(self.firms)
         await self._link(f"{firm}/cut?direction={direction}")
-        with self._during("firm_away", firm=firm):
+        with self.episode("firm away", away=[f"firm-{firm:02}"], announced=True):
             await self._try_to_start()
             await until("every session to say that it is paused", partial(self._all_paused, firm))
         await self._link(f"{firm}/heal")
@@ -90,7 +90,7 @@ class Faults:
         """The primary runs on without its standbys, and then its disk is lost with all that it never sent."""
         primary, *standbys = await self.cluster.stores()
         await freeze(node["pid"] for node in standbys)
-        with self._during("no_quorum"):
+        with self.episode("both standbys away", no_quorum=True):
             await self._try_to_start()
         async with self._read_back_afterwards(), self.cluster.no_restarts():
             await kill(node["pid"] for node in (primary, *standbys))
@@ -152,10 +152,10 @@ class Faults:
         await until("the sessions to be readable", reads.done)
 
     @contextlib.contextmanager
-    def _during(self, kind: str, **facts: object) -> Iterator[None]:
-        entry = self.clients.note(kind, **facts)
+    def episode(self, fault: str, **traits: object) -> Iterator[None]:
+        start = now()
         yield
-        entry["got"] = time.monotonic()
+        self.clients.note("episode", fault=fault, start=start, end=now(), **traits)
 
     async def _try_to_start(self) -> None:
         """Whatever the lawyers are doing, one new session is attempted during the fault."""

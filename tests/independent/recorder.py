@@ -1,70 +1,24 @@
-"""Clients that use the HTTP API in every way that matters, and write down all that they send and get."""
+"""An HTTP client that writes down all that it sends and gets."""
 
 import asyncio
 import contextlib
 import itertools
 import json
 import math
+import operator
 import random
-import time
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 import aiohttp
 
-Entry = dict[str, Any]
+from tests.independent.record import Entry, now
+
 RETRY = {0, 429, 503}  # 0 stands for no answer
 LOST = (aiohttp.ClientError, TimeoutError)
-PARTIES = [
-    "The Licensee",
-    "Either party",
-    "Müller & Søn GmbH",
-    "The Supplier",
-    "株式会社 Aoi",
-    "No contributor",
-]
-DUTIES = [
-    "shall not sublicense",
-    "may copy and distribute",
-    "must return",
-    "agrees to keep secret",
-    "warrants",
-]
-THINGS = [
-    "the Software",
-    "all “Derived Works”",
-    "the fee of €5,000",
-    "this notice",
-    "the source code under § 4",
-]
-TERMS = ["within thirty days.", "without warranty of any kind.", "as the law allows.\n\n", "on termination."]
-
-
-def make_requests(rng: random.Random, count: int, median_tokens: int) -> list[Entry]:
-    """Session bodies. Clients share this pool, so that every session can be compared with the reference."""
-    variations: list[Entry] = [
-        {"reconstruction": "renormalize", "k": 8},
-        {"reconstruction": "uniform", "k": 32},
-        {"k": 1},
-        {"top_p": 0.9},
-        {"temperature": 0},
-        {"temperature": 1.5},
-        {"stop": ["the terms", "Agreement.", "; and"]},
-        {"ignore_eos": False},
-    ]
-    bodies = []
-    for index in range(count):
-        clauses = min(250, 1 + int(rng.lognormvariate(math.log(median_tokens / 16), 1)))
-        words = [rng.choice(part) for _ in range(clauses) for part in (PARTIES, DUTIES, THINGS, TERMS)]
-        body = {
-            "prompt": " ".join([*words, rng.choice(PARTIES)]),
-            "max_tokens": min(3200, 20 + int(rng.lognormvariate(math.log(median_tokens), 0.8))),
-            "seed": rng.randrange(2**53),
-            "temperature": 0.8,
-            "ignore_eos": True,
-        }
-        bodies.append(body | (variations[index // 3 % len(variations)] if index % 3 == 0 else {}))
-    return bodies
+WORKER = operator.itemgetter("firm", "server", "model", "weight")
+SILENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=8)  # a quiet stream has a heartbeat every 5 s
+PATIENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=45)  # a request can wait 30 s for the store
 
 
 async def _events(response: aiohttp.ClientResponse) -> AsyncIterator[Entry]:
@@ -76,27 +30,36 @@ async def _events(response: aiohttp.ClientResponse) -> AsyncIterator[Entry]:
             fields[name] = value.removeprefix(" ")
         elif not line and fields:
             data = fields["data"]
-            yield fields | {"at": time.monotonic(), "data": data if data == "[DONE]" else json.loads(data)}
+            yield fields | {"at": now(), "data": data if data == "[DONE]" else json.loads(data)}
             fields = {}
+
+
+def _compact(body: Any) -> Any:
+    """Provenance repeats the same workers in every span, so the record lists them once and gives indexes."""
+    if not (isinstance(body, dict) and "spans" in body):
+        return body
+    seen: dict[tuple[Any, ...], int] = {}
+    for span in body["spans"]:
+        span["workers"] = [seen.setdefault(WORKER(worker), len(seen)) for worker in span["workers"]]
+    return body | {"workers": [list(worker) for worker in seen]}
 
 
 class Recorder:
     def __init__(self, urls: list[str], admin_key: str, rng: random.Random) -> None:
         self.urls, self.admin_key, self.rng = urls, admin_key, rng
-        timeout = aiohttp.ClientTimeout(sock_connect=10, sock_read=45)
-        self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=timeout)
+        self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        self.failed = dict.fromkeys(urls, -math.inf)  # when each gateway last left a client unanswered
         self.record: list[Entry] = []
         self.labels = (f"job-{number}" for number in itertools.count())
         self.owners: dict[str, str] = {}
         self.following: dict[str, Entry] = {}  # the last event of each session that is being streamed
         self.tasks: list[asyncio.Task[None]] = []
-        self.closing = False
 
     def spawn(self, client: Coroutine[Any, Any, None]) -> None:
         self.tasks.append(asyncio.create_task(client))
 
     def note(self, kind: str, **facts: Any) -> Entry:
-        self.record.append(entry := {"kind": kind, "sent": time.monotonic(), **facts})
+        self.record.append(entry := {"kind": kind, "sent": now(), **facts})
         return entry
 
     @contextlib.asynccontextmanager
@@ -104,14 +67,23 @@ class Recorder:
         self, entry: Entry, route: str, key: str, body: Entry | None, headers: dict[str, str]
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         method, path = route.split(" ")
-        url = self.rng.choice(self.urls)
+        url = self.rng.choice([url for url in self.urls if self.failed[url] < now() - 2] or self.urls)
         entry |= {"route": route, "request": body, "gateway": url}
         headers = headers | {"Authorization": f"Bearer {key}"}
-        async with self.http.request(method, url + path, json=body, headers=headers) as response:
-            if response.content_type != "text/event-stream":
-                entry["body"] = json.loads(await response.read() or "null")
-            entry["status"] = response.status
-            yield response
+        limit = SILENCE if entry["kind"] == "stream" else PATIENCE
+        try:
+            async with self.http.request(
+                method, url + path, json=body, headers=headers, timeout=limit
+            ) as reply:
+                if reply.content_type != "text/event-stream":
+                    entry["body"] = _compact(json.loads(await reply.read() or "null"))
+                entry["status"] = reply.status
+                yield reply
+        except LOST:
+            self.failed[url] = now()
+            raise
+        finally:
+            entry["got"] = now()
 
     async def call(self, kind: str, route: str, key: str, body: Entry | None = None, **facts: Any) -> Entry:
         entry = self.note(kind, status=0, **facts)
@@ -119,15 +91,14 @@ class Recorder:
         with contextlib.suppress(*LOST):
             async with self._exchange(entry, route, key, body, headers):
                 pass
-        entry["got"] = time.monotonic()
         return entry
 
     async def insist(self, kind: str, route: str, key: str, body: Entry | None = None, **facts: Any) -> Entry:
         while (entry := await self.call(kind, route, key, body, **facts))["status"] in RETRY:
-            await self._back_off()
+            await self.back_off()
         return entry
 
-    async def _back_off(self) -> None:
+    async def back_off(self) -> None:
         await asyncio.sleep(self.rng.uniform(0.1, 1))
 
     async def about(self, kind: str, session: str, method: str = "GET", suffix: str = "") -> Entry:
@@ -170,11 +141,12 @@ class Recorder:
                             cancel_at = math.inf
                             await self.about("cancel", session, "POST", "/cancel")
                         if self.rng.random() < 0.005:
+                            entry["hung_up"] = True
                             break
             if entry["status"] not in {200, *RETRY}:
                 self.following.pop(session, None)
                 return
-            await self._back_off()
+            await self.back_off()
 
     async def complete(self, key: str, body: Entry) -> None:
         body = body | {"model": "enbanc", "stream": True, "matter": next(self.labels)}
@@ -183,59 +155,3 @@ class Recorder:
             async with self._exchange(entry, "POST /v1/completions", key, body, {}) as response:
                 async for event in _events(response):
                     entry["events"].append(event)
-
-    async def lawyer(self, key: str, bodies: list[Entry]) -> None:
-        while not self.closing:
-            body, chance = self.rng.choice(bodies), self.rng.random()
-            if chance < 0.05:
-                await self.complete(key, body)
-            elif session := await self.start(key, body):
-                cancel_at = self.rng.randrange(body["max_tokens"]) if chance < 0.12 else math.inf
-                await self.follow(session, cancel_at=cancel_at)
-                if chance > 0.97:
-                    await self.about("read", session)
-                    await self.about("delete", session, "DELETE")
-                elif chance > 0.9:
-                    count = len((await self.about("read", session)).get("body", {}).get("tokens", []))
-                    await self.follow(session, after=self.rng.randint(0, count))
-                continue
-            await self._back_off()
-
-    async def onlooker(self) -> None:
-        """Read running sessions in a second tab, and try them with the admin key."""
-        while not self.closing:
-            await asyncio.sleep(0.1)
-            if self.following:
-                session = self.rng.choice(list(self.following))
-                await self.about("read", session)
-                await self.about("provenance", session, suffix="/provenance")
-                await self.call("foreign", f"GET /v1/sessions/{session}", self.admin_key)
-
-    async def operator(self) -> None:
-        """Make keys and revoke every other one. The end of the run tries them all again."""
-        keys = []
-        while not self.closing:
-            user = await self.add_user(next(self.labels))
-            keys.append((user["key"], 401 if len(keys) % 2 else 200))
-            await self.insist("key", "GET /v1/me", user["key"], expect=200)
-            if keys[-1][1] == 401:
-                await self.insist("revoke", f"POST /v1/admin/users/{user['id']}/revoke", self.admin_key)
-                await self.insist("key", "GET /v1/me", user["key"], expect=401)
-            await asyncio.sleep(0.5)
-        for key, expect in keys:
-            await self.insist("key", "GET /v1/me", key, expect=expect)
-
-    async def read_back(self, key: str) -> None:
-        """List a user's whole history, and read every session in it to its end."""
-        before = ""
-        while True:
-            page = (await self.insist("list", f"GET /v1/sessions?limit=200{before}", key))["body"]
-            for summary in page["data"]:
-                self.owners.setdefault(summary["id"], key)
-                if summary["finish_reason"] is None:
-                    await self.follow(summary["id"])
-                await self.about("read", summary["id"])
-                await self.about("provenance", summary["id"], suffix="/provenance")
-            if page["next"] is None:
-                return
-            before = f"&before={page['next']}"

@@ -1,0 +1,88 @@
+"""Check a record against every promise. The format of the episodes is in episodes.py.
+
+python -m tests.independent.judge record.jsonl --dir D --episodes faults.jsonl --logs FOLDER
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.independent.bodies import THINGS
+from tests.independent.checker import RULES, check
+from tests.independent.cluster import enbanc
+from tests.independent.episodes import describe
+from tests.independent.forgeries import missed
+from tests.independent.record import Entry, Record, read_lines, reference_request, write_lines
+
+
+async def _references(folder: Path, seen: Record) -> list[Entry]:
+    requests = sorted({reference_request(session) for session in seen.last.values()})
+    requests.sort(key=lambda request: json.loads(request)["max_tokens"])
+    shares = min(len(os.sched_getaffinity(0)), 1 + len(requests) // 30)
+
+    async def run(mine: list[str]) -> list[Entry]:
+        with tempfile.NamedTemporaryFile("w") as file:
+            print(*mine, sep="\n", file=file, flush=True)
+            answers = (await enbanc("reference", "--dir", folder, "--requests", file.name)).stdout
+        pairs = zip(mine, map(json.loads, answers.split("\n")[:-1]), strict=True)
+        return [{"kind": "reference", "request": request, "body": body} for request, body in pairs]
+
+    parts = await asyncio.gather(*(run(requests[share::shares]) for share in range(shares)))
+    return [entry for part in parts for entry in part]
+
+
+def _leaks(folder: Path, logs: Path, seen: Record) -> list[Entry]:
+    admin_key = json.loads((folder / "cluster.json").read_text())["admin_key"]
+    secrets = {admin_key, *(user["body"]["key"] for user in seen.answered("user")), *THINGS}
+    texts = {str(log): log.read_text(errors="replace") for log in logs.rglob("*.log")}
+    if not texts:
+        raise FileNotFoundError(f"no *.log under {logs}")
+    return [{"kind": "leak", "log": log} for log, text in texts.items() if any(s in text for s in secrets)]
+
+
+def with_evidence(file: Path, folder: Path, logs: Path, episodes: list[Entry]) -> Record:
+    """The record, with what the reference and the logs add. The reference's answers are kept beside it."""
+    seen, kept = Record(read_lines(file)), file.with_suffix(".reference")
+    if not kept.exists() or kept.stat().st_mtime < file.stat().st_mtime:
+        write_lines(kept, asyncio.run(_references(folder, seen)))
+    faults = [episode | {"kind": "episode"} for episode in episodes]
+    return Record(seen.entries + faults + read_lines(kept) + _leaks(folder, logs, seen))
+
+
+def report(seen: Record) -> int:
+    """Print the verdict, and give the exit status."""
+    tokens = sum(len(session["tokens"]) for session in seen.last.values())
+    print(*describe(seen), f"{len(seen.last)} sessions, {tokens} tokens", sep="\n")
+    breaches = check(seen)
+    for rule in RULES:
+        found = breaches.get(rule.__name__, [])
+        print(f"{rule.__name__}: {f'{len(found)} breaches' if found else 'held'}", *found[:9], sep="\n    ")
+    return 1 if breaches else 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--dir", type=Path, required=True, help="a copy of the cluster's directory")
+    parser.add_argument("--episodes", type=Path, required=True, help="the faults, one JSON object a line")
+    parser.add_argument("--logs", type=Path, required=True, help="a folder with every machine's *.log")
+    parser.add_argument("--forge", action="store_true", help="also doctor the record once for each rule")
+    options = parser.parse_args()
+    gc.disable()
+    seen = with_evidence(options.record, options.dir, options.logs, read_lines(options.episodes))
+    status = report(seen)
+    if options.forge:
+        sys.stdout.flush()
+        blind = missed(seen)
+        print(f"{len(RULES) - len(blind)} of {len(RULES)} forgeries caught", *blind, sep="\n    ")
+        return status or bool(blind)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,125 @@
+"""The people at the front end, who between them use the API in every way that matters."""
+
+import asyncio
+import contextlib
+import math
+import random
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from tests.independent.bodies import make_requests
+from tests.independent.cluster import until
+from tests.independent.record import Entry, now, write_lines
+from tests.independent.recorder import Recorder
+
+STALLED_S = 2
+
+
+class Users:
+    def __init__(self, client: Recorder, keys: list[str]) -> None:
+        self.client, self.keys, self.rng = client, keys, client.rng
+        self.closing = False
+
+    async def lawyer(self, key: str, bodies: list[Entry]) -> None:
+        client = self.client
+        while not self.closing:
+            body, chance = self.rng.choice(bodies), self.rng.random()
+            if chance < 0.05:
+                await client.complete(key, body)
+            elif session := await client.start(key, body):
+                cancel_at = self.rng.randrange(body["max_tokens"]) if chance < 0.12 else math.inf
+                await client.follow(session, cancel_at=cancel_at)
+                if chance > 0.97:
+                    await client.about("read", session)
+                    await client.about("delete", session, "DELETE")
+                elif chance > 0.9:
+                    count = len((await client.about("read", session)).get("body", {}).get("tokens", []))
+                    await client.follow(session, after=self.rng.randint(0, count))
+                continue
+            await client.back_off()
+
+    async def onlooker(self) -> None:
+        """Read running sessions in a second tab, and try them with the admin's key and a colleague's."""
+        client = self.client
+        while not self.closing:
+            await asyncio.sleep(0.1)
+            if client.following:
+                session = self.rng.choice(list(client.following))
+                await client.about("read", session)
+                await client.about("provenance", session, suffix="/provenance")
+                colleague = self.rng.choice([key for key in self.keys if key != client.owners[session]])
+                for key in (client.admin_key, colleague):
+                    await client.call("foreign", f"GET /v1/sessions/{session}", key)
+
+    async def worrier(self) -> None:
+        """Keep reading every stalled session, since a lost token shows only until it is written again."""
+        client, reading = self.client, set()
+
+        async def read(session: str) -> None:
+            await client.about("read", session)
+            await asyncio.sleep(STALLED_S)
+            reading.remove(session)
+
+        async with asyncio.TaskGroup() as reads:
+            while not self.closing:
+                await asyncio.sleep(0.2)
+                for session, event in client.following.items():
+                    if session not in reading and now() - event["at"] > STALLED_S:
+                        reading.add(session)
+                        reads.create_task(read(session))
+
+    async def operator(self) -> None:
+        """Make keys and revoke every other one. The end of the run tries them all again."""
+        client, keys = self.client, []
+        while not self.closing:
+            user = await client.add_user(next(client.labels))
+            keys.append((user["key"], 401 if len(keys) % 2 else 200))
+            await client.insist("key", "GET /v1/me", user["key"], expect=200)
+            if keys[-1][1] == 401:
+                await client.insist("revoke", f"POST /v1/admin/users/{user['id']}/revoke", client.admin_key)
+                await client.insist("key", "GET /v1/me", user["key"], expect=401)
+            await asyncio.sleep(0.5)
+        for key, expect in keys:
+            await client.insist("key", "GET /v1/me", key, expect=expect)
+
+    async def read_back(self, key: str) -> None:
+        """List a user's whole history, and read every session in it to its end."""
+        client, before = self.client, ""
+        while True:
+            page = (await client.insist("list", f"GET /v1/sessions?limit=200{before}", key))["body"]
+            for summary in page["data"]:
+                client.owners.setdefault(summary["id"], key)
+                if summary["finish_reason"] is None:
+                    await client.follow(summary["id"])
+                await client.about("read", summary["id"])
+                await client.about("provenance", summary["id"], suffix="/provenance")
+            if page["next"] is None:
+                return
+            before = f"&before={page['next']}"
+
+
+@contextlib.asynccontextmanager
+async def at_work(
+    urls: list[str], admin_key: str, file: Path, *, sessions: int, tokens: int, seed: int
+) -> AsyncIterator[Users]:
+    """Keep that many sessions running. Afterwards let them end, read everything back and save the record."""
+    client = Recorder(urls, admin_key, random.Random(seed))
+    try:
+        bodies = make_requests(client.rng, sessions, tokens)
+        keys = [(await client.add_user(f"Lawyer {n}"))["key"] for n in range(max(8, sessions // 4))]
+        users = Users(client, keys)
+        for lane in range(sessions):
+            client.spawn(users.lawyer(keys[lane % len(keys)], bodies))
+        for person in (users.onlooker(), users.worrier(), users.operator()):
+            client.spawn(person)
+        yield users
+        users.closing = True
+        await until("the last sessions to end", lambda: all(task.done() for task in client.tasks))
+        await asyncio.gather(*client.tasks)
+        await asyncio.gather(*map(users.read_back, keys))
+        await client.insist("rosters", "GET /v1/admin/rosters", admin_key)
+    finally:
+        for task in client.tasks:
+            task.cancel()
+        await client.http.close()
+        write_lines(file, client.record)
