@@ -75,17 +75,17 @@ def sessions_carry_on_through_a_survivable_fault(record: Record) -> Iterator[str
 
 def describe(record: Record) -> Iterator[str]:
     """What each episode met. A quiet system, or one that nobody read back, would prove little."""
+    commits = defaultdict(list)
+    for stream in record.kinds["stream"]:
+        commits[stream["reader"]] += [event["at"] for event in stream["events"] if event["event"] == "commit"]
+    pauses = [(a, b) for times in commits.values() for a, b in itertools.pairwise(times) if b - a > 1]
+    reads = record.answered("read")
     for episode in sorted(record.kinds["episode"], key=lambda episode: episode["start"]):
         start, end = episode["start"], episode["end"]
-        streams = list(_open_at_start(record, episode))
-        commits = ([e["at"] for e in stream["events"] if e["event"] == "commit"] for stream in streams)
-        gaps = (b - a for times in commits for a, b in itertools.pairwise(times) if a < end and b > start)
-        read = {
-            entry["session"]
-            for entry in record.answered("read")
-            if start < entry["sent"] < entry["got"] < end
-        }
+        running = sum(times[0] < start < times[-1] for times in commits.values() if times)
+        pause = max((b - a for a, b in pauses if a < end and b > start), default=1)
+        read = {entry["session"] for entry in reads if start < entry["sent"] and entry["got"] < end}
         yield (
-            f"{episode['fault']}: {end - start:.0f} s, {len(streams)} streams watched, "
-            f"their longest pause {max(gaps, default=0):.1f} s, {len(read)} sessions read back"
+            f"{episode['fault']}: {end - start:.0f} s, {running} sessions in mid-text, "
+            f"no pause over {pause:.1f} s, {len(read)} read back"
         )

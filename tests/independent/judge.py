@@ -36,9 +36,8 @@ async def _references(folder: Path, seen: Record) -> list[Entry]:
     return [entry for part in parts for entry in part]
 
 
-def _leaks(folder: Path, logs: Path, seen: Record) -> list[Entry]:
-    admin_key = json.loads((folder / "cluster.json").read_text())["admin_key"]
-    secrets = {admin_key, *(user["body"]["key"] for user in seen.answered("user")), *THINGS}
+def _leaks(logs: Path, seen: Record) -> list[Entry]:
+    secrets = {*THINGS, *(user["body"]["key"] for user in seen.answered("user") + seen.kinds["admin"])}
     texts = {str(log): log.read_text(errors="replace") for log in logs.rglob("*.log")}
     if not texts:
         raise FileNotFoundError(f"no *.log under {logs}")
@@ -51,7 +50,7 @@ def with_evidence(file: Path, folder: Path, logs: Path, episodes: list[Entry]) -
     if not kept.exists() or kept.stat().st_mtime < file.stat().st_mtime:
         write_lines(kept, asyncio.run(_references(folder, seen)))
     faults = [episode | {"kind": "episode"} for episode in episodes]
-    return Record(seen.entries + faults + read_lines(kept) + _leaks(folder, logs, seen))
+    return Record(seen.entries + faults + read_lines(kept) + _leaks(logs, seen))
 
 
 def report(seen: Record) -> int:

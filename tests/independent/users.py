@@ -104,6 +104,7 @@ async def at_work(
 ) -> AsyncIterator[Users]:
     """Keep that many sessions running. Afterwards let them end, read everything back and save the record."""
     client = Recorder(urls, admin_key, random.Random(seed))
+    client.note("admin", body={"key": admin_key})
     try:
         bodies = make_requests(client.rng, sessions, tokens)
         keys = [(await client.add_user(f"Lawyer {n}"))["key"] for n in range(max(8, sessions // 4))]
