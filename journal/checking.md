@@ -37,6 +37,14 @@ The broken build that accepts stale answers passed the checker at first. The sta
 one then contradicted it and the session rested for 5 s: a pause of 5.3 s and no wrong token. I had not counted on that
 second guard. The broken build now removes both.
 
+The build without fencing was caught only by luck, and one CI run missed it. The text is deterministic, so a stale write does
+harm only if it reaches a session that is still open and has moved on. Sessions at that size last about as long as the freeze,
+and on waking the old owner's heartbeat races its write. Now a patch holds one write until the heir has made it, and holds
+the heir until the late write has arrived (0164256). The early acknowledgement was a race too, between a read and the next write,
+so it now meets an absent firm, when no next write comes. In ten runs on six overloaded cores each of the five broken builds was
+caught ten times, and the sound build refused the late write ten times. Stale answers are still caught by frequency and not
+by construction: 6 to 15 breaches a run.
+
 ## Covering every token
 
 A run of ten minutes at 400 sessions writes millions of tokens, and the reference needs 24 dense rows for each. Sampling
@@ -50,7 +58,7 @@ cheaper for the cluster.
 | --- | --- | --- |
 | A worker replays its first answer ever | An answer for another connection was counted as stale and ignored. The answer that it replaced never came, and all sessions waited for ever on a link that looked healthy. | It ends the connection (a49079d). |
 | A worker with two pieces of its tokenizer swapped | It was served, because only the card's fingerprint was compared. The text was still right. | Loading compares the file with the card (a6dfcd7). |
-| Reading the record of a gateway's cut, at 400 sessions | About 220 requests that moved to the other gateway at once took a median of 1.1 to 1.3 s to be answered, against 0.6 s for 67. | None yet. I did not profile it, so part of it may be the recording client. |
+| Reading the record of a gateway's cut, at 400 sessions | About 220 requests that moved to the other gateway at once took a median of 1.1 to 1.3 s to be answered, against 0.6 s for 67. | Look-ups share queries (698e7b9). See below. |
 
 The simulation and the fuzzing found no fault in the product, under lockstep or under run-ahead.
 
@@ -62,9 +70,38 @@ The simulation and the fuzzing found no fault in the product, under lockstep or 
 | 6 sessions, 2 firms, a busy machine | run-ahead, with the takeover back-off | 0.4 to 1.8 s, once 4.7 s | 0.6 to 1.6 s | 2.5 to 3.2 s | held |
 | 400 sessions, 24 firms | e279b3f | 2.0 to 3.1 s | 1.9 to 4.8 s | 3.1 to 4.5 s | held |
 
-The 4.7 s came at the fourth fault of a coordinator in about a minute. I suspect the back-off, and have not shown it.
+The 4.7 s came at the fourth fault of a coordinator in about a minute. [The back-off](ownership.md) could do that.
 
 Two earlier runs at full size had two servers for every firm, and shared the machine with other work at load averages of
 118 and 230. I stopped them before they gave a verdict. In the first, the two starved coordinators took sessions from each
-other 33 times, which led to the back-off. Since then only the firms that suffer faults have a second server. No separate
-machines could be had, so partitions and power loss were real only within one kernel.
+other 33 times, which led to the back-off. Since then a second server for every firm is an option.
+
+## A gateway's clients move
+
+In the record of one cut, clients gave up the gateway after 1.0 to 1.2 s, and the other answered their streams up to 1.9 s later.
+Opening a stream is three reads. On the replicated store each read is followed by a replicated write that proves it durable, and
+six run at a time, so 200 clients queue for 600 of those. I counted this from the code and did not profile it.
+
+| Option | Outcome |
+| --- | --- |
+| Remember keys and sessions in the gateway | Not built. Revoking a key would no longer be immediate. |
+| One barrier for the reads of many connections | Not built. It must be shown to have run on the very server that each read saw, which adds to the safety argument. |
+| Callers who arrive together share one query, and nobody joins one that has begun | Chosen (698e7b9). The store's guarantees are untouched. |
+
+Afterwards the other gateway answered 0.2 to 0.6 s after the clients retried, and the pause was 1.9 to 2.3 s against 4.0 s. The
+later figures are from separate machines, so the comparison is not clean.
+
+## On separate machines
+
+Six runs at 400 sessions gave [the table](../docs/chaos.md). What they taught:
+
+- **One of two servers.** On one machine the longest waits came seconds after the fault, and were as long as those with no fault: 22
+  firms had one server and stalled. With two servers for every firm the five ways cost 1.1 to 1.4 s, against 1.0 s with no fault. With the
+  next scheduler (04584fd) they cost 1.5 to 2.8 s, against 1.7 s. After one return, first tokens took 2.6 s against the usual 0.6 s, and throughput
+  halved for 2 s. I guess that a server which is still reading prompts counts towards the quorum of a round, and have not shown it.
+- **A node that never rejoined**, because [a rewind hung](failover.md). I ended the rewind by hand to go on. `chaos check` still said
+  that nodes rejoin, since it learns of that only from the episodes that it is given.
+- **My own mistake.** To make an old disk I froze a standby for the 3 s of the copy, while the other was frozen to lag. That is two
+  nodes lost, and with the two elections that followed it cost 10.8 s. With the copy made beforehand it cost 1.1 s.
+- **The first power cut** cost about 35 s after its end and the second 12.8 s. The first restart was also an upgrade to code in a new
+  folder, which compiles the kernels again.

@@ -51,6 +51,32 @@ no regard to timeline, so it confirmed commits that the node did not have.
 standby allowed to confirm, and admits each one that it sees on its own timeline (c2e5883). The random faults had probably missed it because the other standby
 nearly always had the commit as well. Counting lost commits cannot show that each was on two disks.
 
+## A rewind that never ended
+
+On separate machines, the new primary was cut off 15 s into the former one's rewind. `pg_rewind` only reads, so it never learned that
+its server had closed the connection, and the socket's first keepalive was two hours away. The node excused a rewind for any length
+of time. Clients saw 11.3 s, because an election then needs the cut-off node's vote, and the store went on with no spare until I
+ended the rewind by hand. No earlier test had struck twice so quickly.
+
+Now copies and rewinds use short keepalives, and a rewind is given up when the term changes (e06a3f8). A test covers the second.
+
+The window is wide because PostgreSQL 15 copies the whole log when it rewinds: rejoining took about 30 s with a gigabyte of it,
+where a fresh copy of this small database took 5 to 9 s. A real database is far larger than its log, so rewinding stayed.
+
+## A primary whose disk fails
+
+PostgreSQL answers queries on a disk that is full or hung, so such a primary was never replaced.
+
+| Option | Why not, or why |
+| --- | --- |
+| The primary steps down when a test commit is slow | A stall that all three disks share would cause elections, each followed by a rewind. |
+| Each node flushes a byte four times a second, and only standbys with sound disks call for the election | Chosen (a894853). It takes two, as for silence. |
+
+At 400 sessions a full disk then cost 5.4 s and a frozen file system 5.0 s, of which 3 s is the wait before a disk counts as failed.
+
+Restarting a node while another is dead still pauses the store. If the survivor is the primary, the restarted node could safely
+follow it, but etcd has no majority with which to admit a new member. That cure was not small, and I left it.
+
 ## Evidence
 
 - A model of three logs under random writes, old disks and elections finds no loss in 3,000 schedules. It does find one if restarted nodes are trusted, or if a timeline that nobody followed is ignored.

@@ -46,12 +46,22 @@ With 24 firms, 400 sessions and running ahead (78c257a, load average 13 to 16 on
 I feared that a 1 s time-out would make overloaded coordinators take each other's sessions in circles, and at first
 dismissed it: four minutes at a load average of 60, still in lockstep, showed none. That was wrong. With running ahead and
 a load average over 100, two coordinators passed 400 sessions back and forth eleven times in 31 s. Adopting them
-blocked the new owner for over a second, so it looked dead in turn. Now a coordinator that has lost sessions doubles its
-patience, up to 16 s, and relaxes after about 10 s of calm. A first takeover is as quick as before.
+blocked the new owner for over a second, so it looked dead in turn. So a coordinator that had lost sessions doubled its
+patience, up to 16 s, and relaxed after about 10 s of calm.
+
+That punished real faults too. Two coordinators frozen in turn, every 6 s, paused clients for 1 s at first, then 2.2 s, then 4 s.
+Overload has a sign of its own: the sessions are lost just after they were taken. Since ddc8e69 only a loss within eight
+rounds of a takeover raises the patience, and it raises it fourfold. The same test then gave at most 1.4 s, but for the case below, and four freezes in turn
+at 400 sessions 2.1 to 2.3 s.
+
+In that small test, which uses SQLite, two freezes of 24 still paused clients for as long as they lasted, and one log showed no takeover at
+all. The test stops a node's children too, so the likely cause is a writer stopped while it held the database's lock. It did not
+recur while I watched the locks.
 
 The links had the same fault: workers hung up on a coordinator that was blocked for 4 s, which made it send 24 snapshots.
 A blocked process's kernel still acknowledges bytes and a lost path does not, so the worker now leaves the 4 s to
 `TCP_USER_TIMEOUT` and waits 30 s for mere silence. Both cures have unit tests; I did not repeat the starved run.
+A later attempt on two cores never got as far as starting.
 
 ## A slow store
 
