@@ -52,7 +52,8 @@ async def test_drafts_change_the_speed_and_never_the_text(start_cluster: Callabl
     async with Witness(cluster) as user:
         usual = await user.write(bodies)
         await user.assert_right(usual)
-    for options in (["--draft-tokens", "1"], ["--draft-tokens", "21"], ["--drafter", "none"]):
+    drafters = ["--drafter", "none"], ["--drafter", "public"]
+    for options in (["--draft-tokens", "1"], ["--draft-tokens", "21"], *drafters):
         cluster.stop()
         cluster.options = options
         async with Witness(cluster.start()) as user:

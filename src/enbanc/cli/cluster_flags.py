@@ -6,6 +6,7 @@ from typing import Annotated
 from typer import Option
 
 from enbanc.lab.layout import Drafting
+from enbanc.models.standins import public_model
 
 Directory = Annotated[Path, Option("--dir", help="Where the cluster keeps its models, keys and data.")]
 Conditions = Annotated[str | None, Option(help="A conditions file, or a built-in name such as `reference`.")]
@@ -14,8 +15,11 @@ Models = Annotated[
     Option("--model", exists=True, file_okay=False, help="A firm's own model. Give one for each firm."),
 ]
 DraftTokens = Annotated[int | None, Option(min=0, max=64, help="The longest draft.")]
-Drafter = Annotated[str | None, Option(help="Another drafter's folder, or `none`.")]
+Drafter = Annotated[
+    str | None, Option(help="Another drafter's folder, `public` for the stand-ins' public 4-gram, or `none`.")
+]
 
 
 def drafting(tokens: int | None, drafter: str | None) -> Drafting:
+    drafter = str(public_model()) if drafter == "public" else drafter
     return Drafting(tokens, drafter if drafter is None or drafter == "none" else str(Path(drafter).resolve()))
