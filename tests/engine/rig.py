@@ -48,6 +48,7 @@ class Rig:
         self.engine = Engine(self.roster, drafter, **options)
         self.servers, self.max_entries, self.now = servers, max_entries, 0.0
         self.scorers = [Scorer(max_entries=max_entries, audits=True) for _ in range(len(weights) * servers)]
+        self.answer_s = STEP_S
         self.down, self.up = defaultdict(deque), defaultdict(deque)
         self.written, self.decided, self.halted, self.read = defaultdict(list), [], [], 0
         for link in range(len(self.scorers)):
@@ -80,7 +81,7 @@ class Rig:
 
     def deliver(self, link):
         while self.up[link]:
-            self.engine.receive(link, self.up[link].popleft(), self.now + STEP_S)
+            self.engine.receive(link, self.up[link].popleft(), self.now + self.answer_s)
 
     def run(self, seed=0, links=None, steps=20000):
         """Let servers work in a random order until every session is over, or for that many steps."""

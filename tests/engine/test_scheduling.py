@@ -18,7 +18,7 @@ from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 from enbanc.worker.reading import Reader
-from tests.engine.rig import MadeUp, Rig
+from tests.engine.rig import STEP_S, MadeUp, Rig
 
 PROMPT = [1, 7, 9]
 
@@ -39,6 +39,19 @@ def test_a_stalled_firm_catches_up_in_one_pass_over_little_more_than_the_path():
     rig.step()
     assert rig.written["s"] == rig.expected(PROMPT, request)
     assert rig.engine.counters["lists"] - heard < asked / 2
+
+
+def test_one_answer_of_a_stalled_firm_decides_all_that_was_guessed_however_small_the_trees():
+    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9))
+    rig.answer_s = 0  # so a round seems to be all load, and the bars are at their highest
+    request = Settings(seed=1, max_tokens=30)
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    rig.run(links=range(7), steps=300)
+    assert not rig.decided
+    rig.score(7)
+    rig.deliver(7)
+    rig.step()
+    assert rig.written["s"] == rig.expected(PROMPT, request)
 
 
 def test_a_wrong_guess_is_rolled_back():
@@ -144,8 +157,35 @@ def test_coordinators_that_ask_for_turns_form_two_groups():
 def test_heavy_rounds_ask_for_turns(round_s, load, turns):
     clock, source = Clock([1]), Source(0, 0, np.array([1, 1]), mirror=0, quickest=0.05)
     for serial in range(40):
-        clock.start([source], serial, serial * round_s)
+        source.serial = serial
+        clock.read([source], serial * round_s)
+        clock.start([source], serial + 1, serial * round_s)
     assert (clock.load, clock.turns) == (pytest.approx(load, abs=0.01), turns)
+
+
+def test_servers_that_return_one_after_another_do_not_make_the_rounds_seem_light():
+    rig = Rig([1] * 4, servers=3, drafter=MadeUp(9))
+    rig.answer_s = 0.03
+    for session in range(8):
+        rig.engine.open(str(session), PROMPT, 0, Settings(seed=session, max_tokens=390), 0)
+
+    def round_of_nodes():
+        before = rig.engine.counters["nodes"]
+        for link in range(12):
+            rig.score(link)
+            rig.deliver(link)
+        rig.step()
+        return rig.engine.counters["nodes"] - before
+
+    usual = max([round_of_nodes() for _ in range(30)][10:])
+    before = rig.engine.counters["nodes"]
+    for link in range(9):
+        rig.connect(link)
+        rig.engine.open(f"new {link}", PROMPT, 0, Settings(seed=link, max_tokens=390), rig.now)
+        rig.now -= STEP_S - 0.006
+        rig.step()
+    round_of_nodes()
+    assert rig.engine.counters["nodes"] - before < 4 * usual
 
 
 @pytest.mark.parametrize(("gap_follows", "passes"), [(True, [0, 300]), (False, [300, 0])])

@@ -4,6 +4,8 @@ A server is idle while its answers travel and the next batch is drafted. One who
 waits for leaves its reading to that gap, as a pass of its own, unless there is little to read.
 """
 
+import math
+
 import numpy as np
 
 from enbanc.worker.meter import Meter
@@ -12,10 +14,12 @@ from enbanc.worker.passes import Pass
 
 READ_S = 0.06
 """How long a pass usually reads for."""
-WORTH_A_PASS_S = 0.02
+WORTH_A_PASS_S = 0.03
 """Less reading than this is not worth one more pass, which may stall like any other."""
-PATIENCE = 500
-"""For each token that a session has yet to write, its prompt lets this many of later ones go first."""
+PATIENCE = 60_000
+"""A prompt lets this many tokens of later ones go first, times the root of what its session has to write.
+
+The same wait slows a short session more, but a long one should not wait without end."""
 
 
 class Reader:
@@ -29,7 +33,8 @@ class Reader:
 
     def enqueue(self, mirror: Mirror, slot: int) -> None:
         row = mirror.forest.slots[slot]
-        row["due"] = self._total + row["size"] - row["read"] + PATIENCE * (row["room"] - row["size"])
+        patience = PATIENCE * math.isqrt(row["room"] - row["size"])
+        row["due"] = self._total + row["size"] - row["read"] + patience
 
     def read(self, work: Pass, mirrors: dict[int, Mirror], meter: Meter, *, gap_follows: bool) -> set[int]:
         """Read the prompts that are due first. Returns the feeds that have any to read."""
@@ -64,4 +69,4 @@ class Reader:
     def _allowance(self, most: int, token_s: float) -> int:
         """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
         usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 2 * self.scored, min(self._backlog // 4, 3 * usual))
+        return max(usual, 2 * self.scored, min(self._backlog // 4, 2 * usual))

@@ -15,19 +15,21 @@ from enbanc.decoding.arrays import F64, Records
 
 STEEPNESS = 2.0
 """Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
-BARS = (0.005, 0.85)
-DEAREST = 0.6
+BARS = (0.005, 0.72)
+DEAREST = 0.5
 """The highest average bar. Even in overload some sessions must go faster than others."""
 FAIR_SHARE = 0.16
 """A user who holds more than this share of the sessions gets smaller trees."""
 MAX_NODES = 512
 """In one session's tree."""
+_LEAST_PRICE = 5e-4
+"""For each session. However light the load seems, a round stays a few thousand nodes."""
 STUCK_S = 1.5
 """With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
 _FIRST_TOKENS, _FIRST_NODES, _FIRST_SECONDS = 2, 8, 0.1
 _HASTE = (0.5, 2.0)
 """No tree makes a session much faster than this, so a hopeless one does not take everything."""
-RECOVERY = 9
+RECOVERY = 7
 """While prompts queue, everybody is slow for a time. Long sessions can make up for it later and short
 ones cannot, so the aim rises by this multiple of the share of sessions that are queued."""
 _QUEUED_S = 1.5
@@ -73,7 +75,7 @@ class Budget:
         self._tokens, self._ahead = self._tokens + ahead - self._ahead, ahead
         tokens = max(self._tokens, 0) + _FIRST_TOKENS
         rate = tokens / (self._session_seconds + _FIRST_SECONDS)
-        price = load * tokens / (self._nodes + _FIRST_NODES)
+        price = max(load * tokens / (self._nodes + _FIRST_NODES), len(live) * _LEAST_PRICE)
         shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
         _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
         shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2

@@ -19,8 +19,8 @@ HEAD_START = 0.5
 PATIENCE = 1.4
 """Once half of the firms have answered, the rest get until this multiple of the time that took."""
 LONGEST_S = 0.5
-TURNS = (0.72, 0.6)
-"""The loads at which to begin taking turns, and to stop."""
+TURNS_S = (0.125, 0.075)
+"""The time that a round's nodes must add for coordinators to begin taking turns, and to go on."""
 _FADING = 0.25
 
 
@@ -43,11 +43,11 @@ class Clock:
         was_running, self._running = self._running, serial is not None
         if serial is None:
             return
-        if was_running:
+        if was_running and now >= self.deadline:  # a round cut short for a snapshot says nothing
             self.period += _FADING * (now - self._sent_at - self.period)
             known = [source.quickest for source in sources if source.quickest < np.inf] or [0.0]
-            self.load = 1 - min(statistics.median(known) / max(self.period, 1e-9), 1)
-            self.turns = self.load > TURNS[self.turns]
+            added_s = max(self.period - statistics.median(known), 0)
+            self.load, self.turns = added_s / max(self.period, 1e-9), added_s > TURNS_S[self.turns]
         self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
 
     def asked_at(self, source: Source) -> float:
