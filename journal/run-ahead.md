@@ -19,7 +19,7 @@ and score the likeliest. Mirroring the tree on the workers then gives catch-up f
 
 The chances are a curve fitted by maximum likelihood to 30,720 positions. A rival with a share r of the leader's score has odds
 `r / (1 + (1 - r) * A)^3`, where `A = 1 + 3.7 * (heard / missing)^0.75`. (The fitted power was 2.7.) That one curve came within 0.008 nats of a separate fit
-for each number of firms, and the drafter fits it as "nothing heard".
+for each number of firms, and the drafter fits it as "nothing heard". [odds.md](odds.md) tells how it was later improved.
 
 | Firms heard | drafter | 1 | 2 | 4 | 8 | 12 | 16 | 20 | 23 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ for each number of firms, and the drafter fits it as "nothing heard".
 | One session alone, chains only | | 38.7 | 7,600 |
 | One session alone, trees down to 0.012 / 0.003 | | 68.4 / 73.8 | 22,000 / 61,000 |
 
-The variants without a commit were one-line changes to the constants or loops of `drafting.py`, `budget.py` and `clock.py`. Trees add little to the
+[rivals.md](rivals.md) has these designs built and measured on the real cluster. The variants without a commit here were one-line changes to the constants or loops of `drafting.py`, `budget.py` and `clock.py`. Trees add little to the
 median at the peak. Their worth is that they give the scheduler something to hand to a session that lags: a chain cannot be made much faster at any price.
 
 ## Wrong guesses
@@ -50,9 +50,9 @@ median at the peak. Their worth is that they give the scheduler something to han
 - **More help for short sessions stops paying.** Allowing them seven times the usual final wait in place of three lifted their median from 26 to 29, and the slowest 1% fell from 21.2
   to 20.4, because sessions of middle length became the slowest.
 
-## The price, and two ways in which it collapsed
+## The first price, and two ways in which it collapsed
 
-A node is worth its probability and costs `tokens per second * seconds per node`. That is 0.1 at the peak. The best bar was about twice that, and the optimum is flat: 1.6, 2.2 and 2.8 times
+[price.md](price.md) tells what replaced it. A node is worth its probability and costs `tokens per second * seconds per node`. That is 0.1 at the peak. The best bar was about twice that, and the optimum is flat: 1.6, 2.2 and 2.8 times
 gave 19.9, 21.2 and 20.8. Workers measure the seconds per node themselves, as the median slope between their passes, so no setting describes the hardware.
 
 Both failures showed as simulations in which no session finished:

@@ -48,7 +48,7 @@ injected time of a pass is about the same, and it rules with 96 firms (workers t
 
 It does not explain everything. On a second machine the workers used only 9 cores, and the median was still 21 where the simulation has 25. A trace at a fifth of the load showed rounds of about
 105 ms, as simulated, and no fault in the clocking. We suspected the fair-share rule, since with six coordinators the busiest user often holds more than 16% of one's sessions, but that user's median was 20.6 against 20.9.
-The next step is a trace of full-size rounds on separate machines.
+A trace of full-size rounds found the rest; see [rounds.md](rounds.md#where-a-round-goes).
 
 ## Two ways in which overload fed itself
 
