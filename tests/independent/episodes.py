@@ -73,19 +73,26 @@ def sessions_carry_on_through_a_survivable_fault(record: Record) -> Iterator[str
             yield f"no new session was written during {fault}"
 
 
+def _waits(record: Record) -> Iterator[list[float]]:
+    """For each session, when it was submitted and when each commit reached its first reader."""
+    times, readers = {session: [at] for session, at in record.births().items()}, {}
+    for stream in record.kinds["stream"]:
+        session = stream["session"]
+        if session in times and readers.setdefault(session, stream["reader"]) == stream["reader"]:
+            times[session] += [event["at"] for event in stream["events"] if event["event"] == "commit"]
+    yield from times.values()
+
+
 def describe(record: Record) -> Iterator[str]:
     """What each episode met. A quiet system, or one that nobody read back, would prove little."""
-    commits = defaultdict(list)
-    for stream in record.kinds["stream"]:
-        commits[stream["reader"]] += [event["at"] for event in stream["events"] if event["event"] == "commit"]
-    pauses = [(a, b) for times in commits.values() for a, b in itertools.pairwise(times) if b - a > 1]
-    reads = record.answered("read")
+    waits, reads = list(_waits(record)), record.answered("read")
+    pauses = [(a, b) for times in waits for a, b in itertools.pairwise(times) if b - a > 0.5]
     for episode in sorted(record.kinds["episode"], key=lambda episode: episode["start"]):
         start, end = episode["start"], episode["end"]
-        running = sum(times[0] < start < times[-1] for times in commits.values() if times)
-        pause = max((b - a for a, b in pauses if a < end and b > start), default=1)
+        running = sum(times[0] < start < times[-1] for times in waits)
+        pause = max((b - a for a, b in pauses if a < end and b > start), default=0.5)
         read = {entry["session"] for entry in reads if start < entry["sent"] and entry["got"] < end}
         yield (
-            f"{episode['fault']}: {end - start:.0f} s, {running} sessions in mid-text, "
+            f"{episode['fault']}: {end - start:.0f} s, {running} sessions running, "
             f"no pause over {pause:.1f} s, {len(read)} read back"
         )
