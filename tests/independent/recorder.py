@@ -53,9 +53,9 @@ class Recorder:
         self.labels = (f"job-{number}" for number in itertools.count())
         self.owners: dict[str, str] = {}
         self.following: dict[str, Entry] = {}  # the last event of each session that is being streamed
-        self.tasks: list[asyncio.Task[None]] = []
+        self.tasks: list[asyncio.Task[Any]] = []
 
-    def spawn(self, client: Coroutine[Any, Any, None]) -> None:
+    def spawn(self, client: Coroutine[Any, Any, Any]) -> None:
         self.tasks.append(asyncio.create_task(client))
 
     def note(self, kind: str, **facts: Any) -> Entry:
@@ -139,7 +139,7 @@ class Recorder:
                         after = int(event.get("id", after))
                         if after >= cancel_at:
                             cancel_at = math.inf
-                            await self.about("cancel", session, "POST", "/cancel")
+                            self.spawn(self.about("cancel", session, "POST", "/cancel"))
                         if self.rng.random() < 0.005:
                             entry["hung_up"] = True
                             break
