@@ -24,6 +24,8 @@ from enbanc.models.base import Model
 from enbanc.wire.forest import NONE, child_of, following
 from enbanc.wire.work import DROP
 
+WIDTH = 1
+"""Only a node's leading guess may be its child."""
 MAX_AHEAD = 128
 """How many tokens a session may run ahead of its last decided one."""
 
@@ -69,7 +71,7 @@ def _branch(trees: Trees, number: int) -> None:
     """Give a node every child that is likely enough."""
     node, mark = trees.nodes[number], trees.marks[number]
     plan, run = trees.plans[node["slot"]], mark["run"] + 1 if mark["missing"] == 1 else 0
-    for rank in range(GUESSES):
+    for rank in range(WIDTH):
         token, likely = mark["guesses"][rank], mark["likely"] * mark["chances"][rank]
         if likely < plan["bar"] or plan["nodes"] >= plan["quota"] or not spare_nodes(trees):
             break
@@ -102,11 +104,11 @@ def _survey(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, proving: boo
             if mark["news"] and (node["child"] != NONE or mark["likely"] >= plan["bar"]):
                 _weigh(trees, blend, sweep, entries, number, spread, proving)
             child, wanted = node["child"], 0
-            for rank in range(GUESSES):
+            for rank in range(WIDTH):
                 wanted += mark["likely"] * mark["chances"][rank] >= plan["bar"]
             while child != NONE:
                 likely, sibling = 0.0, nodes[child]["sibling"]
-                for rank in range(GUESSES):
+                for rank in range(WIDTH):
                     if mark["guesses"][rank] == nodes[child]["token"]:
                         likely = mark["likely"] * mark["chances"][rank]
                 marks[child]["likely"] = likely
