@@ -13,8 +13,8 @@ import numpy as np
 
 from enbanc.decoding.arrays import F64, Records
 
-STEEPNESS = 2.0
-"""Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
+STEEPNESS = 0.0
+"""Haste buys nothing: a session that lags has the same bar as the others."""
 BARS = (0.005, 0.85)
 DEAREST = 0.6
 """The highest average bar. Even in overload some sessions must go faster than others."""
