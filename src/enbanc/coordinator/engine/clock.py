@@ -12,13 +12,12 @@ import numpy as np
 from enbanc.coordinator.engine.answers import Source
 from enbanc.coordinator.engine.odds import breadth
 
-QUORUM = 0.55
+QUORUM = 1.0
 """The share of the weight that a batch waits for among 24 equal firms. Among more, less tells as much."""
 HEAD_START = 0.5
 """The part of the quorum at which drafting begins, so that little is left to draft at the end."""
-PATIENCE = 1.4
-"""Once half of the firms have answered, the rest get until this multiple of the time that took."""
-LONGEST_S = 0.5
+LONGEST_S = 1.5
+"""Longer than any stall."""
 TURNS = (0.72, 0.6)
 """The loads at which to begin taking turns, and to stop."""
 _FADING = 0.25
@@ -31,6 +30,9 @@ class Clock:
         self._awaited = 0
         self._running = False
         self._sent_at = self.deadline = -np.inf
+        self._half_at = np.inf
+        self._half_s = 0.0
+        """How long half of the firms have taken lately. The rest of a round does not depend on its nodes."""
         self.period = 0.0
         """How long rounds have taken lately."""
         self.load = 1.0
@@ -46,9 +48,11 @@ class Clock:
         if was_running:
             self.period += _FADING * (now - self._sent_at - self.period)
             known = [source.quickest for source in sources if source.quickest < np.inf] or [0.0]
-            self.load = 1 - min(statistics.median(known) / max(self.period, 1e-9), 1)
+            self._half_s += _FADING * (min(self._half_at, now) - self._sent_at - self._half_s)
+            self.load = max(self._half_s - statistics.median(known), 0) / max(self.period, 1e-9)
             self.turns = self.load > TURNS[self.turns]
         self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
+        self._half_at = np.inf
 
     def asked_at(self, source: Source) -> float:
         """When a server was sent what it has yet to answer: its snapshot, or this round's batch."""
@@ -68,7 +72,7 @@ class Clock:
         """Whether it is time to draft, and whether it is time to send."""
         heard = {source.firm for source in sources if source.serial >= self._awaited}
         if 2 * len(heard) >= len(self._shares):
-            self.deadline = min(self.deadline, self._sent_at + PATIENCE * (now - self._sent_at))
+            self._half_at = min(self._half_at, now)
         share = sum(self._shares[firm] for firm in heard)
         if share >= self._quorum:
             self.deadline = -np.inf
