@@ -10,7 +10,6 @@ from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
 from enbanc.wire.work import Terms, Work
 from enbanc.worker.caches import Caches
-from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
@@ -24,7 +23,6 @@ class Scorer:
         self._mirrors: dict[int, Mirror] = {}
         self._caches = Caches()
         self._reader = Reader()
-        self._gathering = Gathering()
         self._meter = Meter()
         self._running: tuple[Pass, float] | None = None
 
@@ -48,10 +46,6 @@ class Scorer:
         except ProtocolError:
             self._orphan(feed)
             raise
-        if len(mirror.handles()):
-            self._gathering.note(feed, work)
-        else:
-            self._gathering.leave(feed)
         slots = mirror.forest.slots[: len(before)]
         self._caches.close(mirror.model, slots["handle"][before & (slots["size"] == 0)])
         for opening in work.opens:
@@ -59,15 +53,14 @@ class Scorer:
             self._reader.enqueue(mirror, opening.slot)
 
     def linger(self, now: float) -> float:
-        """How much longer to wait for other coordinators before the next pass."""
+        """A pass waits for nobody."""
         self._end_pass(now)
-        return self._gathering.linger(now, self._meter.usual_s)
+        return 0.0
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
-        gap_follows = self._gathering.gap_follows()
-        work = self._plan(self._gathering.begin(), gap_follows) or self._plan(set(), False)
+        work = self._plan(set(), False)
         if work:
             self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
         return work
@@ -100,7 +93,6 @@ class Scorer:
         )
 
     def _orphan(self, feed: int) -> None:
-        self._gathering.leave(feed)
         if mirror := self._mirrors.pop(feed, None):
             self._caches.orphan(mirror)
 

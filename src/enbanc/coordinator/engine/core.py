@@ -159,26 +159,18 @@ class Engine:
             self._halt(slot, source.firm, "audit_refused" if refused else "disclosure_cap")
 
     def step(self, now: float) -> Step:
-        """Act on all that has happened: decide, admit, draft and, if the clock says so, send.
-
-        While the firms wait for the next batch, proofs wait for them in turn, for up to half a round.
-        """
-        sources = self._sources.values()
-        drafting, sending = self._clock.read(sources, now)
-        sending |= any(source.heard_at is None for source in sources)
-        if not ((self._news and now >= self._rested_at) or (self._held and sending)):
+        """Act on all that has happened: decide, admit, draft and send."""
+        if not (self._news and now >= self._rested_at):
             return Step([], [], [], self._wake_at())
         self._editor.set_time(now)
-        hurried = drafting and now < self._proved_at + self._clock.period / 2
-        decided = [] if hurried else self._decide(now)
+        decided = self._decide(now)
         self._admit()
         self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
-        if drafting or sending or now >= self._tended_at + TENDING * self._clock.period:
-            self._tend(now, hurried)
+        self._tend(now, hurried=False)
         halted, self._halted, self._debts = self._halted, [], None
-        self._news = hurried or (bool(decided or halted) and self._verdicts.following_up())
-        self._held, self._rested_at = not sending, now + REST_S
-        return Step(self._send(now) if sending else [], decided, halted, self._wake_at())
+        self._news = bool(decided or halted) and self._verdicts.following_up()
+        self._rested_at = now + REST_S
+        return Step(self._send(now), decided, halted, self._wake_at())
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although its firm owes an answer."""
@@ -229,7 +221,8 @@ class Engine:
             (not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items()
         )
         added = editor.added()
-        clock.start(self._sources.values(), editor.serial if added else None, now)
+        if added and clock.read(self._sources.values(), now)[1]:  # the clock only times batches, for the price
+            clock.start(self._sources.values(), editor.serial, now)
         self.counters["batches"] += added > 0
         self.counters["nodes"] += added
         self._budget.spend(added)
