@@ -56,7 +56,12 @@ class Arrival(NamedTuple):
 
 
 class Engine:
-    def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24) -> None:
+    def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24, side: int = 0) -> None:
+        """`side` picks which of each firm's servers works for this engine."""
+        self._side = side
+        self._twins: set[int] = set()
+        self._left: set[int] = set()
+        """Servers whose mirror is out of date, and needs a snapshot before it works again."""
         self.counters = dict.fromkeys(COUNTERS, 0)
         self._roster = roster
         self._drafter = drafter if drafter and drafter.vocabulary == roster.vocabulary else None
@@ -133,12 +138,15 @@ class Engine:
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
         caps = np.array([max_entries, max_entries if audits else 0])
         self._sources[link] = Source(firm, server, caps, mirror=secrets.randbits(63))
+        self._choose(firm)
         self._news = True
 
     def detach(self, link: int) -> None:
         """A twin's lists were set aside while this server would disclose more, so the twin starts afresh."""
         if (gone := self._sources.pop(link, None)) is None:
             return
+        self._twins.discard(link)
+        self._choose(gone.firm)
         for twin, source in self._sources.items():
             if source.firm == gone.firm and (source.caps < gone.caps).any():
                 self._sources[twin] = Source(source.firm, source.server, source.caps, secrets.randbits(63))
@@ -165,6 +173,10 @@ class Engine:
         """
         sources = self._sources.values()
         drafting, sending = self._clock.read(sources, now)
+        for link in self._left - self._twins:
+            self._left.remove(link)
+            if old := self._sources.get(link):
+                self._sources[link] = Source(old.firm, old.server, old.caps, secrets.randbits(63))
         sending |= any(source.heard_at is None for source in sources)
         if not ((self._news and now >= self._rested_at) or (self._held and sending)):
             return Step([], [], [], self._wake_at())
@@ -187,6 +199,17 @@ class Engine:
         source = self._sources[link]
         asked_at = float(self._debts[source.firm])
         return None if asked_at == np.inf or source.heard_at is None else max(asked_at, source.heard_at)
+
+    def _choose(self, firm: int) -> None:
+        """One of a firm's servers works for this engine. The others are its twins."""
+        servers = sorted((s.server, link) for link, s in self._sources.items() if s.firm == firm)
+        for index, (_, link) in enumerate(servers):
+            if index == self._side % len(servers):
+                self._twins.discard(link)
+            elif link not in self._twins:
+                self._twins.add(link)
+                self._left.add(link)
+        self._news = True
 
     def _wake_at(self) -> float | None:
         times = [self._rested_at] * self._news + [self._clock.deadline] * self._held
@@ -243,7 +266,7 @@ class Engine:
             if source.heard_at is None:
                 source.heard_at = now
                 sends.append((link, editor.snapshot(source.mirror).encode()))
-            elif payloads:
+            elif payloads and link not in self._twins:
                 sends.append((link, payloads[late]))
         return sends
 
