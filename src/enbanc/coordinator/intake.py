@@ -96,7 +96,7 @@ class Intake:
             _log.warning("the drafter has another tokenizer, so it is not used", roster=roster.id)
             drafter = None
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))
-        engine = Engine(roster, drafter, draft_tokens=self._draft_tokens)
+        engine = Engine(roster, drafter, draft_tokens=self._draft_tokens, side=sum(self._name.encode()))
         return Panel(roster, tokenizer, engine, time.monotonic())
 
 

@@ -75,6 +75,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     """Whether the sender asks to take turns with other coordinators, in place of sharing passes with all."""
     pacing: bool = False
     """Whether this server is among those whose answers the sender's rounds wait for."""
+    twin: bool = False
+    """Whether another server of the firm has these sessions, so that no pass should wait for the sender."""
+    standby: bool = False
+    """Whether to score nothing until later work says otherwise."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -30,6 +30,7 @@ class Mirror:
     def __init__(self, model: Model, name: int, serial: int) -> None:
         self.model = model
         self.forest = Forest()
+        self.standby = False
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
 
     def follow(self, work: Work) -> None:
@@ -45,6 +46,7 @@ class Mirror:
         edits = numbers.reshape(-1, 4)
         self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
+        self.standby = work.standby
         self._head = self._head._replace(serial=work.serial)
 
     @property

@@ -53,7 +53,7 @@ class Reader:
             row = forest.slots[slot]
             row["read"] += size
             work.read += size
-            if size < left:
+            if size < left or mirrors[feed].standby:
                 work.reads.append(
                     (mirrors[feed].model, int(row["handle"]), forest.trunk(slot)[: row["read"]])
                 )

@@ -48,7 +48,7 @@ class Scorer:
         except ProtocolError:
             self._orphan(feed)
             raise
-        if len(mirror.handles()):
+        if len(mirror.handles()) and not work.twin:
             self._gathering.note(feed, work)
         else:
             self._gathering.leave(feed)
@@ -77,11 +77,13 @@ class Scorer:
         mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
         reading = self._reader.read(work, mirrors, self._meter, gap_follows=gap_follows)
         for feed, mirror in mirrors.items():
+            if mirror.standby:
+                continue  # it only keeps the cache warm
             chosen = mirror.claim()
             if len(chosen) or feed in reading or not mirror.answers:
                 work.shares.append(self._share(feed, mirror, chosen))
         work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
-        return work if work.shares else None
+        return work if work.shares or work.read else None
 
     def _end_pass(self, now: float) -> None:
         if self._running:

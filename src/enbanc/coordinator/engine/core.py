@@ -13,6 +13,7 @@ from enbanc.coordinator.engine.budget import Budget
 from enbanc.coordinator.engine.clock import Clock
 from enbanc.coordinator.engine.drafting import tend
 from enbanc.coordinator.engine.events import Decided, Halted, Reason, Step
+from enbanc.coordinator.engine.hedging import Hedge
 from enbanc.coordinator.engine.trees import PLAN, Editor
 from enbanc.coordinator.engine.verdicts import Verdicts
 from enbanc.decoding.arrays import F64, I64, Records
@@ -56,7 +57,12 @@ class Arrival(NamedTuple):
 
 
 class Engine:
-    def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24) -> None:
+    def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24, side: int = 0) -> None:
+        """`side` picks which of each firm's servers works for this engine."""
+        self._side = side
+        self._twins: set[int] = set()
+        self._firsts: dict[int, int] = {}
+        self._hedges: dict[int, Hedge] = {}
         self.counters = dict.fromkeys(COUNTERS, 0)
         self._roster = roster
         self._drafter = drafter if drafter and drafter.vocabulary == roster.vocabulary else None
@@ -133,12 +139,17 @@ class Engine:
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
         caps = np.array([max_entries, max_entries if audits else 0])
         self._sources[link] = Source(firm, server, caps, mirror=secrets.randbits(63))
+        self._hedges[link] = Hedge()
+        self._choose(firm)
         self._news = True
 
     def detach(self, link: int) -> None:
         """A twin's lists were set aside while this server would disclose more, so the twin starts afresh."""
         if (gone := self._sources.pop(link, None)) is None:
             return
+        self._twins.discard(link)
+        del self._hedges[link]
+        self._choose(gone.firm)
         for twin, source in self._sources.items():
             if source.firm == gone.firm and (source.caps < gone.caps).any():
                 self._sources[twin] = Source(source.firm, source.server, source.caps, secrets.randbits(63))
@@ -178,7 +189,7 @@ class Engine:
         halted, self._halted, self._debts = self._halted, [], None
         self._news = hurried or (bool(decided or halted) and self._verdicts.following_up())
         self._held, self._rested_at = not sending, now + REST_S
-        return Step(self._send(now) if sending else [], decided, halted, self._wake_at())
+        return Step((self._send(now) if sending else []) + self._hedge(now), decided, halted, self._wake_at())
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although its firm owes an answer."""
@@ -187,6 +198,24 @@ class Engine:
         source = self._sources[link]
         asked_at = float(self._debts[source.firm])
         return None if asked_at == np.inf or source.heard_at is None else max(asked_at, source.heard_at)
+
+    def _choose(self, firm: int) -> None:
+        """One of a firm's servers works for this engine. The others are its twins."""
+        servers = sorted((s.server, link) for link, s in self._sources.items() if s.firm == firm)
+        for index, (_, link) in enumerate(servers):
+            if index == self._side % len(servers):
+                self._twins.discard(link)
+                self._firsts[firm] = link
+            else:
+                self._twins.add(link)
+        self._news = True
+
+    def _hedge(self, now: float) -> list[tuple[int, bytes]]:
+        return [
+            (link, payload)
+            for link in self._twins
+            for payload in self._hedges[link].release(self._sources[self._firsts[self._sources[link].firm]], now)
+        ]
 
     def _wake_at(self) -> float | None:
         times = [self._rested_at] * self._news + [self._clock.deadline] * self._held
@@ -239,11 +268,16 @@ class Engine:
             for pacing in (True, False)
         ]
         for late, _, link in order:
-            source = self._sources[link]
+            source, hedge = self._sources[link], self._hedges[link]
             if source.heard_at is None:
-                source.heard_at = now
+                source.heard_at, hedge.held = now, []
                 sends.append((link, editor.snapshot(source.mirror).encode()))
+            elif changes and link in self._twins:
+                hedge.held.append(changes)
+                hedge.asked += [(changes.serial, now)] * (added > 0)
             elif payloads:
+                sends += [(link, work.encode()) for work in hedge.held]
+                hedge.held = []
                 sends.append((link, payloads[late]))
         return sends
 
