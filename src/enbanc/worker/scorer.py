@@ -74,11 +74,9 @@ class Scorer:
 
     def _plan(self, left_out: set[int], gap_follows: bool) -> Pass | None:
         work = Pass()
-        mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
+        mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if not (feed in left_out or mirror.standby)}
         reading = self._reader.read(work, mirrors, self._meter, gap_follows=gap_follows)
         for feed, mirror in mirrors.items():
-            if mirror.standby:
-                continue  # it only keeps the cache warm
             chosen = mirror.claim()
             if len(chosen) or feed in reading or not mirror.answers:
                 work.shares.append(self._share(feed, mirror, chosen))
