@@ -7,7 +7,7 @@ tokens/s. Speeds are tokens/s.
 
 Workers used to quote how much one more token delayed their pass, and the bar was 2.2 times what that delay cost. With 96 firms the slowest 1% had 7 to 8.6, and we had put that down to the machine's CPUs.
 The counters said otherwise: 3.6 nodes for each token, more than at the ordinary peak, and 1.5 rounds a second. The scheduler thought that nodes were cheap. The quote left out the
-upload, which took 165 ms a round through the shared 1 Gbit/s, and the coordinator's own time. The factor 2.2 had been standing in for those at 24 firms.
+upload, which needs 165 ms a round through the shared 1 Gbit/s, and the coordinator's own time. The factor 2.2 had been standing in for those at 24 firms.
 
 ## A price with no model of the hardware
 
@@ -21,7 +21,7 @@ without knowing c: the tokens that a node yields, and the share of a round that 
 | And F from each server's answer to its snapshot, and turns (8bcd120) | 1.7 | 5.9 | 11.6 | 14.4 |
 
 Between the last commit before this work and 04584fd, which includes [the new odds](odds.md) and [rounds](rounds.md), conditions that we had not tuned on gained most: a thin link went from 11.5 to 18.3 and a heavy staller from
-10.9 to 16.8. Those earlier runs had three coordinators, which explains about 2 of each gain.
+10.9 to 16.8. Those earlier runs had three coordinators, which probably explains about 2 of each gain.
 
 ### Two ways in which it failed
 

@@ -36,7 +36,7 @@ turns meet more stalls, but did not trace it. The choice by lateness is gone; se
 
 ## Where a round goes
 
-The real median was 21 where the simulation had 25, so we logged every receive, step and pass at full size (f91fc72, one machine). A round took 122 ms:
+The real median was 21 where the simulation had 25, so we logged every receive, step and pass at full size (f91fc72, one machine). A round took 122 ms. The link's parts are worked out from its rate and delay:
 
 | Part | ms |
 | --- | --- |
@@ -62,11 +62,11 @@ The trace also showed a coordinator that stayed out of step for good: workers wa
 **Rounds a quarter faster gave only an eighth more speed.** We had expected 28. More passes meet more stalls, and a smaller quorum guesses wrong more often. In the simulation, recalibrated to this trace, the
 median stayed between 23.3 and 24.5 for every quorum from 35% to 80%, every price from half to 1.4 times ours, and with or without reading between rounds. With no stalls it was 30.5.
 
-So the bottleneck is the stalls themselves. A missing firm changes 0.8% of the guesses, and is heard about 0.45 s later. With 1.6 firms missing on average, that is 6 ms of a token's 43. Then the last commit of a 100-token
+So the bottleneck is the stalls themselves. A missing firm changes 0.8% of the guesses, and is heard about 0.45 s later. With about 1.6 firms missing on average, that comes to 6 ms of a token's 43. Then the last commit of a 100-token
 session waits up to 0.9 s of its 5. No setting that we tried lifted the simulated slowest 1% above 21.5.
 
 Reading between rounds disappointed. It takes 11 ms off a round, but its passes stall too, and from 8 ms up it raised the first token's p99 from 1.2 to 1.8 s. It now begins at 30 ms, which is rare at the peak. We kept it for heavy loads,
-where a single coordinator has nobody to take turns with. Fetching the n-gram rows ahead (f815fe0) showed no gain that we could measure.
+where a single coordinator has nobody to take turns with. Fetching the n-gram rows ahead (f815fe0) showed no gain that we could measure, and was taken out.
 
 Not built: a first, small catch-up pass over the sessions with narrow margins. We estimated 3 to 5%.
 

@@ -14,10 +14,7 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
-from llvmlite import ir
-from numba.core import cgutils
 from numba.core.caching import FunctionCache
-from numba.extending import intrinsic
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _IMPORT = re.compile(r"^from (enbanc[\w.]*) import (\w+)", re.MULTILINE)
@@ -76,18 +73,3 @@ def kernel(function: _Function) -> _Function:
 def lean_kernel(function: _Function) -> _Function:
     """A kernel that makes no arrays, and so need not count references to those that it is given."""
     return _compiled(function, _nrt=False)
-
-
-def _prefetch(_context: Any, array: Any, _index: Any) -> Any:
-    def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
-        data = context.make_array(array)(context, builder, arguments[0]).data
-        address, word = builder.bitcast(builder.gep(data, [arguments[1]]), cgutils.voidptr_t), ir.IntType(32)
-        kind = ir.FunctionType(ir.VoidType(), [address.type, word, word, word])
-        hint = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
-        builder.call(hint, [address, word(0), word(2), word(1)])
-
-    return numba.void(array, numba.int64), emit
-
-
-prefetch = intrinsic(_prefetch)
-"""In a kernel, `prefetch(array, index)` starts loading that item into the cache. Any index is safe."""

@@ -13,22 +13,20 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, Records
 from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
-from enbanc.jit import kernel, lean_kernel, prefetch
+from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.models.ngram.folder import Arrays, read_model
-from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find, home
+from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find
 
 _CACHE_ONE_IN = 10
 _CACHE_RAMP = 20  # a prefix of this many tokens gives the cache half of its full share
 _NO_CONTEXT = 0
 _LINE = 64
-_FETCHED = 64  # entries of a row; the processor fetches the rest of a long one by itself
 
 
 @kernel
-def _contexts(prefix: tuple[I32, I32], banned: I32, eos: int) -> tuple[int, int, int]:
+def _contexts(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, int, int]:
     """The keys of the last one, two and three tokens. BOS reads as the EOS between two documents."""
-    trunk, branch = prefix
     packed, length = 0, min(3, len(trunk) + len(branch))
     for back in range(length):
         token = branch[-1 - back] if back < len(branch) else trunk[len(branch) - 1 - back]
@@ -73,9 +71,9 @@ def _add_cache(out: F32, tokens: I32, each: np.float32) -> None:
             out[token] += each
 
 
-@lean_kernel
-def _fill(out: F32, arrays: Arrays, prefix: tuple[I32, I32], banned: I32, eos: int) -> None:
-    (trunk, branch), contexts = prefix, _contexts(prefix, banned, eos)
+@kernel
+def _fill(out: F32, arrays: Arrays, trunk: I32, branch: I32, banned: I32, eos: int) -> None:
+    contexts = _contexts(trunk, branch, banned, eos)
     public, own = _rows(arrays.public_slots, contexts), _rows(arrays.own_slots, contexts)
     # The first token is BOS, and is not cached.
     trunk, branch = (trunk[1:], branch) if len(trunk) else (trunk, branch[1:])
@@ -94,35 +92,16 @@ def _fill(out: F32, arrays: Arrays, prefix: tuple[I32, I32], banned: I32, eos: i
         out[control] = 0
 
 
-@lean_kernel
-def _prefix(batch: Batch, position: int) -> tuple[I32, I32]:
-    ask = batch.asks[position]
-    trunk = batch.tokens[ask["trunk"] : ask["trunk"] + ask["trunk_size"]]
-    return trunk, batch.tokens[ask["branch"] : ask["branch"] + ask["branch_size"]]
-
-
-@lean_kernel
-def _fetch(slots: Records, entries: Records, later: tuple[int, int, int], soon: tuple[int, int, int]) -> None:
-    """Start loading the slots of the contexts that come `later`, and the rows of those that come `soon`."""
-    for context in later:
-        prefetch(slots, home(slots, context))
-    for row in _rows(slots, soon):
-        for at in range(0, min(row["size"], _FETCHED), _LINE // entries.itemsize):
-            prefetch(entries, row["start"] + at)
-
-
-@lean_kernel
+@kernel
 def _score(
     arrays: Arrays, batch: Batch, banned: I32, eos: int, row: F32, scratch: Scratch, lists: Lists
 ) -> None:
-    last = len(batch.asks) - 1
     for position in range(len(batch.asks)):
-        soon = _contexts(_prefix(batch, min(position + 1, last)), banned, eos)
-        later = _contexts(_prefix(batch, min(position + 2, last)), banned, eos)
-        _fetch(arrays.public_slots, arrays.public_entries, later, soon)
-        _fetch(arrays.own_slots, arrays.own_entries, later, soon)
-        _fill(row, arrays, _prefix(batch, position), banned, eos)
-        select_row(row, batch.asks[position], banned, scratch, lists, position)
+        ask = batch.asks[position]
+        trunk = batch.tokens[ask["trunk"] : ask["trunk"] + ask["trunk_size"]]
+        branch = batch.tokens[ask["branch"] : ask["branch"] + ask["branch_size"]]
+        _fill(row, arrays, trunk, branch, banned, eos)
+        select_row(row, ask, banned, scratch, lists, position)
 
 
 class _Workspace(threading.local):
@@ -146,7 +125,7 @@ class NgramModel(Model):
     def probabilities(self, handle: int, prefix: I32) -> F32:
         row = np.empty(self.vocabulary.size, np.float32)
         trunk = np.array(prefix, np.int32)
-        _fill(row, self._arrays, (trunk, trunk[:0]), self._banned, self.vocabulary.eos)
+        _fill(row, self._arrays, trunk, trunk[:0], self._banned, self.vocabulary.eos)
         return row
 
     def score(self, batch: Batch) -> Lists:

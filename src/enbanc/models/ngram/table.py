@@ -31,16 +31,10 @@ class Table(NamedTuple):
 
 
 @kernel
-def home(slots: Records, context: int) -> int:
-    """The slot at which the search for `context` begins."""
-    mixed = np.uint64(context) * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(32)
-    return int(np.int64(mixed * np.uint64(len(slots)) >> np.uint64(32)))
-
-
-@kernel
 def find(slots: Records, context: int) -> int:
     """The slot that holds `context`, or the empty one where it would go."""
-    slot = home(slots, context)
+    mixed = np.uint64(context) * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(32)
+    slot = int(np.int64(mixed * np.uint64(len(slots)) >> np.uint64(32)))
     while slots[slot]["context"] != context and slots[slot]["context"] != 0:
         slot = slot + 1 if slot + 1 < len(slots) else 0
     return slot
