@@ -20,7 +20,7 @@ class Model(ABC):
     fingerprint: str
     vocabulary: Vocabulary
     context: int
-    read_tokens = 8192
+    read_tokens = 16384
     """The most prompt to read in one pass."""
     thread_safe = False
     """Whether several threads may call `score` at once."""

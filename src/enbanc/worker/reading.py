@@ -12,8 +12,8 @@ from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 
-READ_S = 0.06
-"""How long a pass usually reads for."""
+READ_S = 0.12
+"""How long a pass may read for. It is enough for the prompts that come during a stall."""
 WORTH_A_PASS_S = 0.03
 """Less reading than this is not worth one more pass, which may stall like any other."""
 PATIENCE = 60_000
@@ -24,8 +24,6 @@ The same wait slows a short session more, but a long one should not wait without
 
 class Reader:
     def __init__(self) -> None:
-        self._backlog = 0
-        """The tokens that the last pass left unread."""
         self.scored = 0
         """The tokens that the last pass scored."""
         self._total = 0
@@ -63,10 +61,9 @@ class Reader:
                     (mirrors[feed].model, int(row["handle"]), forest.trunk(slot)[: row["read"]])
                 )
         self._total += work.read
-        self._backlog = total - work.read
         return {feed for _, feed, *_ in waiting}
 
     def _allowance(self, most: int, token_s: float) -> int:
-        """How much a pass may read. It keeps pace with the scoring, and with the backlog."""
+        """How much a pass may read. It keeps pace with the scoring."""
         usual = min(max(int(READ_S / token_s), most // 8), most) if token_s else most
-        return max(usual, 2 * self.scored, min(self._backlog // 4, 2 * usual))
+        return max(usual, 2 * self.scored)
