@@ -15,9 +15,6 @@ from enbanc.wire.forest import SLOT
 from enbanc.wire.work import Work
 from enbanc.worker.gathering import LINGER_S, Gathering
 from enbanc.worker.meter import Meter
-from enbanc.worker.mirror import Mirror
-from enbanc.worker.passes import Pass
-from enbanc.worker.reading import Reader
 from tests.engine.rig import STEP_S, MadeUp, Rig
 
 PROMPT = [1, 7, 9]
@@ -186,21 +183,6 @@ def test_servers_that_return_one_after_another_do_not_make_the_rounds_seem_light
         rig.step()
     round_of_nodes()
     assert rig.engine.counters["nodes"] - before < 4 * usual
-
-
-@pytest.mark.parametrize(("gap_follows", "passes"), [(True, [0, 300]), (False, [300, 0])])
-def test_a_server_that_a_round_waits_for_reads_prompts_after_it(gap_follows, passes):
-    rig = Rig([1])
-    for session in range(20):
-        rig.engine.open(str(session), [1], 0, Settings(seed=1, max_tokens=50), 0)
-    rig.engine.open("long", [1] * 301, 0, Settings(seed=1, max_tokens=50), 0)
-    rig.step()
-    mirror, reader, meter = Mirror(rig.models[0], 0, 1), Reader(), Meter()
-    mirror.follow(Work.decode(rig.down[0][0]))
-    meter.token_s, meter.usual_s, works = 1e-4, 0.05, [Pass(), Pass()]
-    for work in works:
-        reader.read(work, {0: mirror}, meter, gap_follows=gap_follows)
-    assert [work.read for work in works] == passes
 
 
 def test_a_token_that_one_firm_backs_is_a_worse_guess_than_one_that_all_back():

@@ -73,8 +73,6 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     """A random name for the sender, the same on all its links."""
     turns: bool = False
     """Whether the sender asks to take turns with other coordinators, in place of sharing passes with all."""
-    pacing: bool = False
-    """Whether this server is among those whose answers the sender's rounds wait for."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

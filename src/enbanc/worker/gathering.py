@@ -20,7 +20,6 @@ _PATIENCE = 2
 class _Member:
     origin: int
     turns: bool
-    pacing: bool
     patience: int = _PATIENCE
 
 
@@ -33,7 +32,7 @@ class Gathering:
 
     def note(self, feed: int, work: Work) -> None:
         """A feed has sent work, and has sessions that will need more."""
-        self._members[feed] = _Member(work.origin, work.turns, work.pacing)
+        self._members[feed] = _Member(work.origin, work.turns)
         self._sent[feed] = None
 
     def leave(self, feed: int) -> None:
@@ -46,11 +45,6 @@ class Gathering:
             return 0.0
         self._since = now if self._since is None else self._since
         return max(self._since + max(LINGER_S, pass_s) - now, 0.0)
-
-    def gap_follows(self) -> bool:
-        """Whether a round waits for the next pass, and leaves the server idle after it."""
-        group = self._next_group()
-        return group == self._members.keys() and any(self._members[feed].pacing for feed in self._sent)
 
     def begin(self) -> set[int]:
         """Start the next group's pass. Returns the feeds whose turn it is not."""

@@ -1,21 +1,14 @@
-"""Reads prompts in parts between the scoring, so that a long one delays nobody much.
-
-A server is idle while its answers travel and the next batch is drafted. One whose answers a round
-waits for leaves its reading to that gap, as a pass of its own, unless there is little to read.
-"""
+"""Reads prompts in parts between the scoring, so that a long one delays nobody much."""
 
 import math
 
 import numpy as np
 
-from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 
 READ_S = 0.12
 """How long a pass may read for. It is enough for the prompts that come during a stall."""
-WORTH_A_PASS_S = 0.03
-"""Less reading than this is not worth one more pass, which may stall like any other."""
 PATIENCE = 60_000
 """A prompt lets this many tokens of later ones go first, times the root of what its session has to write.
 
@@ -27,28 +20,21 @@ class Reader:
         self.scored = 0
         """The tokens that the last pass scored."""
         self._total = 0
-        self._put_off = False
 
     def enqueue(self, mirror: Mirror, slot: int) -> None:
         row = mirror.forest.slots[slot]
         patience = PATIENCE * math.isqrt(row["room"] - row["size"])
         row["due"] = self._total + row["size"] - row["read"] + patience
 
-    def read(self, work: Pass, mirrors: dict[int, Mirror], meter: Meter, *, gap_follows: bool) -> set[int]:
+    def read(self, work: Pass, mirrors: dict[int, Mirror], token_s: float) -> set[int]:
         """Read the prompts that are due first. Returns the feeds that have any to read."""
         waiting = []
         for feed, mirror in mirrors.items():
             unread, due = mirror.unread(), mirror.forest.slots["due"]
             for slot in np.flatnonzero(unread).tolist():
                 waiting.append((due[slot], feed, slot, int(unread[slot])))
-        total = sum(left for *_, left in waiting)
         most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
-        allowance = self._allowance(most, meter.token_s)
-        reading_s = min(total, allowance) * meter.token_s
-        held_up = sum(len(mirror.handles()) for mirror in mirrors.values()) - len(waiting)
-        pays = reading_s >= WORTH_A_PASS_S and held_up * reading_s > 2 * meter.usual_s
-        self._put_off = gap_follows and pays and not self._put_off
-        allowance *= not self._put_off
+        allowance = self._allowance(most, token_s)
         for _, feed, slot, left in sorted(waiting):
             size, forest = min(left, allowance - work.read), mirrors[feed].forest
             if size == 0:

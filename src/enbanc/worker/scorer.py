@@ -66,16 +66,15 @@ class Scorer:
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
-        gap_follows = self._gathering.gap_follows()
-        work = self._plan(self._gathering.begin(), gap_follows) or self._plan(set(), False)
+        work = self._plan(self._gathering.begin()) or self._plan(set())
         if work:
             self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
         return work
 
-    def _plan(self, left_out: set[int], gap_follows: bool) -> Pass | None:
+    def _plan(self, left_out: set[int]) -> Pass | None:
         work = Pass()
         mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
-        reading = self._reader.read(work, mirrors, self._meter, gap_follows=gap_follows)
+        reading = self._reader.read(work, mirrors, self._meter.token_s)
         for feed, mirror in mirrors.items():
             chosen = mirror.claim()
             if len(chosen) or feed in reading or not mirror.answers:

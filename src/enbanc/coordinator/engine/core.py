@@ -234,17 +234,14 @@ class Engine:
         self.counters["nodes"] += added
         self._budget.spend(added)
         changes = editor.flush()
-        payloads = changes and [
-            replace(changes, origin=self._origin, turns=clock.turns, pacing=pacing).encode()
-            for pacing in (True, False)
-        ]
-        for late, _, link in order:
+        payload = changes and replace(changes, origin=self._origin, turns=clock.turns).encode()
+        for *_, link in order:
             source = self._sources[link]
             if source.heard_at is None:
                 source.heard_at = now
                 sends.append((link, editor.snapshot(source.mirror).encode()))
-            elif payloads:
-                sends.append((link, payloads[late]))
+            elif payload:
+                sends.append((link, payload))
         return sends
 
     def _halt(self, slot: int, firm: int, reason: Reason) -> None:
