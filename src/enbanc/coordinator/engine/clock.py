@@ -5,7 +5,8 @@ step, makes them few and full, and lets each draft start from a well-informed gu
 """
 
 import statistics
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Collection, Iterable
 
 import numpy as np
 
@@ -21,6 +22,7 @@ PATIENCE = 1.4
 LONGEST_S = 0.5
 TURNS_S = (0.125, 0.075)
 """The time that a round's nodes must add for coordinators to begin taking turns, and to go on."""
+_SPARED = 0.9
 _FADING = 0.25
 
 
@@ -38,7 +40,7 @@ class Clock:
         self.turns = False
         """Whether coordinators should form two groups, so that one is scored while the other uploads."""
 
-    def start(self, sources: Iterable[Source], serial: int | None, now: float) -> None:
+    def start(self, sources: Collection[Source], serial: int | None, now: float) -> None:
         """Wait for the answers to the work of that serial. With none, the round asks for nothing."""
         was_running, self._running = self._running, serial is not None
         if serial is None:
@@ -47,8 +49,14 @@ class Clock:
             self.period += _FADING * (now - self._sent_at - self.period)
             known = [source.quickest for source in sources if source.quickest < np.inf] or [0.0]
             added_s = max(self.period - statistics.median(known), 0)
-            self.load, self.turns = added_s / max(self.period, 1e-9), added_s > TURNS_S[self.turns]
+            self.load = added_s / max(self.period, 1e-9)
+            self.turns = added_s > TURNS_S[self.turns] or self._has_spares(sources)
         self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
+
+    def _has_spares(self, sources: Iterable[Source]) -> bool:
+        """Whether nearly every firm has a second server, so that the stalls of more passes are hidden."""
+        servers = Counter(source.firm for source in sources)
+        return sum(self._shares[firm] for firm, count in servers.items() if count > 1) > _SPARED
 
     def asked_at(self, source: Source) -> float:
         """When a server was sent what it has yet to answer: its snapshot, or this round's batch."""
