@@ -65,8 +65,9 @@ median stayed between 23.3 and 24.5 for every quorum from 35% to 80%, every pric
 So the bottleneck is the stalls themselves. A missing firm changes 0.8% of the guesses, and is heard about 0.45 s later. With about 1.6 firms missing on average, that comes to 6 ms of a token's 43. Then the last commit of a 100-token
 session waits up to 0.9 s of its 5. No setting that we tried lifted the simulated slowest 1% above 21.5.
 
-Reading between rounds disappointed. It takes 11 ms off a round, but its passes stall too, and from 8 ms up it raised the first token's p99 from 1.2 to 1.8 s. It now begins at 30 ms, which is rare at the peak. We kept it for heavy loads,
-where a single coordinator has nobody to take turns with. Fetching the n-gram rows ahead (f815fe0) showed no gain that we could measure, and was taken out.
+Reading between rounds disappointed. It takes 11 ms off a round, but its passes stall too, and from 8 ms up it raised the first token's p99 from 1.2 to 1.8 s. From 20 or 30 ms up it gained perhaps 3% in total tokens/s, and
+the p99 was 1.4 to 1.7 s in six runs, against a limit of 1.5. Without it the p99 was 1.2, so it went (56dd79d). A lone coordinator under heavy load, which has nobody to take turns with, may miss it; we did not measure that.
+Fetching the n-gram rows ahead (f815fe0) showed no gain that we could measure, and was taken out.
 
 Not built: a first, small catch-up pass over the sessions with narrow margins. We estimated 3 to 5%.
 
@@ -81,7 +82,10 @@ We removed the two groups in f815fe0, believing that reading between rounds hid 
 | **Two fixed groups** | 8bcd120 | **24,700** |
 
 Turns that arose by themselves were uneven, and each firm made different ones, so every batch waited behind a long pass somewhere. The groups now begin when a round's nodes add more than 125 ms, where passes are few anyway.
-A first rule, by the *share* of the round that they add, took turns at the peak on links with no delay.
+A first rule, by the *share* of the round that they add, would have taken turns at the peak on links with no delay.
+
+Choosing by load alone lost something that the choice by lateness had got right. With two servers a firm, stalls are hidden and turns pay at the peak too: in step the slowest 1% had 21.8 and the median 24.9, and
+taking turns 23.9 and 27.5 (one 30 s run each). So coordinators also take turns when nearly every firm has a spare (bf55720). That depends on who is connected and not on how rounds go, so it cannot feed itself.
 
 ## The second server
 
@@ -93,5 +97,8 @@ A first rule, by the *share* of the round that they add, took turns at the peak 
 | The same, paying to keep the other half warm | 1.9 + (1.2 + 1) / 2 = 3.0 | not run |
 | The same, with a cold cache | 200 sessions of about 830 tokens: 1.7 s for each hedge | longer than any stall |
 
-A hedge is only useful with a warm cache, and keeping it warm costs as much as asking both, which has no hedging delay and needs no failover at all. So we built only that at first, and [rivals.md](rivals.md) has the others, measured. It doubles the uploads, and
+A hedge is only useful with a warm cache, and keeping it warm costs as much as asking both, which has no hedging delay and needs no failover at all. So we shipped only that. It doubles the uploads, and
 it doubles the stand-ins' real CPU, which matters when all 48 servers share one machine.
+
+Built and measured later, the warm hedge beat asking both in step by 2.7 tokens/s ([rivals.md](rivals.md)), so that reasoning was wrong about speed. We still ask both. Taking turns has since won back about 2 of the 2.7, the
+hedge's first tokens are slower (p99 1.0 to 1.2 s against 0.7 to 0.9), and losing a server needs no step of its own. The two were not timed against each other after that change.
