@@ -20,10 +20,16 @@ so every session is compared and none is sampled.
 
 **A third node is frozen before a disk is lost.** Otherwise all three have every commit, and any winner of the election is right.
 
-## What happened
+## On one machine
 
-No finished run showed a breach. The first with the replicated store had 3 firms, 40 lanes and all 28 faults: 836 sessions and
-186,416 tokens. The later ones are in [the guarantees](../docs/guarantees.md#results).
+No finished run showed a breach. These had the replicated store, three coordinators and two gateways, on a busy 32-core machine.
+
+| Commit | Firms, servers each | Sessions at once | Faults, of 28 | Sessions | Tokens |
+| --- | --- | --- | --- | --- | --- |
+| Not noted | 3, 1 | 40 | 28 | 836 | 186,416 |
+| `beb979b` | 24, 1 | 400 | 16 | 1,791 | 671,970 |
+| `e279b3f` | 3, 2 | 40 | 12 | 639 | 119,016 |
+| `425fe9c` | 24, 1 | 400 | 3 | 788 | 298,453 |
 
 The first run at full size (`59bb5fe`) never reached its faults. It had 18 cores of a machine whose load average passed 150. Clients
 got 901 tokens in about 240 s and no session ended. Coordinators took sessions from each other 44 times and lost over 300 links, and workers
@@ -40,3 +46,32 @@ Following the manual by hand found what the recorder could not:
 
 A node that came back with a disk from an earlier timeline tried to follow the primary for 20 s before it copied the database.
 Commits went on meanwhile, on the other two.
+
+## On separate machines
+
+The first check drove its own faults, so it could wait for each recovery and read back at the right moment. On separate machines
+something else injects them, and the clients know nothing. So they now keep reading any session that has stalled for 2 s, and the
+faults reach the judge afterwards, as a file. The judge prints how many sessions were read back in each, since a fault that nobody
+looked at proves nothing.
+
+Reading the old rules against the manual again showed these gaps, now closed:
+
+- Nothing required a session to resume while a coordinator was still away. Resuming after the repair would have passed.
+- Provenance could have named a dead server, if its firm was right.
+- The `paused` event was awaited by one fault, and was no rule over the record.
+- `max_tokens` and stop strings were only compared with the reference, which could share a mistake.
+- Only the admin's key was tried on other people's sessions.
+- The firm was frozen before the store was hit, so the newest commits had time to settle. The schedule for separate machines hits the store first.
+
+One fault of each kind for each role would not fit in a quarter of an hour, because a store node can need 30 s to rejoin. So most faults hit
+several roles at once. That is harsher for safety, and makes the pauses a poor guide to single faults. Two of the cuts leave an island
+with a store node, a coordinator, a gateway and one server of every firm: all that it takes to write, except a second disk.
+
+[The guarantees](../docs/guarantees.md#result) list the machines and the faults. Each run had 24 firms, 400 clients and the same 23 faults.
+
+| Commit | Seed | Sessions | Tokens | Rules held, of 15 | Forgeries caught |
+| --- | --- | --- | --- | --- | --- |
+| `42f7a1e` | 1 | 8,581 | 3,308,308 | 14 | 15 |
+
+The first run reported six streams that had not resumed. Each was the client's fault: it had sent a cancellation to the frozen or
+cut-off gateway, and was waiting for that instead of reading. `593f4bf` lets it do both. The rule did not change.
