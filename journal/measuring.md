@@ -35,3 +35,38 @@ are cut off at an age of 40 s and count with their speed so far, their last sile
 
 Short windows mislead. With a 20 s window and a 1 s limit, K = 64 showed a slowest 1% of 2.8 beside a median of 5.5,
 because sessions a second old were judged on their wait for the first token.
+
+## On separate machines
+
+One machine ran the emulator, the load and every node, so we could not tell its limits from the design's. We repeated the cases
+on about 30 virtual machines, with the delays and caps in the network. The method is in `docs/performance.md`.
+
+**Check the network first.** Our first cap was set between the two groups of machines, 100 Mbit/s from each. Uploads measured 99.9, but
+three firms downloading from one coordinator got 36, 62 and 9: it also capped each coordinator's total. We moved it to the firms' machines.
+The tunnels add about 2 ms to a round trip, so each delay is set 2 ms short.
+
+Every full-length run, as the slowest 1% and the median, with the number of coordinators in brackets:
+
+| Case | `0164256` | `04584fd` | `bf9480f` | `bf55720` |
+| --- | --- | --- | --- | --- |
+| `peak` | 15.4, 17.5 (4); over 30 minutes 16.1, 20.8 | 20.6, 24.3 (8); 19.0, 22.5 (3) | 20.5, 24.3 (6); 19.3, 22.7 (3) | 19.8, 23.6 (6) |
+| Two servers | | 25.6, 28.6 (8) | 24.8, 27.4 (6) | 26.6, 31.0 (6) |
+| Two servers, first token p99 | | 0.96 s | 0.85 s | 1.05 s |
+| `all-hands` (8) | | 5.1, 7.1 | 6.3, 7.8 | 6.3, 7.9 |
+| `old-accelerator` (8) | | 6.4, 9.5 | 7.5, 9.9 | |
+| `96-firms` (8) | | 18.8, 21.3 | | |
+| One of three killed | | void | 19.0, 22.4 | |
+
+The `0164256` runs had 21 machines for the firms. The void run was our script's fault: it killed a process on every machine, and
+showed a 49 s pause that we at first took for the product's.
+
+- **One machine was the limit for 96 firms.** Their workers used 33 cores here, more than that machine has.
+- **A 90 s window can show just one of two states.** The first run's median was 17.5 throughout, and we would have blamed the network.
+  The 30-minute run then sat at either 18.1 or 22.4 for minutes on end ([rounds](rounds.md)). It has not been repeated with the present scheduler.
+- **Under overload the slowest 1% measures the start.** In `all-hands` at `04584fd` they were short sessions submitted in the first 10 s,
+  behind 3,000 prompts. Sessions submitted after the warm-up had 6.4 where all had 5.1, and in `old-accelerator` 8.5 against 6.4.
+- **Summed resident memory misleads for PostgreSQL.** The primary's processes summed to 2.1 GB at the start and 8.6 GB after 30 minutes,
+  because each counts the shared buffers that it has touched. Counting each page once, it went from 375 to 643 MB.
+- **The coordinators' 5% after minute 5 looks like high-water marks.** It came in steps of up to 8 MB, once on all four within seconds, and one
+  coordinator grew by under 1 MB in its last 19 minutes. They keep freed memory on purpose, and we found nothing that is kept for an ended
+  session. We did not profile the heap.
