@@ -72,6 +72,27 @@ with a store node, a coordinator, a gateway and one server of every firm: all th
 | Commit | Seed | Sessions | Tokens | Rules held, of 15 | Forgeries caught |
 | --- | --- | --- | --- | --- | --- |
 | `42f7a1e` | 1 | 8,581 | 3,308,308 | 14 | 15 |
+| `bf55720` | 2 | 10,354 | 4,072,194 | 15 | 15 |
 
 The first run reported six streams that had not resumed. Each was the client's fault: it had sent a cancellation to the frozen or
 cut-off gateway, and was waiting for that instead of reading. `593f4bf` lets it do both. The rule did not change.
+A run on `bf9480f` was stopped after nine minutes, with no verdict, because the code had changed. A whole run takes 16 minutes.
+
+These were the longest waits of any client on `bf55720`, first tokens included, from one trial each:
+
+| Fault | Seconds |
+| --- | --- |
+| None, over 4 s | 1.0 |
+| A coordinator killed; frozen | 1.4; 2.3 |
+| A standby and a coordinator cut off, twice | 1.8 and 2.3 |
+| The primary, a gateway and 12 servers killed | 3.8 |
+| The primary, a coordinator and 12 servers cut off one way, three times | 4.4 to 6.9 |
+| A gateway frozen or cut off for 12 s, with other machines, five times | 9.2 to 14.1 |
+| A gateway loses power, with other machines | 45.6 |
+
+The last two rows mostly measure these clients, which give a silent stream 8 s and any other request 45 s. In the first run, where I traced them,
+the longest such waits were all spent on the silent gateway. `enbanc.client` has the same 45 s by default.
+
+When the primary and a coordinator go together, the takeover waits for the failover: 7.7 s in the first run. Three times over both runs, a cut
+came while the former primary was still rejoining, and the store stopped until the repair, as its manual says. A node that returned with an old
+disk took about 20 s to become a standby in the second run's power cut, against about 5 s with an empty one.
