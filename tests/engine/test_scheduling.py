@@ -51,6 +51,15 @@ def test_one_answer_of_a_stalled_firm_decides_all_that_was_guessed_however_small
     assert rig.written["s"] == rig.expected(PROMPT, request)
 
 
+def test_a_session_that_finds_the_coordinator_idle_is_drafted_for_at_once():
+    rig = Rig(drafter=MadeUp(9))
+    rig.step()
+    rig.now += 60
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=40), rig.now)
+    rig.step()
+    assert rig.engine.counters["drafter_positions"] > 0
+
+
 def test_a_wrong_guess_is_rolled_back():
     models = [*agreeing_firms(7), MadeUp(7, spread=6)]
     rig, request = Rig([1] * 7 + [2], models=models, drafter=MadeUp(9)), Settings(seed=1, max_tokens=40)

@@ -171,8 +171,8 @@ class Engine:
         self._editor.set_time(now)
         hurried = drafting and now < self._proved_at + self._clock.period / 2
         decided = [] if hurried else self._decide(now)
-        self._admit()
         self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
+        self._admit()
         if drafting or sending or now >= self._tended_at + TENDING * self._clock.period:
             self._tend(now, hurried)
         halted, self._halted, self._debts = self._halted, [], None
