@@ -93,6 +93,10 @@ These were the longest waits of any client on `bf55720`, first tokens included, 
 The last two rows mostly measure these clients, which give a silent stream 8 s and any other request 45 s. In the first run, where I traced them,
 the longest such waits were all spent on the silent gateway. `enbanc.client` has the same 45 s by default.
 
-When the primary and a coordinator go together, the takeover waits for the failover: 7.7 s in the first run. Three times over both runs, a cut
-came while the former primary was still rejoining, and the store stopped until the repair, as its manual says. A node that returned with an old
-disk took about 20 s to become a standby in the second run's power cut, against about 5 s with an empty one.
+The loss of one of two servers was timed apart, with `enbanc chaos watch` and two trials of each way. On `bf9480f` the longest waits were 1.7 s
+(killed), 1.8 (frozen), 1.8 (cut), 1.4 (cut inwards) and 1.9 (cut outwards), all for first tokens, and six trials of ten missed the goal of 1.5 s.
+[The chaos page](../docs/chaos.md#pauses) has those of `bf55720`.
+
+When the primary and a coordinator go together, the takeover waits for the failover: 7.7 s in the first run. Three times over the runs on `42f7a1e` and `bf55720`, a cut
+came while the former primary was still rejoining, and the store stopped until the repair, as its manual says. A node that returned from a power
+cut with an old disk took about 20 s to become a standby on `bf55720`, against about 5 s with an empty one.
