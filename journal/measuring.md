@@ -49,7 +49,7 @@ Every full-length run, as the slowest 1% and the median, with the number of coor
 
 | Case | `0164256` | `04584fd` | `bf9480f` | `bf55720` |
 | --- | --- | --- | --- | --- |
-| `peak` | 15.4, 17.5 (4); over 30 minutes 16.1, 20.8 | 20.6, 24.3 (8); 19.0, 22.5 (3) | 20.5, 24.3 (6); 19.3, 22.7 (3) | 19.8, 23.6 (6) |
+| `peak` | 15.4, 17.5 (4); over 30 minutes 16.1, 20.8 | 20.6, 24.3 (8); 19.0, 22.5 (3) | 20.5, 24.3 (6); 19.3, 22.7 (3) | 19.8, 23.6 (6); 20.1, 23.8 (6) |
 | Two servers | | 25.6, 28.6 (8) | 24.8, 27.4 (6) | 26.6, 31.0 (6) |
 | Two servers, first token p99 | | 0.96 s | 0.85 s | 1.05 s |
 | `all-hands` (8) | | 5.1, 7.1 | 6.3, 7.8 | 6.3, 7.9 |
@@ -70,3 +70,5 @@ showed a 49 s pause that we at first took for the product's.
 - **The coordinators' 5% after minute 5 looks like high-water marks.** It came in steps of up to 8 MB, once on all four within seconds, and one
   coordinator grew by under 1 MB in its last 19 minutes. They keep freed memory on purpose, and we found nothing that is kept for an ended
   session. We did not profile the heap.
+- **`long-outputs` confounds length with time**, since all its sessions start within 10 s. We guessed that the step near token 3,300 was the
+  next sessions' prompts being read, but it began before any session had ended. Staggered starts would settle it.
