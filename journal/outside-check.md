@@ -73,10 +73,15 @@ with a store node, a coordinator, a gateway and one server of every firm: all th
 | --- | --- | --- | --- | --- | --- |
 | `42f7a1e` | 1 | 8,581 | 3,308,308 | 14 | 15 |
 | `bf55720` | 2 | 10,354 | 4,072,194 | 15 | 15 |
+| `0f9ca85` | 3 | 9,876 | 4,198,032 | 15 | 15 |
 
 The first run reported six streams that had not resumed. Each was the client's fault: it had sent a cancellation to the frozen or
 cut-off gateway, and was waiting for that instead of reading. `593f4bf` lets it do both. The rule did not change.
-A run on `bf9480f` was stopped after nine minutes, with no verdict, because the code had changed. A whole run takes 16 minutes.
+A run on `bf9480f` was stopped after nine minutes, with no verdict, because the code had changed. A whole run takes 16 to 18 minutes.
+
+One fault on `0f9ca85` proved little. After the primary came back with an old disk, the election ended just as the frozen firm was released, so
+only one session was read back in time. On `bf55720` all 387 were. A fixed schedule also meets a different primary each time: sessions were
+required to carry on during 12 faults on `bf55720`, and during 9 on `0f9ca85`.
 
 These were the longest waits of any client on `bf55720`, first tokens included, from one trial each:
 
