@@ -4,11 +4,15 @@ import numpy as np
 import pytest
 
 from enbanc.decoding.arrays import ASK, Batch
+from enbanc.decoding.codes import UNIT, entry_mass, fixed
+from enbanc.decoding.noise import boost
+from enbanc.decoding.select import position_key, select_rows
 from enbanc.models.base import Model
 from enbanc.models.card import CARD, ModelError
 from enbanc.models.firms import load_model
 from enbanc.models.ngram.estimate import kneser_ney, witten_bell
 from enbanc.models.ngram.folder import write_model
+from enbanc.models.ngram.luck import lucky_at, new_luck, unlucky_score
 from enbanc.models.ngram.table import hashed
 from enbanc.models.standins import standin_tokenizer
 
@@ -74,6 +78,35 @@ def test_a_batch_scores_as_each_whole_prefix_does_wherever_trunks_end(folder):
     batched, plain = model.score(Batch(text, asks)), Model.score(model, Batch(text, asks))
     for ours, theirs in zip(batched, plain, strict=True):
         np.testing.assert_array_equal(ours, theirs)
+
+
+@pytest.mark.parametrize("temperature", [0, 0.3, 0.8, 1, 1.4, 2])
+@pytest.mark.parametrize(("k", "reach"), [(1, 0), (6, 0), (32, 15), (64, 0), (128, 0)])
+def test_a_list_found_among_few_tokens_is_the_whole_rows_list(folder, temperature, k, reach):
+    model, text, rng = load_model(folder), tokens(OWN + " zebra 🙂 " + PUBLIC), np.random.default_rng(k)
+    asks = np.zeros(400, ASK)
+    asks["trunk_size"], asks["key"] = rng.integers(1, len(text), len(asks)), rng.integers(0, 9, len(asks))
+    asks["k"], asks["reach"], asks["heat"], asks["top_p"] = k, reach, fixed(temperature), UNIT
+    few, whole = model.score(Batch(text, asks)), Model.score(model, Batch(text, asks))
+    np.testing.assert_array_equal(few.ends, whole.ends)
+    np.testing.assert_array_equal(few.entries[: few.ends[-1]], whole.entries[: whole.ends[-1]])
+    np.testing.assert_array_equal(few.cutoffs, whole.cutoffs)
+
+
+@pytest.mark.parametrize("temperature", [0, 0.8, 1, 2])
+def test_no_unlucky_token_scores_above_the_bound(temperature):
+    unigram = np.random.default_rng(0).permutation(1 / np.arange(1, 32769))
+    unigram, heat = (unigram / unigram.sum()).astype(np.float32), fixed(temperature)
+    luck, asks = new_luck(unigram), np.zeros(1, ASK)
+    asks["k"], asks["heat"], asks["top_p"] = 200, heat, UNIT
+    for seed in range(50):
+        asks["key"] = seed
+        key = position_key(asks[0])
+        lucky = lucky_at(luck, key)
+        best = select_rows([unigram], asks, np.zeros(0, np.int32), len(unigram)).entries.tolist()
+        unlucky = [entry for entry in best if entry >> 16 not in lucky["tokens"][: lucky["count"]]]
+        score = max(entry_mass(entry) * boost(key, entry >> 16, heat) for entry in unlucky)
+        assert score < unlucky_score(luck, np.float32(1), heat)
 
 
 def test_fingerprints_tell_models_apart(folder):

@@ -1,4 +1,4 @@
-"""From one dense row of probabilities to the short list that a firm uploads.
+"""From one row of probabilities to the short list that a firm uploads.
 
 One vectorised sweep bounds the logarithm of every token's score from the bits of its probability
 and of its draw. Only the few tokens whose bound could reach the list are scored exactly, so the
@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records
-from enbanc.decoding.codes import UNIT, code_of, mass_of
+from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
 from enbanc.decoding.noise import STRIDE, boost, mix, scramble
 from enbanc.decoding.nucleus import checked, restrict
 from enbanc.jit import kernel, lean_kernel
@@ -36,6 +36,7 @@ class Scratch(NamedTuple):
     found: I64
     scores: F64
     spare: F64
+    every_token: I32
 
 
 def _aligned(size: int) -> I32:
@@ -53,6 +54,7 @@ def new_scratch(size: int) -> Scratch:
         found=np.empty(size + 1, np.int64),
         scores=np.empty(size),
         spare=np.empty(max(size, _FINE)),
+        every_token=np.arange(size, dtype=np.int32),
     )
 
 
@@ -92,9 +94,9 @@ def nth_largest(values: F64, count: int, n: int) -> float:
 
 
 @kernel
-def _bound(bits: int, key: int, spread: np.uint32, heat: int) -> np.int32:
+def _bound(bits: int, key: int, token: int, heat: int) -> np.int32:
     """A bound on a token's score, using E >= u, on the scale of `_as_bound`."""
-    log_uniform = np.float32(scramble(key, spread)).view(np.int32) >> 17
+    log_uniform = np.float32(scramble(key, key + token * STRIDE)).view(np.int32) >> 17
     return np.int32((bits >> 1) - np.int32(log_uniform * np.int32(heat)))
 
 
@@ -109,18 +111,13 @@ def _fold(wide: I32, narrow: I32, width: int) -> None:
 
 
 @lean_kernel
-def _sweep(row: F32, key: int, heat: int, fine: I32, coarse: I32) -> None:
-    for column in range(_FINE):
+def _sweep(row: F32, tokens: I32, key: int, heat: int, fine: I32, coarse: I32) -> None:
+    for column in range(len(fine)):
         fine[column] = _NOTHING
     for first in range(0, len(row), _FINE):
-        bits, spread = row[first : first + _FINE].view(np.int32), np.uint32(key + first * STRIDE)
-        if heat:
-            for column in range(len(bits)):
-                fine[column] = max(fine[column], _bound(bits[column], key, spread, heat))
-                spread = np.uint32(spread + np.uint32(STRIDE))
-        else:
-            for column in range(len(bits)):
-                fine[column] = max(fine[column], np.int32(bits[column] >> 1))
+        bits, line = row[first : first + _FINE].view(np.int32), tokens[first:]
+        for column in range(len(bits)):
+            fine[column] = max(fine[column], _bound(bits[column], key, line[column], heat))
     _fold(fine, coarse, _COARSE)
 
 
@@ -144,41 +141,42 @@ def _likely_floor(peaks: I32, wanted: int, reach: int, folded: I32, spare: F64) 
     for column in range(width):
         spare[column] = folded[column]
         best, second = max(best, folded[column]), max(second, min(best, folded[column]))
-    floor = (best + second) // 2 - int(np.log2(reach * _NEAR_MISS * _LOOSE) * _OCTAVE) if reach else _NOTHING
-    above = 0
+    floor, above = _NOTHING, 0
+    if reach:
+        floor = min((best + second) // 2 - int(np.log2(reach * _NEAR_MISS * _LOOSE) * _OCTAVE), second)
     for column in range(width):
         above += folded[column] >= floor
     return (floor if above < wanted else int(nth_largest(spare, width, wanted))) - 3 * _SLACK
 
 
 @lean_kernel
-def _gather(row: F32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
+def _gather(row: F32, tokens: I32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
     """Score every token of some mass whose bound reaches `floor`, in order of token."""
-    fine, coarse, columns, open_columns, found, scores, _ = scratch
+    fine, coarse, columns, open_columns, found, scores = scratch[:6]
     bits, floor = row.view(np.int32), max(floor, _NOTHING + 1)
     opened = narrowed = count = 0
     for column in range(_COARSE):
-        open_columns[opened] = column
+        open_columns[np.uint32(opened)] = column
         opened += int(coarse[column] >= floor)
-    for first in range(0, _FINE, _COARSE):
+    for first in range(0, min(len(row), _FINE), _COARSE):
         for at in range(opened):
-            columns[narrowed] = first + open_columns[at]
+            columns[np.uint32(narrowed)] = first + open_columns[at]
             narrowed += int(fine[np.uint32(first + open_columns[at])] >= floor)
     for first in range(0, len(row), _FINE):
         for at in range(narrowed):
-            token = first + columns[at]
-            if token < len(row):
-                found[count] = token
-                bound = _bound(bits[np.uint32(token)], key, np.uint32(key + token * STRIDE), heat)
-                count += int(bound >= floor)
+            place = first + columns[at]
+            if place < len(row):
+                found[count] = place
+                count += int(_bound(bits[np.uint32(place)], key, tokens[place], heat) >= floor)
     kept = 0
     for at in range(count):
-        token = found[at]
-        code = code_of(row[token])
-        if code:
-            found[kept] = token << 16 | code
-            scores[kept] = mass_of(code) * (boost(key, token, heat) if heat else 1.0)
-            kept += 1
+        entry, place = tokens[found[at]] << 16 | code_of(row[found[at]]), kept
+        if entry_mass(entry):
+            while place and found[place - 1] > entry:
+                found[place], place = found[place - 1], place - 1
+            found[place], kept = entry, kept + 1
+    for at in range(kept):
+        scores[at] = entry_mass(found[at]) * boost(key, entry_token(found[at]), heat)
     return kept
 
 
@@ -192,29 +190,37 @@ def _nth_score(scratch: Scratch, count: int, n: int) -> float:
 
 
 @lean_kernel
-def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, float]:
-    """Among the tokens gathered: the least score within reach, and the score that ranks after `k`."""
+def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, float, float]:
+    """The least score within reach, the score that ranks after `k`, and the least that could matter."""
     best = second = 0.0
     for score in scratch.scores[:count]:
         best, second = max(best, score), max(second, min(best, score))
-    return np.sqrt(best * second) / reach if reach else 0.0, _nth_score(scratch, count, k + 1)
+    least, runner_up = np.sqrt(best * second) / reach if reach else 0.0, _nth_score(scratch, count, k + 1)
+    return least, runner_up, min(max(least / _NEAR_MISS, runner_up), second)
 
 
 @lean_kernel
-def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lists, index: int) -> None:
-    """Write list number `index`, after those before it. This may overwrite `row`."""
-    restrict(row, banned, ask["top_p"])
-    k, heat, reach = ask["k"], ask["heat"], ask["reach"]
-    key = mix(ask["key"], ask["trunk_size"] + ask["branch_size"])
-    _sweep(row, key, heat, scratch.fine, scratch.coarse)
-    peaks = scratch.coarse if 2 * k < _COARSE else scratch.fine
+def position_key(ask: np.void) -> int:
+    return mix(ask["key"], ask["trunk_size"] + ask["branch_size"])
+
+
+@lean_kernel
+def select_among(row: F32, tokens: I32, ask: np.void, scratch: Scratch, lists: Lists, index: int) -> float:
+    """Write list number `index`, after those before it, from the probabilities of some `tokens`.
+
+    Returns the score below which a token that the row leaves out would have made no difference.
+    """
+    k, heat, reach, key = ask["k"], ask["heat"], ask["reach"], position_key(ask)
+    fine = scratch.fine[: (len(row) // _COARSE + 1) * _COARSE]
+    _sweep(row, tokens, key, heat, fine, scratch.coarse)
+    peaks = scratch.coarse if 2 * k < _COARSE or len(fine) < _FINE else fine
     floor = _likely_floor(peaks, k + 1, reach, scratch.columns, scratch.spare)
-    count = _gather(row, key, heat, floor, scratch)
-    least, runner_up = _limits(scratch, count, k, reach)
-    safe_floor = _as_bound(max(least / _NEAR_MISS, runner_up), heat)
+    count = _gather(row, tokens, key, heat, floor, scratch)
+    least, runner_up, needed = _limits(scratch, count, k, reach)
+    safe_floor = _as_bound(needed, heat)
     if safe_floor < floor:
-        count = _gather(row, key, heat, safe_floor, scratch)
-        least, runner_up = _limits(scratch, count, k, reach)
+        count = _gather(row, tokens, key, heat, safe_floor, scratch)
+        least, runner_up, needed = _limits(scratch, count, k, reach)
 
     found, scores, ties = scratch.found, scratch.scores, k
     for at in range(count):
@@ -230,6 +236,14 @@ def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lis
             cutoff = max(cutoff, score)
     lists.ends[index + 1] = end
     lists.cutoffs[index] = cutoff
+    return needed
+
+
+@lean_kernel
+def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lists, index: int) -> None:
+    """Write list number `index` from a whole row, which this may overwrite."""
+    restrict(row, banned, ask["top_p"])
+    select_among(row, scratch.every_token, ask, scratch, lists, index)
 
 
 def select_rows(rows: Iterable[F32], asks: Records, banned: I32, size: int) -> Lists:

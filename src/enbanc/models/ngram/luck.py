@@ -1,0 +1,86 @@
+"""Which tokens a position's noise favours enough to matter on their unigram probability alone.
+
+A token is *lucky* if its uniform draw is at most `ODDS` times its unigram. So about that many are,
+and one bound covers the scores of all the others. Luck depends on nothing but the position's key,
+so every node at that position shares it, in this pass and in later ones.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import F32, I32, U16, Records
+from enbanc.decoding.codes import UNIT, WHOLE
+from enbanc.decoding.noise import STRIDE, scramble
+from enbanc.jit import lean_kernel
+from enbanc.models.ngram.table import MAX_VOCABULARY
+
+ODDS = 64
+_LUCKY = np.dtype([("key", np.int64), ("count", np.int16), ("tokens", np.uint16, 123)])  # 256 bytes
+_REMEMBERED = 1 << 14
+_COLUMNS = MAX_VOCABULARY // 32
+"""The vocabulary is seen as a table, with a word for each column and a bit for each line."""
+_ROUNDING = 1.01  # far more than codes and the noise's tables can add to a score
+
+
+class Luck(NamedTuple):
+    """One thread's working memory, and the positions that it has met lately."""
+
+    limits: I32
+    """The largest draw at which each token is lucky."""
+    rarest: float
+    positions: Records
+    hits: I32
+    columns: I32
+
+
+def new_luck(unigram: F32) -> Luck:
+    limits = np.minimum(unigram.astype(np.float64) * ODDS * 2**31, 2**31 - 1).astype(np.int32)
+    hits, columns = np.empty((2, _COLUMNS), np.int32)
+    rarest = float(unigram[unigram > 0].min(initial=1))
+    return Luck(limits, rarest, np.zeros(_REMEMBERED, _LUCKY), hits, columns)
+
+
+@lean_kernel
+def _sweep(luck: Luck, key: int, tokens: U16) -> int:
+    limits, hits, columns = luck.limits, luck.hits, luck.columns
+    for column in range(_COLUMNS):
+        hits[column] = 0
+    for first in range(0, len(limits), _COLUMNS):
+        line, bit = limits[first : first + _COLUMNS], np.int32(1 << first // _COLUMNS)
+        spread = np.uint32(key + first * STRIDE)
+        for column in range(len(line)):
+            hits[column] |= bit if scramble(key, spread) <= line[column] else np.int32(0)
+            spread = np.uint32(spread + np.uint32(STRIDE))
+    opened = count = 0
+    for column in range(_COLUMNS):
+        columns[np.uint32(opened)] = column
+        opened += hits[column] != 0
+    for column in columns[:opened]:
+        lines = np.int64(np.uint32(hits[column]))
+        while lines:
+            if count == len(tokens):
+                return 0
+            last = (np.float64(lines).view(np.int64) >> 52) - 1023
+            tokens[count], count, lines = last * _COLUMNS + column, count + 1, lines - (1 << last)
+    return count
+
+
+@lean_kernel
+def lucky_at(luck: Luck, key: int) -> np.void:
+    """The `count` lucky `tokens` of a position. The count is 0 if they do not fit."""
+    lucky: np.void = luck.positions[key & _REMEMBERED - 1]
+    if lucky["key"] != key or lucky["count"] == 0:
+        lucky["key"], lucky["count"] = key, _sweep(luck, key, lucky["tokens"])
+    return lucky
+
+
+@lean_kernel
+def unlucky_score(luck: Luck, base: np.float32, heat: int) -> float:
+    """A bound on the score of an unlucky token whose probability is `base` times its unigram.
+
+    Its noise exceeds `ODDS * unigram`, which is below 1. Up to a temperature of 1 the commonest such
+    token does best, and above it the rarest.
+    """
+    best = 1.0 if heat <= UNIT else (ODDS * luck.rarest) ** (1 - heat / UNIT)
+    return float(_ROUNDING * WHOLE * base * best / ODDS)
