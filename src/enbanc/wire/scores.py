@@ -6,14 +6,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64, U16, Lists, Records
-from enbanc.decoding.codes import entry_token
+from enbanc.decoding.arrays import F64, I32, I64, Lists, Records
+from enbanc.decoding.codes import MAX_CODE, entry_token
 from enbanc.jit import kernel
-from enbanc.wire import varint
+from enbanc.wire import rice
 from enbanc.wire.errors import ProtocolError
-from enbanc.wire.work import LEVELS
 
-_HEAD = struct.Struct("<qq8sIII")
+_HEAD = struct.Struct("<qq8sIIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
 
 _CUTOFF_SHIFT, _CUTOFF_BIAS = 43, 1023 - 16 << 9
@@ -42,68 +41,95 @@ class Columns(NamedTuple):
     lists: Lists
 
 
-@kernel
-def _split(columns: Columns, rows: Records) -> tuple[U16, I64]:
-    """Fill in `rows`. Returns each entry's code, and the numbers that mostly fit one or two bytes.
+def _sizes(count: int, total: int, distinct: int) -> I64:
+    """Of the columns of numbers: node steps, levels, lengths, token gaps, codes and the dictionary."""
+    return np.array([count, count, count, total, total, distinct])
 
-    Those are each list's step from the node before and its length, then each entry's gap from the
-    token before.
-    """
-    (ends, entries, cutoffs), count = columns.lists, len(rows)
-    codes, numbers, node = np.empty(ends[-1], np.uint16), np.empty(2 * count + ends[-1], np.int64), 0
-    for index in range(count):
+
+@kernel
+def _cut(numbers: I64, count: int, total: int) -> tuple[I64, I64, I64, I64, I64, I64]:
+    lists, entries = numbers[: 3 * count].reshape(3, count), numbers[3 * count :]
+    return lists[0], lists[1], lists[2], entries[:total], entries[total : 2 * total], entries[2 * total :]
+
+
+@kernel
+def _index(entries: I64, dictionary: I64) -> tuple[I32, int]:
+    """Write the gaps between the tokens in use. Returns each token's place among them, and their number."""
+    places = np.zeros(entry_token(entries.max()) + 1 if len(entries) else 0, np.int32)
+    for entry in entries:
+        places[entry_token(entry)] = 1
+    distinct, previous = 0, -1
+    for token in range(len(places)):
+        if places[token]:
+            places[token], dictionary[distinct] = distinct, token - previous - 1
+            distinct, previous = distinct + 1, token
+    return places, distinct
+
+
+@kernel
+def _split(columns: Columns, order: I64, rows: Records, numbers: I64) -> int:
+    """Fill in `rows` and `numbers`, with the lists in that order. Returns the dictionary's size."""
+    ends, entries, cutoffs = columns.lists
+    steps, levels, lengths, gaps, codes, dictionary = _cut(numbers, len(rows), ends[-1])
+    places, distinct = _index(entries[: ends[-1]], dictionary)
+    node = at = 0
+    for row, index in enumerate(order):
         rounded_up = np.float64(cutoffs[index]).view(np.int64) + (1 << _CUTOFF_SHIFT) - 1 >> _CUTOFF_SHIFT
-        rows[index]["cutoff"] = max(rounded_up - _CUTOFF_BIAS, int(cutoffs[index] > 0))
-        rows[index]["digest"] = columns.digests[index] & DIGEST_MASK
-        step, node = columns.nodes[index] - node, columns.nodes[index]
-        numbers[index] = step << 1 ^ step >> 63
-        numbers[count + index] = (ends[index + 1] - ends[index]) * LEVELS + columns.levels[index] - 1
+        rows[row]["cutoff"] = max(rounded_up - _CUTOFF_BIAS, int(cutoffs[index] > 0))
+        rows[row]["digest"] = columns.digests[index] & DIGEST_MASK
+        steps[row], node = columns.nodes[index] - node, columns.nodes[index]
+        levels[row], lengths[row] = columns.levels[index] - 1, ends[index + 1] - ends[index]
         previous = -1
-        for at in range(ends[index], ends[index + 1]):
-            token = entry_token(entries[at])
-            numbers[2 * count + at], codes[at], previous = token - previous - 1, entries[at] & 0xFFFF, token
-    return codes, numbers
+        for entry in entries[ends[index] : ends[index + 1]]:
+            place = places[entry_token(entry)]
+            gaps[at], codes[at] = place - previous - 1, MAX_CODE - entry & 0xFFFF
+            at, previous = at + 1, place
+    return distinct
 
 
 @kernel
-def _join(rows: Records, codes: U16, numbers: I64, cutoffs: F64, ends: I64, digests: I64) -> bool:
-    """Undo `_split`, in place: `numbers` become the nodes, the levels and the entries."""
-    count, node, ends[0] = len(rows), 0, 0
-    for index in range(count):
-        code, digests[index] = np.int64(rows[index]["cutoff"]), rows[index]["digest"]
-        cutoffs[index] = np.int64(code + _CUTOFF_BIAS << _CUTOFF_SHIFT).view(np.float64) if code else 0
-        numbers[index] = node = node + (numbers[index] >> 1 ^ -(numbers[index] & 1))
-        size, level = divmod(numbers[count + index], LEVELS)
-        ends[index + 1], numbers[count + index] = ends[index] + size, level + 1
-    if ends[count] != len(codes):
+def _join(rows: Records, numbers: I64, total: int, cutoffs: F64, ends: I64, digests: I64) -> bool:
+    """Undo `_split`, in place: the steps become the nodes, and the gaps the entries."""
+    nodes, levels, lengths, entries, codes, dictionary = _cut(numbers, len(rows), total)
+    node, ends[0], token = 0, 0, -1
+    for row in range(len(rows)):
+        code, digests[row] = np.int64(rows[row]["cutoff"]), rows[row]["digest"]
+        cutoffs[row] = np.int64(code + _CUTOFF_BIAS << _CUTOFF_SHIFT).view(np.float64) if code else 0
+        nodes[row] = node = node + nodes[row]
+        levels[row], ends[row + 1] = levels[row] + 1, ends[row] + lengths[row]
+    for place in range(len(dictionary)):
+        dictionary[place] = token = token + dictionary[place] + 1
+    if ends[-1] != total or token >= 1 << 31:
         return False
-    entries = numbers[2 * count :]
-    for index in range(count):
-        token = -1
-        for at in range(np.uint64(ends[index]), np.uint64(ends[index + 1])):
-            token = min(token + entries[at] + 1, 1 << 31)
-            entries[at] = token << 16 | codes[at]
+    for row in range(len(rows)):
+        place = -1
+        for at in range(np.uint64(ends[row]), np.uint64(ends[row + 1])):
+            place += entries[at] + 1
+            if place >= len(dictionary):
+                return False
+            entries[at] = dictionary[np.uint64(place)] << 16 | MAX_CODE - codes[at] & 0xFFFF
     return True
 
 
 def encode(head: Head, columns: Columns) -> bytes:
-    rows = np.empty(len(columns.nodes), _LIST)
-    codes, numbers = _split(columns, rows)
-    parts = rows.tobytes(), codes.tobytes(), varint.pack(numbers)
-    return b"".join((_HEAD.pack(*head, len(rows), len(codes)), *parts))
+    count, total = len(columns.nodes), int(columns.lists.ends[-1])
+    rows, numbers = np.empty(count, _LIST), np.empty(3 * (count + total), np.int64)
+    distinct = _split(columns, np.argsort(columns.nodes), rows, numbers)
+    packed = rice.pack(numbers, _sizes(count, total, distinct))
+    return b"".join((_HEAD.pack(*head, count, total, distinct), rows.tobytes(), packed))
 
 
 def decode(payload: bytes) -> tuple[Head, Columns]:
+    """The lists come in order of node."""
     try:
-        *head, count, total = _HEAD.unpack_from(payload)
+        *head, count, total, distinct = _HEAD.unpack_from(payload)
         rows = np.frombuffer(payload, _LIST, count, _HEAD.size)
-        codes = np.frombuffer(payload, "<u2", total, _HEAD.size + rows.nbytes)
     except (struct.error, ValueError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
-    rest, expected = memoryview(payload)[_HEAD.size + rows.nbytes + codes.nbytes :], 2 * count + total
-    if len(rest) <= varint.LONGEST * expected and len(numbers := varint.unpack(rest)) == expected:
+    if distinct <= total <= len(payload):  # no part of a distribution packs into less than a byte an entry
+        numbers = rice.unpack(memoryview(payload)[_HEAD.size + rows.nbytes :], _sizes(count, total, distinct))
         cutoffs, ends, digests = np.empty(count), np.empty(count + 1, np.int64), np.empty(count, np.int64)
-        if _join(rows, codes, numbers, cutoffs, ends, digests):
-            lists = Lists(ends, numbers[2 * count :], cutoffs)
+        if _join(rows, numbers, total, cutoffs, ends, digests):
+            lists = Lists(ends, numbers[3 * count : 3 * count + total], cutoffs)
             return Head(*head), Columns(numbers[:count], digests, numbers[count : 2 * count], lists)
     raise ProtocolError("the lists' lengths do not add up")
