@@ -9,7 +9,7 @@ from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
 from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
 from enbanc.domain.roster import Roster
-from enbanc.jit import kernel, lean_kernel
+from enbanc.jit import lean_kernel
 
 EXACT, RENORMALIZE, UNIFORM = range(3)
 
@@ -81,12 +81,14 @@ def tally(
             else:
                 fill = missing // (len(seat) - len(banned) - span["count"])
         shared += units[firm] * fill
-        for at in range(start, end):
-            token = entry_token(entries[at])
-            fresh, tokens[count], sums[count], loudest[count] = seat[token] < 0, token, 0, 0
-            seat[token] = place = count if fresh else seat[token]
-            count += fresh
-            part = units[firm] * (int(entry_mass(entries[at]) * scale) - fill)
+        unit = units[firm]
+        for entry in entries[start:end]:  # Read as unsigned, a seat of -1 is beyond every place.
+            token, free = np.uint32(entry_token(entry)), np.uint32(count)
+            tokens[free], sums[free], loudest[free] = token, 0, 0
+            seat[token] = place = min(np.uint32(seat[token]), free)
+            count += place == free
+            mass = entry_mass(entry)
+            part = unit * (mass if mode == EXACT else int(mass * scale) - fill)
             sums[place], loudest[place] = sums[place] + part, max(loudest[place], part)
     for at in range(count):
         seat[tokens[at]] = -1
@@ -105,16 +107,16 @@ def leader(tokens: I32, scores: F64, count: int) -> int:
     return best
 
 
-@kernel
+@lean_kernel
 def first_allowed(banned: I32) -> int:
     """The token that a blend of nothing but zeros defines."""
     token = 0
-    while (banned == token).any():
+    while token in banned:
         token += 1
     return token
 
 
-@kernel
+@lean_kernel
 def decide(
     blend: Blend, sweep: Sweep, entries: I64, spans: Records, mode: int, key: int, position: int, heat: int
 ) -> tuple[int, float]:

@@ -11,7 +11,7 @@ from enbanc.decoding.arrays import I64, Records
 from enbanc.decoding.blend import EXACT, Blend, first_allowed, leader, tally
 from enbanc.decoding.codes import entry_mass, entry_token
 from enbanc.decoding.noise import boost
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 
 UNPROVEN = -1
 
@@ -19,36 +19,38 @@ _MARGIN = 2.0**-32
 """Far more than the rounding error of a float sum over a thousand firms."""
 
 
-@kernel
+@lean_kernel
+def _unheard(units: I64, entries: I64, spans: Records, token: int) -> float:
+    """The most that the firms which did not list `token` could add to its score."""
+    bound = 0.0
+    for firm in range(len(spans)):
+        span = spans[firm]
+        listed = entries[span["start"] : span["start"] + span["count"]]
+        at = np.searchsorted(listed, token << 16)
+        if at == len(listed) or entry_token(listed[at]) != token:
+            bound += units[firm] * np.float64(span["cutoff"])
+    return bound
+
+
+@lean_kernel
 def prove(blend: Blend, entries: I64, spans: Records, position_key: int, heat: int) -> int:
     """The token that the full blend defines, or UNPROVEN. Every firm must have given a list."""
     count, _, _ = tally(blend, entries, spans, EXACT, position_key, heat)
-    units, seat, tokens, scores = blend.units, blend.seat, blend.tokens, blend.scores
-    for at in range(count):
-        seat[tokens[at]] = at
-    covered, listings, unlisted, cut_firms = np.zeros(count), np.zeros(count, np.int64), 0.0, 0
+    units, tokens, scores, unlisted = blend.units, blend.tokens, blend.scores, 0.0
     for firm in range(len(spans)):
-        span = spans[firm]
-        if span["cutoff"] > 0:
-            bound = units[firm] * np.float64(span["cutoff"])
-            unlisted += bound
-            cut_firms += 1
-            for entry in entries[span["start"] : span["start"] + span["count"]]:
-                covered[seat[entry_token(entry)]] += bound
-                listings[seat[entry_token(entry)]] += 1
-    for at in range(count):
-        seat[tokens[at]] = -1
-
+        unlisted += units[firm] * np.float64(spans[firm]["cutoff"])
     best = leader(tokens, scores, count)
     if best < 0:
-        return UNPROVEN if cut_firms else first_allowed(blend.banned)
+        return UNPROVEN if unlisted else first_allowed(blend.banned)
     to_beat = scores[best] - _MARGIN * (scores[best] + unlisted)
     if unlisted >= to_beat:
         return UNPROVEN
     for at in range(count):
-        # A token that no firm left out has its exact score, and the leader already beat it or its id.
-        if at != best and listings[at] < cut_firms and scores[at] + unlisted - covered[at] >= to_beat:
-            return UNPROVEN
+        if at != best and scores[at] + unlisted >= to_beat:
+            unheard = _unheard(units, entries, spans, tokens[at])
+            # A token that no firm left out has its exact score, and the leader already beat it or its id.
+            if unheard and scores[at] + unheard >= to_beat:
+                return UNPROVEN
     return int(tokens[best])
 
 
