@@ -1,11 +1,17 @@
+import asyncio
 import time
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from enbanc.config import WorkerConfig
+from enbanc.wire.credentials import Role
 from enbanc.wire.frames import frame
 from enbanc.wire.link import Hello, Notice, Release, Serve
+from enbanc.worker.node import Worker
 from tests.coordinator.court import HELLO, OFFER, Court, until
+from tests.engine.rig import MadeUp
 
 
 @pytest.mark.parametrize(
@@ -78,3 +84,16 @@ async def test_heartbeats_and_reconnects_do_not_excuse_a_missing_answer(court: C
     await (await court.join(HELLO)).got.get()
     court.panel.engine.step(time.monotonic())
     assert court.panel.roll_call(time.monotonic()) == (["a"], ["a"])
+
+
+async def test_a_server_that_was_never_asked_anything_tells_how_quickly_it_could_answer(court: Court) -> None:
+    model, told, stop = MadeUp(0), [], asyncio.Event()
+    model.vocabulary, model.context, model.fingerprint = OFFER.vocabulary, OFFER.context, OFFER.model
+    model.probabilities = lambda *_: np.full(OFFER.vocabulary.size, 1 / OFFER.vocabulary.size, np.float32)
+    court.panel.engine.expect = lambda _, quickest_s: told.append(quickest_s)
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address], pass_ms=70)
+    running = asyncio.create_task(Worker(config, court.issue(Role.FIRM, "a"), [model]).run(stop))
+    await until(lambda: any(told))
+    stop.set()
+    await running
+    assert 0.07 < told[-1] < 60

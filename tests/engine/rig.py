@@ -34,7 +34,15 @@ class MadeUp(Model):
 
 class Rig:
     def __init__(
-        self, weights=(1, 2, 5), *, models=None, servers=1, drafter=None, max_entries=1000, **options
+        self,
+        weights=(1, 2, 5),
+        *,
+        models=None,
+        servers=1,
+        drafter=None,
+        max_entries=1000,
+        answer_s=STEP_S,
+        **options,
     ):
         self.models = models or [MadeUp(firm) for firm in range(len(weights))]
         members = zip(weights, self.models, strict=True)
@@ -48,7 +56,7 @@ class Rig:
         self.engine = Engine(self.roster, drafter, **options)
         self.servers, self.max_entries, self.now = servers, max_entries, 0.0
         self.scorers = [Scorer(max_entries=max_entries, audits=True) for _ in range(len(weights) * servers)]
-        self.answer_s = STEP_S
+        self.answer_s = answer_s
         self.down, self.up = defaultdict(deque), defaultdict(deque)
         self.written, self.decided, self.halted, self.read = defaultdict(list), [], [], 0
         for link in range(len(self.scorers)):
@@ -60,6 +68,7 @@ class Rig:
         self.scorers[link].detach(0)
         self.scorers[link].attach(0, model or self.models[firm])
         self.engine.attach(link, firm, server, max_entries=self.max_entries, audits=True)
+        self.engine.expect(link, self.answer_s)
 
     def step(self):
         self.now += STEP_S

@@ -39,8 +39,7 @@ def test_a_stalled_firm_catches_up_in_one_pass_over_little_more_than_the_path():
 
 
 def test_one_answer_of_a_stalled_firm_decides_all_that_was_guessed_however_small_the_trees():
-    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9))
-    rig.answer_s = 0  # so a round seems to be all load, and the bars are at their highest
+    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9), answer_s=0)  # the highest bars
     request = Settings(seed=1, max_tokens=30)
     rig.engine.open("s", PROMPT, 0, request, 0)
     rig.run(links=range(7), steps=300)
@@ -163,7 +162,7 @@ def test_coordinators_that_ask_for_turns_form_two_groups():
     ("round_s", "servers", "load", "turns"), [(0.1, 1, 0.5, False), (0.25, 1, 0.8, True), (0.1, 2, 0.5, True)]
 )
 def test_heavy_rounds_or_second_servers_ask_for_turns(round_s, servers, load, turns):
-    clock, source = Clock([1]), Source(0, 0, np.array([1, 1]), mirror=0, quickest=0.05)
+    clock, source = Clock([1]), Source(0, 0, np.array([1, 1]), mirror=0, quickest_s=0.05)
     for serial in range(40):
         source.serial = serial
         clock.read([source], serial * round_s)
@@ -172,8 +171,7 @@ def test_heavy_rounds_or_second_servers_ask_for_turns(round_s, servers, load, tu
 
 
 def test_servers_that_return_one_after_another_do_not_make_the_rounds_seem_light():
-    rig = Rig([1] * 4, servers=3, drafter=MadeUp(9))
-    rig.answer_s = 0.03
+    rig = Rig([1] * 4, servers=3, drafter=MadeUp(9), answer_s=0.03)
     for session in range(8):
         rig.engine.open(str(session), PROMPT, 0, Settings(seed=session, max_tokens=390), 0)
 

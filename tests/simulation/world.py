@@ -147,6 +147,7 @@ class World:
         self.connections.append(connection)
         server.scorer.attach(connection.id, server.model)
         coordinator.engine.attach(connection.id, server.firm, server.number, max_entries=1 << 24, audits=True)
+        coordinator.engine.expect(connection.id, (0.0, 0.1, 60.0)[connection.id % 3])  # small trees and large
 
     def hang_up(self, connection: Connection) -> None:
         self.close_at_coordinator(connection)

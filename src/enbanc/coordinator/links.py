@@ -19,7 +19,7 @@ from enbanc.wire.credentials import Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.feed import SILENCE_S, ServerStatus
 from enbanc.wire.frames import LANES
-from enbanc.wire.link import Certificate, Enrol, FromWorker, Hello, Notice, Release, Report, Serve
+from enbanc.wire.link import Certificate, Echo, Enrol, FromWorker, Hello, Notice, Release, Report, Serve
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
@@ -86,6 +86,9 @@ class Downlink(Channel[FromWorker]):
         match message:
             case Report() if self.hello:
                 self._report = message
+                self.send(Echo(message.sent_at))
+                for panel, seat in self._lanes.values():
+                    panel.engine.expect(seat, message.quickest_s)
                 self._renew()
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)

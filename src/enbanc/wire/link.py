@@ -45,6 +45,10 @@ class Report(msgspec.Struct, tag=2):
     passes: _Count = 0
     scored: _Count = 0
     read: _Count = 0
+    sent_at: float = 0.0
+    """On the server's own clock."""
+    quickest_s: Annotated[float, Meta(ge=0, le=3600)] | None = None
+    """Its shortest round trip on this link plus its shortest pass: what an empty round would take."""
 
 
 class Serve(msgspec.Struct, tag=3):
@@ -84,5 +88,11 @@ class Revocations(msgspec.Struct, tag=8):
     pem: bytes
 
 
+class Echo(msgspec.Struct, tag=9):
+    """The answer to a report, by which a server times its link."""
+
+    sent_at: float
+
+
 FromWorker = Hello | Report | Enrol
-ToWorker = Serve | Release | Notice | Certificate | Revocations
+ToWorker = Serve | Release | Notice | Certificate | Revocations | Echo

@@ -47,11 +47,6 @@ class Mirror:
         self.forest.edit(edits)
         self._head = self._head._replace(serial=work.serial)
 
-    @property
-    def answers(self) -> int:
-        """Even an empty snapshot gets one, which shows the coordinator how short a round can be."""
-        return self._head.number
-
     def handles(self) -> I64:
         slots = self.forest.slots
         return np.asarray(slots["handle"][slots["size"] > 0])

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import itertools
+import math
 import sys
 import time
 from collections.abc import Sequence
@@ -12,6 +13,7 @@ from typing import NoReturn
 
 import msgspec
 import structlog
+from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
 from enbanc.models.base import Model
@@ -21,7 +23,18 @@ from enbanc.wire.channel import Channel, Guard, dial
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.frames import frame
-from enbanc.wire.link import Certificate, Hello, Notice, Offer, Release, Report, Revocations, Serve, ToWorker
+from enbanc.wire.link import (
+    Certificate,
+    Echo,
+    Hello,
+    Notice,
+    Offer,
+    Release,
+    Report,
+    Revocations,
+    Serve,
+    ToWorker,
+)
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
@@ -56,6 +69,8 @@ class Worker:
     async def run(self, stop: asyncio.Event) -> None:
         gc.freeze()
         sys.setswitchinterval(0.0005)  # a pass must not wait long for the interpreter lock
+        model = next(iter(self.models.values()))
+        await self._pacer.run(lambda: probe(model), 1, self._pacer.now())  # a busy server sees no short pass
         _log.info("serving", models=",".join(self.models))
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random()]
@@ -100,7 +115,7 @@ class Worker:
         while True:
             await asyncio.sleep(_REPORT_S)
             for uplink in self._uplinks():
-                uplink.send(self._report)
+                uplink.report(self._report, self._pacer.shortest_s)
 
 
 class Uplink(Channel[ToWorker]):
@@ -118,6 +133,13 @@ class Uplink(Channel[ToWorker]):
         self._feeds: dict[int, int] = {}
         self._backlog = 0
         self._moved_at = 0.0
+        self._round_trip_s = math.inf
+
+    def report(self, work: Report, pass_s: float) -> None:
+        quickest_s = self._round_trip_s + pass_s
+        self.send(
+            replace(work, sent_at=time.monotonic(), quickest_s=quickest_s if quickest_s < math.inf else None)
+        )
 
     def congested(self) -> bool:
         """Whether another pass would only queue behind earlier answers. A stuck link holds up nobody."""
@@ -142,6 +164,8 @@ class Uplink(Channel[ToWorker]):
                 _log.info("attached", to=self.identity.name, model=model)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
+            case Echo(sent_at):
+                self._round_trip_s = min(self._round_trip_s, max(time.monotonic() - sent_at, 0))
             case Notice(reason):
                 if worker.notices.get(self.identity.name) != reason:
                     _log.error("not in use", by=self.identity.name, reason=reason)

@@ -1,6 +1,7 @@
 """Runs passes one at a time, and makes a tiny model as slow and as fitful as a real server."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Callable
@@ -20,6 +21,8 @@ class Pacer:
         self._random = random.Random(config.stall_seed)
         self._thread = ThreadPoolExecutor(1, "pass")
         self._frozen_s = 0.0
+        self.shortest_s = math.inf
+        """The shortest pass so far that had any tokens."""
 
     def now(self) -> float:
         """Seconds on a clock that stands still during a stall."""
@@ -39,6 +42,8 @@ class Pacer:
         result = await loop.run_in_executor(self._thread, paced)
         while self.now() < end:  # a stall began just as the thread finished
             await loop.run_in_executor(self._thread, self._sleep_until, end)
+        if tokens:
+            self.shortest_s = min(self.shortest_s, self.now() - started)
         if self._random.random() < config.stall_rate:
             self._freeze()
         return result

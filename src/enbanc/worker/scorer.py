@@ -77,7 +77,7 @@ class Scorer:
         reading = self._reader.read(work, mirrors, self._meter.token_s)
         for feed, mirror in mirrors.items():
             chosen = mirror.claim()
-            if len(chosen) or feed in reading or not mirror.answers:
+            if len(chosen) or feed in reading:
                 work.shares.append(self._share(feed, mirror, chosen))
         work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
         return work if work.shares else None

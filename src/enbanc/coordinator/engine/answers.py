@@ -31,8 +31,7 @@ class Source:
     mirror: int
     answers: int = 0
     serial: int = 0
-    quickest: float = np.inf
-    """The least time that it has taken to answer."""
+    quickest_s: float | None = None
     heard_at: float | None = None
     """None until its snapshot has been sent."""
 

@@ -47,7 +47,7 @@ class Clock:
             return
         if was_running and now >= self.deadline:  # a round cut short for a snapshot says nothing
             self.period += _FADING * (now - self._sent_at - self.period)
-            known = [source.quickest for source in sources if source.quickest < np.inf] or [0.0]
+            known = [source.quickest_s for source in sources if source.quickest_s is not None] or [0.0]
             added_s = max(self.period - statistics.median(known), 0)
             self.load = added_s / max(self.period, 1e-9)
             self.turns = added_s > TURNS_S[self.turns] or self._has_spares(sources)
@@ -58,23 +58,12 @@ class Clock:
         servers = Counter(source.firm for source in sources)
         return sum(self._shares[firm] for firm, count in servers.items() if count > 1) > _SPARED
 
-    def asked_at(self, source: Source) -> float:
-        """When a server was sent what it has yet to answer: its snapshot, or this round's batch."""
-        if source.answers == 0 and source.heard_at is not None:
-            return source.heard_at
-        return -np.inf if self.has_heard(source) else self._sent_at
-
-    def time(self, source: Source, asked_at: float, now: float) -> None:
-        """A server has answered, perhaps what it was asked at that time."""
-        if source.answers == 1 or self.has_heard(source):
-            source.quickest = min(source.quickest, now - asked_at)
-
     def has_heard(self, source: Source) -> bool:
         return source.serial >= self._awaited
 
     def read(self, sources: Iterable[Source], now: float) -> tuple[bool, bool]:
         """Whether it is time to draft, and whether it is time to send."""
-        heard = {source.firm for source in sources if source.serial >= self._awaited}
+        heard = {source.firm for source in sources if self.has_heard(source)}
         if 2 * len(heard) >= len(self._shares):
             self.deadline = min(self.deadline, self._sent_at + PATIENCE * (now - self._sent_at))
         share = sum(self._shares[firm] for firm in heard)

@@ -144,12 +144,15 @@ class Engine:
                 self._sources[twin] = Source(source.firm, source.server, source.caps, secrets.randbits(63))
                 self._news = True
 
+    def expect(self, link: int, quickest_s: float | None) -> None:
+        """Note the least time in which a server can answer."""
+        if source := self._sources.get(link):
+            source.quickest_s = quickest_s
+
     def receive(self, link: int, payload: bytes, now: float) -> None:
         source = self._sources[link]
-        asked_at = self._clock.asked_at(source)
         contradicted, withheld = self._answers.take(source, payload, self._sources.values())
         if source.heard_at is not None:
-            self._clock.time(source, asked_at, now)
             source.heard_at = now
         self._debts, self._news = None, True
         for slot in contradicted:
