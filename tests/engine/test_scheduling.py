@@ -40,7 +40,7 @@ def test_a_stalled_firm_catches_up_in_one_pass_over_little_more_than_the_path():
 
 def test_one_answer_of_a_stalled_firm_decides_all_that_was_guessed_however_small_the_trees():
     rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9), answer_s=0)  # the highest bars
-    request = Settings(seed=1, max_tokens=30)
+    request = Settings(seed=1, max_tokens=14)  # even at a token a round, guessed before drafting stops
     rig.engine.open("s", PROMPT, 0, request, 0)
     rig.run(links=range(7), steps=300)
     assert not rig.decided
