@@ -10,7 +10,7 @@ from enbanc.decoding.blend import EXACT, Blend, Sweep, decide, new_blend
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.domain.roster import Roster
-from enbanc.jit import kernel
+from enbanc.jit import lean_kernel
 from enbanc.wire.forest import NONE, child_of
 from enbanc.wire.work import ADVANCE, CLOSE, DEEPEN, LEVELS
 
@@ -32,7 +32,7 @@ _LONG_FOLLOW_UPS = 16
 """How many roots at a time may ask for thousands of entries."""
 
 
-@kernel
+@lean_kernel
 def _follow_up(trees: Trees, number: int) -> None:
     """Ask for longer lists, once every firm has sent what was asked and it was not enough."""
     node = trees.nodes[number]
@@ -53,7 +53,7 @@ def _follow_up(trees: Trees, number: int) -> None:
         trees.marks[number]["asked_at"] = trees.cursor[0]["now"]
 
 
-@kernel
+@lean_kernel
 def verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) -> int:
     """The node's token, or a negative number unless every firm has answered and the answers decide it."""
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
@@ -72,7 +72,7 @@ def verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: i
     return int(mark["verdict"])
 
 
-@kernel
+@lean_kernel
 def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: Records, servers: U8) -> int:
     count, firms = 0, len(blend.units)
     for number in range(len(trees.slots)):
