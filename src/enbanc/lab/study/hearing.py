@@ -32,6 +32,7 @@ def hear(panel: Panel, sessions: Sequence[Session], lateness: float = 0.0) -> He
     for firm, model in enumerate(panel.models):
         scorers[firm].attach(0, model)
         engine.attach(firm, firm, 0, max_entries=size, audits=False)
+        engine.expect(firm, _TURN_S)  # a turn takes no longer for its nodes
     for number, (prompt, settings) in enumerate(sessions):
         engine.open(str(number), prompt, 0, settings, 0.0)
 
