@@ -13,6 +13,8 @@ F32 = NDArray[np.float32]
 F64 = NDArray[np.float64]
 Records = NDArray[np.void]
 
+_CACHE_LINE = 64
+
 ASK = np.dtype(
     [
         ("handle", np.int64),  # names the session's cache, and nothing else
@@ -49,3 +51,9 @@ class Lists(NamedTuple):
     """Each is `token << 16 | code`."""
     cutoffs: F64
     """For each list, a bound on the score of every token left out. Without a reach, their best score."""
+
+
+def aligned(size: int) -> I32:
+    """Vector stores cost double when they straddle cache lines."""
+    memory = np.empty(size + _CACHE_LINE, np.int32)
+    return memory[-memory.ctypes.data % _CACHE_LINE // memory.itemsize :][:size]

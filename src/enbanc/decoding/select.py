@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records
+from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records, aligned
 from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
 from enbanc.decoding.noise import STRIDE, boost, mix, scramble
 from enbanc.decoding.nucleus import checked, restrict
@@ -23,7 +23,6 @@ _SLACK = _OCTAVE // 10  # reading a float's bits as its logarithm is at most 0.0
 _NOTHING = -(1 << 31)
 _NEAR_MISS = 1.25  # with a reach, the cut-off is never more than this factor below it
 _LOOSE = 1.3  # the bounds of the best tokens tend to be this much too high
-_LINE = 64
 
 
 class Scratch(NamedTuple):
@@ -39,18 +38,12 @@ class Scratch(NamedTuple):
     every_token: I32
 
 
-def _aligned(size: int) -> I32:
-    """Vector stores cost double when they straddle cache lines."""
-    memory = np.empty(size + _LINE, np.int32)
-    return memory[-memory.ctypes.data % _LINE // memory.itemsize :][:size]
-
-
 def new_scratch(size: int) -> Scratch:
     return Scratch(
-        fine=_aligned(_FINE),
-        coarse=_aligned(_COARSE),
-        columns=_aligned(_FINE + 1),
-        open_columns=_aligned(_COARSE + 1),
+        fine=aligned(_FINE),
+        coarse=aligned(_COARSE),
+        columns=aligned(_FINE + 1),
+        open_columns=aligned(_COARSE + 1),
         found=np.empty(size + 1, np.int64),
         scores=np.empty(size),
         spare=np.empty(max(size, _FINE)),

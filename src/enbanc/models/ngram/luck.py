@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, U16, Records
+from enbanc.decoding.arrays import F32, I32, U16, Records, aligned
 from enbanc.decoding.codes import UNIT, WHOLE
 from enbanc.decoding.noise import STRIDE, scramble
 from enbanc.jit import lean_kernel
@@ -35,8 +35,8 @@ class Luck(NamedTuple):
 
 
 def new_luck(unigram: F32) -> Luck:
-    limits = np.minimum(unigram.astype(np.float64) * ODDS * 2**31, 2**31 - 1).astype(np.int32)
-    hits, columns = np.empty((2, _COLUMNS), np.int32)
+    limits, hits, columns = aligned(len(unigram)), aligned(_COLUMNS), aligned(_COLUMNS)
+    limits[:] = np.minimum(unigram.astype(np.float64) * ODDS * 2**31, 2**31 - 1)
     rarest = float(unigram[unigram > 0].min(initial=1))
     return Luck(limits, rarest, np.zeros(_REMEMBERED, _LUCKY), hits, columns)
 

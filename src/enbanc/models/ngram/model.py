@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, Batch, Lists
+from enbanc.decoding.arrays import F32, I32, Batch, Lists, aligned
 from enbanc.decoding.codes import UNIT
 from enbanc.decoding.select import Scratch, new_lists, new_scratch, position_key, select_among, select_row
 from enbanc.jit import lean_kernel
@@ -45,7 +45,7 @@ class _PerThread(threading.local):
     def __init__(self, unigram: F32) -> None:
         size = len(unigram)
         self.space = _Workspace(
-            new_mixture(size), new_luck(unigram), new_scratch(size), np.empty_like(unigram)
+            new_mixture(size), new_luck(unigram), new_scratch(size), aligned(size).view(np.float32)
         )
 
 
