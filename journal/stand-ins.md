@@ -61,7 +61,7 @@ benchmarks must not.
 
 ## The kernel
 
-A position is one dense float32 row: scale the unigram, add up to six sparse rows found by hashing, then add one
+At first a position was one dense float32 row: scale the unigram, add up to six sparse rows found by hashing, then add one
 constant for each token of the prefix. It keeps no state, so no cache can be stale. On one core of a shared AMD EPYC, at
 700 tokens of held-out text (best of six runs of 20,000 positions):
 
@@ -75,7 +75,7 @@ constant for each token of the prefix. It keeps no state, so no cache can be sta
 
 I had aimed for 2 to 3. A prefix of 16,000 tokens takes about 9. Counting a session's trunk once for all its positions
 would shorten long scans, but at the usual lengths the scan is a tenth of the row, and choosing the list from the row
-took another 9. So the kernel stays simple.
+took another 9. So the kernel stayed simple, until [the dense row itself went](kernels.md).
 
 A cold build of 24 firms took 6.4 s and 8.5 s in two runs on that machine. Tokenizing took 6.2 s on one thread and
 1.1 s on eight.

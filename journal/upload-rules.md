@@ -39,6 +39,17 @@ We took the geometric mean with a factor of 15 (27c2f11). On the running cluster
   tenth of the bytes. We met the byte target without it.
 - The factor needs no tuning by temperature: best / 24 left 0.01% unproven at T = 0.3, 0.25% at 0.8 and 0.17% at 1.2.
 
+A later search, on 184,521 positions made from one worker's passes on `peak` under three noises, found no better rule. With g for the geometric mean, and a list's length n:
+
+| Rule | Entries | Unproven |
+| --- | --- | --- |
+| Above g / 12, **15** or 19, at most 32 | 8.0, **9.4**, 11.0 | 0.22, **0.165**, 0.12% |
+| Above g / 15, at most 20 or 47 | 8.8, 9.5 | 0.19, 0.16% |
+| Above g / 15, with the true next score as the cut-off | 9.4 | 0.164% |
+| The n that minimises n + c * cut-off / g, for c = 100, 160, 260 | 7.3, 9.1, 11.4 | 0.32, 0.19, 0.13% |
+| The same, with the best score in place of g, for c = 260 | 9.0 | 0.21% |
+| Above g * sqrt(n) / 30, 45 or 70 | 7.2, 8.9, 11.4 | 0.28, 0.19, 0.12% |
+
 ## Follow-ups
 
 A follow-up does not wait for the slowest firm a second time. Every firm has already given a list, so the proof is tried again as each longer list
@@ -55,3 +66,19 @@ before it was merged (storm 38), and 4c7749f fixed it.
 | First version: 32-bit token, 16-bit code, fixed header | 6 | 20 |
 | Tokens as varint gaps in order of id, so any vocabulary fits and none can repeat | about 3.5 at K = 32 | about 12 |
 | Node as a zigzag step, level folded into the count, 16-bit cut-off rounded up | the same | about 8, of which 4 are the prefix digest |
+
+That came to 43.7 bytes a list on `peak`, or 8 ms of a round on a firm's link: 19 for codes, 16 for tokens and 9 for the rest. An answer's lists share most of their tokens, so it now names each once, and gaps count only those.
+Lists go in order of node, and every column but the digests and cut-offs is Rice-coded. On one worker's recorded answers, of 340 lists each:
+
+| | Commit | Bytes a list | Packing, microseconds an answer | Unpacking |
+| --- | --- | --- | --- | --- |
+| Varints | ce0acd1 | 43.7 | 33 | 22 |
+| The same through zlib | | 40.0 | not timed | not timed |
+| **Rice codes over the distinct tokens** | 3f22099 | **36.1** | 72 | 30 |
+| The same through zlib | | 34.0 | not timed | not timed |
+
+On the cluster a token went from 2,370 bytes to 1,930, in one short run each. Not built:
+
+- One digest for a whole answer would save 4 bytes a list, but the coordinator cannot check it, since it has forgotten the 30% of nodes that it dropped meanwhile.
+- Coarser codes for weak entries might save 7, but the proof would have to work on intervals.
+- A shorter cut-off would save half a byte.
