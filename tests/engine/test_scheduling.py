@@ -69,6 +69,22 @@ def test_a_wrong_guess_is_rolled_back():
     assert rig.written["s"] != Rig([1] * 7, models=models[:7]).expected(PROMPT, request)
 
 
+class Sure(MadeUp):
+    def probabilities(self, handle, prefix):
+        return np.where(np.arange(self.vocabulary.size) == self.style, 1, 1e-9).astype(np.float32)
+
+
+def test_a_guess_that_seemed_safe_is_corrected_without_waiting_for_a_stalled_firm():
+    rig = Rig([3, 6, 1], models=[Sure(5), Sure(6), Sure(6)])
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=2, temperature=0), 0)
+    rig.run(links=[0], steps=6)
+    rig.run(links=[0, 1], steps=22)
+    rig.score(2)
+    rig.deliver(2)
+    rig.step()
+    assert rig.written["s"] == [6, 6]
+
+
 def test_running_ahead_of_an_absent_firm_comes_to_a_stop():
     rig = Rig([1000, 1], models=agreeing_firms(2), drafter=MadeUp(9))
     rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=390), 0)

@@ -34,15 +34,15 @@ REWEIGH = 0.8
 
 TYPICAL = 0.85
 """The drafter is not asked about a node unless a guess with this chance would reach the bar."""
-SETTLED = 0.985
-"""A node whose leader has this chance is not weighed again before its verdict."""
+SETTLED, REWEIGH_SETTLED = 0.985, 0.5
+"""A node whose leader has this chance waits for more news. Not for its verdict, which a stall holds up."""
 
 _THREADS = min(4, os.cpu_count() or 1)
 _THREAD_SHARE = 48
 _pool = ThreadPoolExecutor(_THREADS, "draft")
 
 
-@kernel
+@lean_kernel
 def _weigh(
     trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int, spread: float, proving: bool
 ) -> None:
@@ -56,7 +56,7 @@ def _weigh(
     if mark["heard"] < len(cells):
         mark["news"] = 0
     missing = max(1 - mark["weight"] / blend.units.sum(), 0.005)
-    if missing <= mark["missing"] * REWEIGH and mark["chances"][0] < SETTLED:
+    if missing <= mark["missing"] * (REWEIGH if mark["chances"][0] < SETTLED else REWEIGH_SETTLED):
         plan = trees.plans[node["slot"]]
         count, _, _ = tally(blend, entries, cells, plan["mode"], mix(plan["key"], node["size"]), plan["heat"])
         discount(blend, count, missing)
@@ -79,7 +79,7 @@ def _branch(trees: Trees, number: int) -> None:
             plan["nodes"] += 1
 
 
-@kernel
+@lean_kernel
 def _wants_draft(mark: np.void, plan: np.void, size: int) -> bool:
     worth_it = mark["likely"] * TYPICAL >= plan["bar"] and plan["nodes"] < plan["quota"]
     unknown = mark["missing"] == 1 and mark["guess"] == NONE
