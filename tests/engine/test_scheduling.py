@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from enbanc.coordinator.engine.answers import Source
-from enbanc.coordinator.engine.budget import Budget
+from enbanc.coordinator.engine.budget import LOAD_POWER, Budget
 from enbanc.coordinator.engine.clock import Clock
 from enbanc.coordinator.engine.drafting import MAX_AHEAD
 from enbanc.coordinator.engine.odds import discount
@@ -124,7 +124,7 @@ def bars(*, load=0.4, lengths=(500,) * 10, started=0, users=range(10), queued=0)
 
 
 def test_the_bar_follows_the_load():
-    assert bars(load=0.4) == pytest.approx(2 * bars(load=0.2))
+    assert bars(load=0.4) == pytest.approx(2**LOAD_POWER * bars(load=0.2))
 
 
 def test_short_sessions_are_favoured_more_while_prompts_queue():

@@ -11,10 +11,11 @@ import math
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, Records
+from enbanc.coordinator.engine.pace import Pace
+from enbanc.decoding.arrays import Records
 
-STEEPNESS = 2.0
-"""Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
+LOAD_POWER = 1.25
+"""Short of overload, nodes cost less than the load says, since longer rounds meet fewer stalls."""
 BARS = (0.005, 0.72)
 DEAREST = 0.5
 """The highest average bar. Even in overload some sessions must go faster than others."""
@@ -27,12 +28,6 @@ _LEAST_PRICE = 5e-4
 STUCK_S = 1.5
 """With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
 _FIRST_TOKENS, _FIRST_NODES, _FIRST_SECONDS = 2, 8, 0.1
-_HASTE = (0.5, 2.0)
-"""No tree makes a session much faster than this, so a hopeless one does not take everything."""
-RECOVERY = 7
-"""While prompts queue, everybody is slow for a time. Long sessions can make up for it later and short
-ones cannot, so the aim rises by this multiple of the share of sessions that are queued."""
-_QUEUED_S = 1.5
 _MEMORY_S = 2.0
 _ORDINARY_K = 32
 
@@ -43,6 +38,7 @@ class Budget:
         self._now: float | None = None
         self._tokens = self._nodes = self._ahead = 0.0
         self._session_seconds = self._moved_at = 0.0
+        self._pace = Pace()
         self.stuck = False
 
     def note(self, sessions: int, decided: int, now: float) -> None:
@@ -75,8 +71,8 @@ class Budget:
         self._tokens, self._ahead = self._tokens + ahead - self._ahead, ahead
         tokens = max(self._tokens, 0) + _FIRST_TOKENS
         rate = tokens / (self._session_seconds + _FIRST_SECONDS)
-        price = max(load * tokens / (self._nodes + _FIRST_NODES), len(live) * _LEAST_PRICE)
-        shares = np.exp(STEEPNESS * self._haste(slots[live], plans[live], now, rate))
+        price = max(load**LOAD_POWER * tokens / (self._nodes + _FIRST_NODES), len(live) * _LEAST_PRICE)
+        shares = self._pace.shares(slots[live], plans[live], rate, now)
         _, user, held = np.unique(plans["user"][live], return_inverse=True, return_counts=True)
         shares /= np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
         bars = min(price, DEAREST) * shares.mean() / shares
@@ -84,19 +80,3 @@ class Budget:
         plans["bar"][live] = np.clip(bars * np.maximum(k / _ORDINARY_K, 1), *BARS)
         quotas = np.minimum(self._window // (len(live) * k), MAX_NODES)
         plans["quota"][live] = np.where(slots["audit"][live], 0, quotas)
-
-    def _haste(self, slots: Records, plans: Records, now: float, rate: float) -> F64:
-        """How much faster than usual each session must go from here to finish as fast as the others.
-
-        Time is counted in tokens at the usual rate.
-        """
-        spent = np.maximum(now - plans["started"], 0) * rate
-        spent += 2 * plans["ahead"].mean()  # the wait for the last firm, at the end
-        left = np.maximum(slots["room"] - slots["size"] - plans["ahead"], 1)
-        left += 2 * np.sqrt(left)  # and some bad luck on the way
-        length = slots["room"] - plans["prompt"]
-        speeds = length / (spent + left)
-        queued = np.mean((slots["size"] == plans["prompt"]) & (now - plans["started"] > _QUEUED_S))
-        allowed = length / (np.quantile(speeds, 0.4) * (1 + RECOVERY * queued)) - spent
-        haste = left / np.maximum(allowed, 1e-9)
-        return np.asarray(np.clip(haste / max(np.median(haste), 1), *_HASTE))
