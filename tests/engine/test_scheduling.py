@@ -174,15 +174,13 @@ def test_coordinators_that_ask_for_turns_form_two_groups():
     assert [gathering.begin(), gathering.begin(), gathering.begin()] == [{1, 2}, {0, 3}, set()]
 
 
-@pytest.mark.parametrize(
-    ("round_s", "servers", "load", "turns"), [(0.1, 1, 0.5, False), (0.25, 1, 0.8, True), (0.1, 2, 0.5, True)]
-)
-def test_heavy_rounds_or_second_servers_ask_for_turns(round_s, servers, load, turns):
+@pytest.mark.parametrize(("round_s", "load", "turns"), [(0.1, 0.5, False), (0.25, 0.8, True)])
+def test_heavy_rounds_ask_for_turns(round_s, load, turns):
     clock, source = Clock([1]), Source(0, 0, np.array([1, 1]), mirror=0, quickest_s=0.05)
     for serial in range(40):
         source.serial = serial
         clock.read([source], serial * round_s)
-        clock.start([source] * servers, serial + 1, serial * round_s)
+        clock.start([source], serial + 1, serial * round_s)
     assert (clock.load, clock.turns) == (pytest.approx(load, abs=0.01), turns)
 
 

@@ -38,6 +38,7 @@ SLOT = np.dtype(
         ("root", np.int64),
         ("read", np.int64),  # how much of the trunk this side's model has read
         ("due", np.int64),  # the order in which this side reads prompts
+        ("opened", np.int64),  # at a worker, the serial that opened it, until a token is decided; else 0
     ]
 )
 
@@ -115,7 +116,7 @@ def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
         _fell(nodes, slot["root"])
         tokens[slot["start"] + slot["size"]] = target["token"]
         slot["read"] += target["scored"] > 0
-        slot["root"], slot["size"] = node, target["size"]
+        slot["root"], slot["size"], slot["opened"] = node, target["size"], 0
     elif kind == CLOSE and target["parent"] == NONE:
         _fell(nodes, node)
         slot["size"] = 0
@@ -186,7 +187,7 @@ class Forest:
             raise ProtocolError(f"slot {slot} cannot start at node {root} with {len(prefix)} tokens")
         start = self._take(terms.room)
         self.tokens[start : start + len(prefix)] = prefix
-        self.slots[slot] = (*terms.values(), len(prefix), start, root, 0, 0)
+        self.slots[slot] = (*terms.values(), len(prefix), start, root, 0, 0, 0)
         _plant_root(self.nodes, self.slots, slot, np.concatenate((terms.values(), prefix)))
 
     def edit(self, edits: I64) -> None:

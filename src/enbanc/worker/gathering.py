@@ -39,6 +39,10 @@ class Gathering:
         self._members.pop(feed, None)
         self._sent.pop(feed, None)
 
+    @property
+    def turns(self) -> bool:
+        return 2 * sum(member.turns for member in self._members.values()) > len(self._members)
+
     def linger(self, now: float, pass_s: float) -> float:
         """How much longer the next pass should wait."""
         if self._next_group() <= self._sent.keys():
@@ -62,6 +66,6 @@ class Gathering:
         if not self._sent:
             return set()
         feeds = sorted(self._members, key=lambda feed: self._members[feed].origin)
-        if 2 * sum(member.turns for member in self._members.values()) <= len(feeds):
+        if not self.turns:
             return set(feeds)
         return set(feeds[feeds.index(next(iter(self._sent))) % 2 :: 2])

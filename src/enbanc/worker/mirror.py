@@ -2,27 +2,33 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.decoding.arrays import I32, I64, Flags, Records
 from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, Open, Work
+from enbanc.wire.work import ADD, Duty, Open, Work
+
+SLACK = 8
+"""How many decided tokens of a twin's session may wait to be read."""
+BACKLOG = 3
+"""This many batches without an answer mean that the server has stalled."""
 
 
 @kernel
-def _unscored(nodes: Records, slots: Records) -> I64:
+def _unscored(nodes: Records, slots: Records, trees: Flags, roots: Flags) -> I64:
     wanted, count = np.empty(len(nodes), np.int64), 0
-    for slot in slots:
-        node = slot["root"] if slot["size"] and slot["read"] + 1 >= slot["size"] else NONE
+    for index, slot in enumerate(slots):
+        ready = slot["size"] and slot["read"] + 1 >= slot["size"]
+        node = slot["root"] if ready and (trees[index] or roots[index]) else NONE
         while node != NONE:
             if nodes[node]["scored"] != nodes[node]["level"]:
                 nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
                 wanted[count] = node
                 count += 1
-            node = following(nodes, slot["root"], node)
+            node = following(nodes, slot["root"], node) if trees[index] else NONE
     return wanted[:count]
 
 
@@ -30,7 +36,13 @@ class Mirror:
     def __init__(self, model: Model, name: int, serial: int) -> None:
         self.model = model
         self.forest = Forest()
+        self.duty = Duty()
+        self.mine: Flags = np.zeros(0, np.bool_)
+        """The slots whose trees this server scores."""
+        self.owes = True
+        """Whether to answer even with nothing to score: at first, and while it shares the sessions."""
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
+        self._answered = serial
 
     def follow(self, work: Work) -> None:
         """Make the coordinator's changes, which must be the next in order."""
@@ -39,6 +51,7 @@ class Mirror:
         self.forest.widen(work.nodes, work.slots)
         for opening in work.opens:
             self._open(opening)
+            self.forest.slots["opened"][opening.slot] = work.serial if work.mirror is None else 0
         numbers = varint.unpack(work.edits)
         if len(numbers) % 4:
             raise ProtocolError("an edit is cut short")
@@ -46,6 +59,22 @@ class Mirror:
         self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
         self._head = self._head._replace(serial=work.serial)
+        self.duty, self.owes = work.duty, self.owes or work.duty.shares > 1
+        self.mine = np.arange(len(self.forest.slots)) % work.duty.shares == work.duty.share
+
+    @property
+    def stalled(self) -> bool:
+        return self._head.serial - self._answered >= BACKLOG
+
+    def ready(self) -> Flags:
+        """The slots that need no reading."""
+        return np.asarray((self.forest.slots["size"] > 0) & (self.unread() == 0))
+
+    def overdue(self) -> Flags:
+        """The slots that were opened before the last two batches, and have yet to be scored."""
+        slots = self.forest.slots
+        waited = (slots["opened"] > 0) & (slots["opened"] <= self._head.serial - 2)
+        return np.asarray(waited & (slots["read"] < slots["size"]))
 
     def handles(self) -> I64:
         slots = self.forest.slots
@@ -59,16 +88,20 @@ class Mirror:
         return self.forest.tokens[:0]
 
     def unread(self) -> I64:
-        """For each slot, the tokens to read before its root can be scored."""
+        """For each slot, the tokens to read before its root can be scored, unless they can wait."""
         slots = self.forest.slots
-        return np.asarray(np.maximum(slots["size"] - 1 - slots["read"], 0))
+        unread = np.maximum(slots["size"] - 1 - slots["read"], 0)
+        return np.asarray(unread * (self.mine | (slots["opened"] > 0) | (unread > SLACK)))
 
-    def claim(self) -> I64:
+    def claim(self, among: Flags | bool = True) -> I64:
         """Every node that can be scored now and has not been, parents first. They count as scored."""
-        return _unscored(self.forest.nodes, self.forest.slots)
+        nodes, slots = self.forest.nodes, self.forest.slots
+        return _unscored(nodes, slots, self.mine & among, (slots["opened"] > 0) & among)
 
     def next_head(self) -> Head:
-        self._head = self._head._replace(number=self._head.number + 1)
+        warm = not self.unread()[self.forest.slots["opened"] == 0].any()
+        self._head = self._head._replace(number=self._head.number + 1, warm=warm)
+        self._answered, self.owes = self._head.serial, False
         return self._head
 
     def _open(self, opening: Open) -> None:

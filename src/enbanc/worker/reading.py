@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from enbanc.decoding.arrays import Flags
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 
@@ -26,11 +27,13 @@ class Reader:
         patience = PATIENCE * math.isqrt(row["room"] - row["size"])
         row["due"] = self._total + row["size"] - row["read"] + patience
 
-    def read(self, work: Pass, mirrors: dict[int, Mirror], token_s: float) -> set[int]:
+    def read(
+        self, work: Pass, mirrors: dict[int, Mirror], among: dict[int, Flags | bool], token_s: float
+    ) -> set[int]:
         """Read the prompts that are due first. Returns the feeds that have any to read."""
         waiting = []
         for feed, mirror in mirrors.items():
-            unread, due = mirror.unread(), mirror.forest.slots["due"]
+            unread, due = mirror.unread() * among[feed], mirror.forest.slots["due"]
             for slot in np.flatnonzero(unread).tolist():
                 waiting.append((due[slot], feed, slot, int(unread[slot])))
         most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
@@ -42,7 +45,7 @@ class Reader:
             row = forest.slots[slot]
             row["read"] += size
             work.read += size
-            if size < left:
+            if size < left or not (mirrors[feed].mine[slot] or row["opened"]):  # else scoring reads it
                 work.reads.append(
                     (mirrors[feed].model, int(row["handle"]), forest.trunk(slot)[: row["read"]])
                 )

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import I64
+from enbanc.decoding.arrays import I64, Flags
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
@@ -27,6 +27,7 @@ class Scorer:
         self._gathering = Gathering()
         self._meter = Meter()
         self._running: tuple[Pass, float] | None = None
+        self._recovering = False
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
@@ -61,23 +62,43 @@ class Scorer:
     def linger(self, now: float) -> float:
         """How much longer to wait for other coordinators before the next pass."""
         self._end_pass(now)
-        return self._gathering.linger(now, self._meter.usual_s)
+        return 0.0 if self._recovering else self._gathering.linger(now, self._meter.usual_s)
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
-        work = self._plan(self._gathering.begin()) or self._plan(set())
+        work = None if self._recovering else self._recovery()
+        self._recovering = work is not None
+        work = work or self._usual(self._gathering.begin()) or self._usual(set())
         if work:
             self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
         return work
 
-    def _plan(self, left_out: set[int]) -> Pass | None:
+    def _usual(self, left_out: set[int]) -> Pass | None:
+        return self._plan({feed: True for feed in self._mirrors if feed not in left_out})
+
+    def _recovery(self) -> Pass | None:
+        """After a stall, a short pass for what is most awaited. The rest follows at once.
+
+        Every session waits for a firm's only server, so that scores and leaves the prompts unread,
+        unless coordinators take turns, when no pass is short.
+        If there is a twin and anybody still waits, both have stalled, and the first tokens go first.
+        """
+        stalled = [mirror for mirror in self._mirrors.values() if mirror.stalled]
+        twinned = any(mirror.duty.twinned for mirror in stalled)
+        if not stalled or (self._gathering.turns and not twinned):
+            return None
+        first = {feed: m.overdue() if twinned else m.ready() for feed, m in self._mirrors.items()}
+        return self._plan({feed: slots for feed, slots in first.items() if slots.any()})
+
+    def _plan(self, among: dict[int, Flags | bool]) -> Pass | None:
+        """A pass over those slots of those feeds."""
         work = Pass()
-        mirrors = {feed: mirror for feed, mirror in self._mirrors.items() if feed not in left_out}
-        reading = self._reader.read(work, mirrors, self._meter.token_s)
+        mirrors = {feed: self._mirrors[feed] for feed in among}
+        reading = self._reader.read(work, mirrors, among, self._meter.token_s)
         for feed, mirror in mirrors.items():
-            chosen = mirror.claim()
-            if len(chosen) or feed in reading:
+            chosen = mirror.claim(among[feed])
+            if len(chosen) or feed in reading or mirror.owes:
                 work.shares.append(self._share(feed, mirror, chosen))
         work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
         return work if work.shares else None

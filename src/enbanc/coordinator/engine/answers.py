@@ -1,7 +1,8 @@
 """The table of answers: one list for each node and firm. Nothing enters it unchecked."""
 
+from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -15,12 +16,13 @@ from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.arena import Arena
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import asked
-from enbanc.wire.scores import DIGEST_MASK, Columns, decode, model_tag
+from enbanc.wire.scores import DIGEST_MASK, Columns, Head, decode, model_tag
+from enbanc.wire.work import Duty
 
 _STALE, _FITS, _CONTRADICTS, _WITHHELD = range(4)
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Source:
     """One server's mirror."""
 
@@ -34,6 +36,19 @@ class Source:
     quickest_s: float | None = None
     heard_at: float | None = None
     """None until its snapshot has been sent."""
+    warm: bool = False
+    duty: Duty = field(default_factory=Duty)
+    owed: deque[tuple[int, float]] = field(default_factory=deque)
+    """The serials that it has yet to answer, each with the time from which it is late."""
+
+    @property
+    def late_at(self) -> float:
+        return self.owed[0][1] if self.owed else np.inf
+
+    def hear(self, head: Head) -> None:
+        self.answers, self.serial, self.warm = head.number, head.serial, head.warm
+        while self.owed and self.owed[0][0] <= head.serial:
+            self.owed.popleft()
 
 
 @lean_kernel
@@ -157,7 +172,7 @@ class Answers:
             editor.trees(), self.entries, scores, head.serial, source.firm, caps, self._words, kinds
         ):
             raise ProtocolError("a list does not answer what was asked")
-        source.answers, source.serial = head.number, head.serial
+        source.hear(head)
         listed = scores.lists.entries
         start = self._arena.take(len(listed), self._runs)
         self.entries[start : start + len(listed)] = listed

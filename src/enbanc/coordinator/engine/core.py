@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.coordinator.engine import duties
 from enbanc.coordinator.engine.answers import Answers, Source
 from enbanc.coordinator.engine.budget import Budget
 from enbanc.coordinator.engine.clock import Clock
@@ -77,7 +78,7 @@ class Engine:
         self._news = False
         """Whether anything has happened since the last step that acted."""
         self._held = False
-        """Whether that step's edits are waiting for the clock."""
+        """Whether that step's edits, or new duties, are waiting for the clock."""
         self._rested_at = self._tended_at = self._proved_at = -np.inf
         self._newcomers = False
         """Whether any session has yet to get its bar."""
@@ -139,10 +140,10 @@ class Engine:
         """A twin's lists were set aside while this server would disclose more, so the twin starts afresh."""
         if (gone := self._sources.pop(link, None)) is None:
             return
+        self._news = True
         for twin, source in self._sources.items():
             if source.firm == gone.firm and (source.caps < gone.caps).any():
                 self._sources[twin] = Source(source.firm, source.server, source.caps, secrets.randbits(63))
-                self._news = True
 
     def expect(self, link: int, quickest_s: float | None) -> None:
         """Note the least time in which a server can answer."""
@@ -169,6 +170,7 @@ class Engine:
         sources = self._sources.values()
         drafting, sending = self._clock.read(sources, now)
         sending |= any(source.heard_at is None for source in sources)
+        self._held |= now >= duties.review_at(sources)
         if not ((self._news and now >= self._rested_at) or (self._held and sending)):
             return Step([], [], [], self._wake_at())
         self._editor.set_time(now)
@@ -192,8 +194,9 @@ class Engine:
         return None if asked_at == np.inf or source.heard_at is None else max(asked_at, source.heard_at)
 
     def _wake_at(self) -> float | None:
-        times = [self._rested_at] * self._news + [self._clock.deadline] * self._held
-        return min(times, default=None)
+        send_at = self._clock.deadline if self._held else duties.review_at(self._sources.values())
+        wake_at = min(send_at, self._rested_at if self._news else np.inf)
+        return wake_at if wake_at < np.inf else None
 
     def _decide(self, now: float) -> list[Decided]:
         self._proved_at = now
@@ -227,24 +230,27 @@ class Engine:
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         """The servers that made the quorum set the pace, so they go first, and the farthest of them first."""
-        editor, clock, sends = self._editor, self._clock, []
+        editor, clock, sources, sends = self._editor, self._clock, self._sources.values(), []
         order = sorted(
             (not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items()
         )
         added = editor.added()
-        clock.start(self._sources.values(), editor.serial if added else None, now)
+        clock.start(sources, editor.serial if added else None, now)
         self.counters["batches"] += added > 0
         self.counters["nodes"] += added
         self._budget.spend(added)
-        changes = editor.flush()
-        payload = changes and replace(changes, origin=self._origin, turns=clock.turns).encode()
+        payloads = {}
+        if changes := editor.flush(even_empty=duties.deal(sources, len(self._slots), now)):
+            duties.charge(sources, changes.serial, added > 0, clock.period, now)
+            changes = replace(changes, origin=self._origin, turns=clock.turns)
+            payloads = {duty: replace(changes, duty=duty).encode() for duty in {s.duty for s in sources}}
         for *_, link in order:
             source = self._sources[link]
             if source.heard_at is None:
                 source.heard_at = now
                 sends.append((link, editor.snapshot(source.mirror).encode()))
-            elif payload:
-                sends.append((link, payload))
+            elif payloads:
+                sends.append((link, payloads[source.duty]))
         return sends
 
     def _halt(self, slot: int, firm: int, reason: Reason) -> None:

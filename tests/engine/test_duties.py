@@ -1,0 +1,137 @@
+"""A firm's servers share its sessions, and stand in for each other."""
+
+from collections import Counter
+
+import pytest
+
+from enbanc.coordinator.engine.duties import FEWEST_SESSIONS
+from enbanc.domain.settings import Settings
+from enbanc.wire.work import Work
+from enbanc.worker.scorer import Scorer
+from tests.engine.rig import MadeUp, Rig
+
+PROMPT = [1, 7, 9]
+
+
+class Busy(Rig):
+    """Two firms, with enough sessions to share. Links 0 and 1 are the first firm's."""
+
+    def __init__(self, servers=2, sessions=FEWEST_SESSIONS + 2):
+        super().__init__((1, 9), servers=servers, drafter=MadeUp(9), draft_tokens=2, answer_s=0.02)
+        self.requests = {str(seed): Settings(seed=seed, max_tokens=150) for seed in range(sessions)}
+        for session, request in self.requests.items():
+            self.engine.open(session, PROMPT, 0, request, 0)
+        self.rounds(6)
+
+    def rounds(self, count, without=()):
+        """For each session that moved, how many of its tokens each of the first firm's servers gave."""
+        self.decided.clear()
+        for _ in range(count):
+            for link in set(range(len(self.scorers))) - set(without):
+                self.score(link)
+                self.deliver(link)
+            self.step()
+        givers = {}
+        for run in self.decided:
+            givers.setdefault(run.session, Counter()).update(run.servers[::2])
+        return givers
+
+    def assert_ends_right(self, **options):
+        self.run(**options)
+        assert self.written == {name: self.expected(PROMPT, each) for name, each in self.requests.items()}
+
+
+def sole_servers(givers):
+    """How many sessions each server had to itself."""
+    return Counter(next(iter(servers)) for servers in givers.values() if len(servers) == 1)
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+def test_each_session_is_scored_by_one_server_and_each_server_has_its_share(servers):
+    rig = Busy(servers)
+    before = dict(rig.engine.counters)
+    assert sole_servers(rig.rounds(10)) == dict.fromkeys(range(servers), 18 // servers)
+    lists, nodes = (rig.engine.counters[name] - before[name] for name in ("lists", "nodes"))
+    assert lists < 1.2 * 2 * nodes
+    rig.assert_ends_right()
+
+
+def test_a_few_sessions_are_asked_of_every_server():
+    assert len(Busy(sessions=3).rounds(1, without=[0])) == 3
+
+
+def test_a_first_token_waits_for_neither_server():
+    for stalled in (0, 1):
+        rig = Busy()
+        rig.engine.open("new", PROMPT, 0, Settings(seed=1, max_tokens=20), rig.now)
+        rig.step()
+        assert "new" in rig.rounds(2, without=[stalled])
+
+
+def test_the_twin_takes_over_from_a_stalled_server_with_little_to_read_and_hands_back():
+    rig = Busy()
+    rig.rounds(20)
+    read = rig.read
+    assert len(rig.rounds(4, without=[0])) == 18
+    assert sole_servers(rig.rounds(4, without=[0])) == {1: 18}
+    assert rig.read - read < sum(map(len, rig.written.values()))  # the other firm's reading included
+    rig.rounds(6)
+    assert sole_servers(rig.rounds(4)) == {0: 9, 1: 9}
+    rig.assert_ends_right()
+
+
+@pytest.mark.parametrize("hangs_up", [False, True], ids=["frozen", "gone"])
+def test_every_session_ends_without_one_of_the_servers(hangs_up):
+    rig = Busy()
+    if hangs_up:
+        rig.engine.detach(0)
+    rig.assert_ends_right(links=[1, 2, 3])
+
+
+def test_the_engine_asks_to_be_woken_when_a_server_would_be_late_and_then_deals_again():
+    rig = Busy()
+    rig.rounds(1, without=[0])
+    now, sends = rig.now, [(1, payload) for payload in rig.down[1]]
+    while now is not None:  # nothing more is heard, so only its own alarms move the engine
+        step = rig.engine.step(now)
+        now, sends = step.wake_at, sends + step.sends
+    shares = [Work.decode(payload).duty.shares for link, payload in sends if link == 1]
+    assert (shares[0], shares[-1]) == (2, 1)
+
+
+def test_a_server_that_returns_with_an_empty_cache_gets_no_share_until_it_has_read_everything(monkeypatch):
+    rig = Busy()
+    rig.rounds(20)
+    rig.scorers[0] = Scorer(max_entries=1000, audits=True)
+    monkeypatch.setattr(rig.scorers[0]._reader, "_allowance", lambda *_: 10)
+    rig.connect(0)
+    rig.rounds(2)
+    for _ in range(5):
+        assert len(rig.rounds(2)) == 18
+    monkeypatch.undo()
+    rig.rounds(4)
+    assert sole_servers(rig.rounds(4)) == {0: 9, 1: 9}
+
+
+def test_servers_that_disclose_different_amounts_do_not_share():
+    rig = Busy()
+    rig.scorers[0], rig.max_entries = Scorer(max_entries=1, audits=True), 1
+    rig.connect(0)
+    rig.assert_ends_right()
+    assert not rig.halted
+
+
+def test_when_both_servers_have_stalled_the_first_to_wake_gives_the_first_tokens_first():
+    rig = Busy()
+    rig.engine.open("new", PROMPT, 0, Settings(seed=1, max_tokens=20), rig.now)
+    rig.rounds(8, without=[0, 1])
+    assert rig.rounds(1, without=[1]).keys() == {"new"}
+    assert len(rig.rounds(1, without=[1])) >= 18
+
+
+def test_a_firms_only_server_scores_before_it_reads_when_it_wakes():
+    rig = Busy(servers=1)
+    rig.engine.open("new", PROMPT, 0, Settings(seed=1, max_tokens=20), rig.now)
+    rig.rounds(8, without=[0])
+    assert rig.rounds(1).keys() == rig.requests.keys()
+    assert "new" in rig.rounds(1)
