@@ -21,6 +21,7 @@ from enbanc.coordinator.membership import Membership
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.ownership import ROUND_S
 from enbanc.coordinator.sessions import Sessions
+from enbanc.memory import return_freed_memory
 from enbanc.models.base import Model
 from enbanc.store import Store, Unavailable
 from enbanc.wire import address
@@ -74,7 +75,7 @@ class Coordinator:
         gc.freeze()
         gc.set_threshold(20_000, 20, 100)  # nearly all garbage here is freed by reference counts
         async with self._group:
-            for job in (self._steps(), self._commits(), self._ticks()):
+            for job in (self._steps(), self._commits(), self._ticks(), return_freed_memory()):
                 self._start(job)
             self._start(_repeat(0, self._intake.adopt))
             self._start(_repeat(_REVIEW_S, self._review))

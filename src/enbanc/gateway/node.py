@@ -15,6 +15,7 @@ from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
+from enbanc.memory import return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
 
@@ -53,6 +54,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.admission.count(),
         retention.count_minutes(store),
         retention.enforce(store),
+        return_freed_memory(),
     ]
     if secure:
         chores.append(secure.watch())

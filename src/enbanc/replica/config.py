@@ -47,7 +47,7 @@ class StoreConfig(Config, frozen=True, kw_only=True):
     data_dir: Annotated[str, Meta(description="The folder for this node's data.", extra={"kind": "path"})]
     identity: Annotated[str, Meta(description="The folder of its certificate.", extra={"kind": "path"})]
     bind: Annotated[str | None, Meta(description="The IP address to listen on, if not its host's.")] = None
-    cache_mb: Annotated[int, Meta(description="Megabytes for PostgreSQL's shared buffers.", ge=16)] = 256
+    cache_mb: Annotated[int, Meta(description="Megabytes for PostgreSQL's shared buffers.", ge=16)] = 64
     failover_after_s: Annotated[
         float, Meta(description="Seconds of silence after which the primary is replaced.", ge=0.5)
     ] = 1.5

@@ -16,6 +16,7 @@ import structlog
 from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
+from enbanc.memory import return_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.probe import probe
 from enbanc.wire import link
@@ -73,7 +74,7 @@ class Worker:
         await self._pacer.run(lambda: probe(model), 1, self._pacer.now())  # a busy server sees no short pass
         _log.info("serving", models=",".join(self.models))
         async with asyncio.TaskGroup() as group:
-            jobs = [self._passes(), self._reports(), self._pacer.stall_at_random()]
+            jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
             jobs += [dial(target, lambda: Uplink(self)) for target in set(self.config.coordinators)]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
