@@ -6,8 +6,11 @@ import sqlite3
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from enbanc.store import open_store, segments
+from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.feeds import Feeds
 from tests.coordinator.consortium import COORDINATORS, FIRMS, installed
 from tests.promises.witness import Witness, request, until
 
@@ -94,3 +97,31 @@ async def test_sessions_leave_a_coordinator_that_is_cut_from_a_firm_or_draining(
         for transcript in transcripts:
             transcript.body["max_tokens"] = len(transcript.tokens)
             consortium.assert_right(transcript)
+
+
+async def test_a_nudge_that_is_out_of_date_writes_nothing(tmp_path: Path) -> None:
+    heard = []
+    async with (
+        installed(tmp_path) as consortium,
+        Witness(consortium) as ada,
+        await open_store(consortium.store) as store,
+    ):
+
+        def total(counter: str) -> int:
+            return sum(status.counters.get(counter, 0) for status in feeds.statuses)
+
+        (transcript,) = await ada.write([request(1)])
+        before = await store.sessions.read(transcript.id)
+        feeds = Feeds(
+            heard.extend, lambda: None, lambda: None, Credentials(tmp_path / "gateway", Role.GATEWAY)
+        )
+        feeds.follow(found.address for found in await store.registry.coordinators())
+        await until(lambda: len(feeds.live) == len(COORDINATORS) and total("finished") == 1)
+        opened = total("opened")
+        for owner in COORDINATORS:
+            feeds.nudge(replace(before.session, count=0, finish_reason=None, owner=owner), new=True)
+        await until(lambda: total("opened") == opened + len(COORDINATORS))
+        await until(lambda: not any(status.sessions for status in feeds.statuses))
+        await feeds.close()
+        assert heard == []
+        assert await store.sessions.read(transcript.id) == before

@@ -2,6 +2,7 @@ import asyncio
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from enbanc.domain.tokenizer import SentencePiece
 from enbanc.store import Unavailable
@@ -11,7 +12,7 @@ from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
 async def test_a_session_shows_its_text_and_every_setting_used(rig: Rig) -> None:
     created = await rig.user.call("POST", "/v1/sessions", 201, json={"prompt": "The Licensee", "stop": "."})
-    await until(lambda: Nudge(created["id"]) in rig.puppet.heard)
+    assert await rig.puppet.next_session() == created["id"]
     assert (created["tokens"], created["text"], created["finish_reason"]) == ([], "", None)
     await rig.puppet.commit(created["id"], rig.spell("shall pay. And more"))
     shown = await rig.user.get(f"/v1/sessions/{created['id']}")
@@ -58,6 +59,13 @@ async def test_an_idempotency_key_gives_one_session_to_each_user(rig: Rig) -> No
     assert await create(await rig.client("Grace")) != session
     rig.puppet.report(["firm-01"])
     assert await create(rig.user) == session
+
+
+async def test_a_nudge_brings_a_session_along_unless_it_is_long(rig: Rig) -> None:
+    short, long = await rig.user.create("The Licensee"), await rig.user.create("indemnify " * 4000)
+    await until(lambda: Nudge(long) in rig.puppet.heard)
+    assert rig.puppet.heard[0] == Nudge(short, replace(await rig.store.sessions.get(short), prompt_text=""))
+    assert rig.puppet.heard[1:] == [Nudge(long)]
 
 
 async def test_a_silent_firm_refuses_new_sessions_by_name_and_leaves_none(rig: Rig) -> None:

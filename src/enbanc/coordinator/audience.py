@@ -6,7 +6,7 @@ import msgspec
 
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
-from enbanc.wire.feed import ToCoordinator, ToGateway
+from enbanc.wire.feed import MAX_REQUEST, ToCoordinator, ToGateway
 
 _INBOX: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
 
@@ -33,7 +33,7 @@ class Follower(Channel[ToCoordinator]):
     """One gateway. If it falls far behind it is dropped, and catches up from the store."""
 
     def __init__(self, audience: Audience) -> None:
-        super().__init__(_INBOX, audience.guard, timeout_s=10.0, max_message=1 << 12, max_queue=1 << 24)
+        super().__init__(_INBOX, audience.guard, timeout_s=10.0, max_message=MAX_REQUEST, max_queue=1 << 24)
         self._audience = audience
 
     def on_open(self) -> None:

@@ -11,7 +11,7 @@ from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.sessions import Sessions
 from enbanc.domain.roster import Roster
-from enbanc.domain.session import Session
+from enbanc.domain.session import Session, Transcript
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 from enbanc.store import Store
@@ -56,7 +56,11 @@ class Intake:
         batch = list(self._wanted)[:_BATCH]
         for name in batch:
             del self._wanted[name]
-        for transcript in await self._store.sessions.read_many(batch):
+        self.take(await self._store.sessions.read_many(batch))
+
+    def take(self, transcripts: Iterable[Transcript]) -> None:
+        """Start on those that are ours. If one is out of date, the store will refuse its first append."""
+        for transcript in transcripts:
             session = transcript.session
             panel = self._links.panels.get(session.roster)
             if panel and session.open and session.owner == self._name:

@@ -21,6 +21,7 @@ from enbanc.coordinator.membership import Membership
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.ownership import ROUND_S
 from enbanc.coordinator.sessions import Sessions
+from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
 from enbanc.models.base import Model
 from enbanc.store import Store, Unavailable
@@ -170,6 +171,8 @@ class Coordinator:
 
     def _request(self, gateway: Follower, message: ToCoordinator) -> None:
         match message:
+            case Nudge(new=Session(count=0) as new):
+                self._intake.take([Transcript(new, 0, [])])
             case Nudge(session):
                 self._intake.want([session])
             case Cancel(session):

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve
+from enbanc.domain.roster import Roster
 from enbanc.domain.session import NewSession, Session
 from enbanc.gateway.admission import Admission
 from enbanc.gateway.catalog import Catalog, Entry
@@ -57,11 +58,12 @@ class Intake:
         """The durable session, and whether it is new rather than an earlier one with this key."""
         if user.admin:
             raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
-        if key and (earlier := await self._store.sessions.by_idempotency_key(user.id, key)):
+        earlier, roster = await asyncio.gather(self._earlier(user, key), self._store.rosters.current())
+        if earlier:
             return earlier, False
         self._admission.refuse_if_full(user.id)  # before paying to tokenize
         began = time.monotonic()
-        new = await self._draw_up(user, request)
+        new = await self._draw_up(user, request, roster)
         queued = not self._admission.has_room(user.id)
         async with self._admission.place(user.id):
             if queued and await self._outdated(new):
@@ -82,8 +84,11 @@ class Intake:
             errand.cancel()
         self._tokenizing.close()
 
-    async def _draw_up(self, user: User, request: SessionRequest) -> NewSession:
-        entry = await self._catalog.current()
+    async def _earlier(self, user: User, key: str | None) -> Session | None:
+        return await self._store.sessions.by_idempotency_key(user.id, key) if key else None
+
+    async def _draw_up(self, user: User, request: SessionRequest, roster: Roster | None = None) -> NewSession:
+        entry = await (self._catalog.get(roster.id) if roster else self._catalog.current())
         if request.roster not in (None, entry.id):
             raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
         if request.parent is not None:
@@ -138,7 +143,7 @@ class Intake:
             lambda: self._store.sessions.create(new, idempotency_key=once, owner=owner),
             self._config.store_wait_s,
         )
-        self._coordinators.feeds.nudge(session.id, session.owner)
+        self._coordinators.feeds.nudge(session, new=created)
         return session, created
 
     async def _undo(self, writing: asyncio.Task[Any], user: User, once: str) -> None:

@@ -4,10 +4,13 @@ from typing import Literal
 
 import msgspec
 
+from enbanc.domain.session import Session
 from enbanc.wire.link import Offer, Revocations
 
 SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
+MAX_REQUEST = 1 << 15
+"""The bytes in one message to a coordinator."""
 
 
 class Commit(msgspec.Struct, array_like=True, gc=False):
@@ -76,6 +79,8 @@ class Nudge(msgspec.Struct, tag=3):
     """Take this session, which is in the store, if no live coordinator has it."""
 
     session: str
+    new: Session | None = None
+    """The session as it was just saved, which spares the coordinator a read."""
 
 
 class Cancel(msgspec.Struct, tag=4):

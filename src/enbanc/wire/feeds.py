@@ -7,10 +7,23 @@ from functools import partial
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
-from enbanc.wire.channel import Channel, Guard, dial
+from enbanc.domain.session import Session
+from enbanc.wire.channel import Channel, Guard, dial, encode
 from enbanc.wire.credentials import Credentials, Role
-from enbanc.wire.feed import Audit, Cancel, Commit, Commits, Finding, Gone, Nudge, Status, ToGateway
+from enbanc.wire.feed import (
+    MAX_REQUEST,
+    Audit,
+    Cancel,
+    Commit,
+    Commits,
+    Finding,
+    Gone,
+    Nudge,
+    Status,
+    ToGateway,
+)
 from enbanc.wire.link import Revocations
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
@@ -82,11 +95,14 @@ class Feeds:
         feed.chosen += 1
         return self.live[feed].coordinator
 
-    def nudge(self, session: str, coordinator: str | None) -> None:
-        """Tell the chosen coordinator that a new session is in the store."""
+    def nudge(self, session: Session, *, new: bool) -> None:
+        """Tell its owner that a session is in the store. A new one goes along, unless it is long."""
+        frames = encode(Nudge(session.id, replace(session, prompt_text="") if new else None))
+        if len(frames) > MAX_REQUEST:
+            frames = encode(Nudge(session.id))
         for feed, status in self.live.items():
-            if status.coordinator == coordinator:
-                feed.send(Nudge(session))
+            if status.coordinator == session.owner:
+                feed.write(frames)
 
     def cancel(self, session: str) -> None:
         """Tell whoever owns a session that it was closed in the store."""
