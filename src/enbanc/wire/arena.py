@@ -37,7 +37,7 @@ class Arena:
         When the array is full, `runs` gives the starts and sizes of what is in use. Those runs move
         to a new array, and their starts are updated in place.
         """
-        if self._end + size > len(self.data):
+        if self._end + size >= len(self.data):
             starts, sizes = runs()
             sizes = np.maximum(sizes, 0, dtype=np.int64)
             data = np.empty(_SMALLEST + 3 * (int(sizes.sum()) + size), self.data.dtype)

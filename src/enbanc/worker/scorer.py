@@ -114,10 +114,8 @@ class Scorer:
         batch = forest.batch(chosen)
         nodes = forest.nodes[chosen]
         batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
-        head = mirror.next_head()
-        return Share(
-            feed, mirror.model, head, chosen, nodes["digest"], nodes["level"].astype(np.int64), batch
-        )
+        digests, levels = (np.ascontiguousarray(nodes[name], np.int64) for name in ("digest", "level"))
+        return Share(feed, mirror.model, mirror.next_head(), chosen, digests, levels, batch)
 
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)
