@@ -7,6 +7,7 @@ import pytest
 from enbanc.coordinator.engine.duties import FEWEST_SESSIONS
 from enbanc.domain.settings import Settings
 from enbanc.wire.work import Work
+from enbanc.worker.reading import Reader
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
 
@@ -86,6 +87,18 @@ def test_every_session_ends_without_one_of_the_servers(hangs_up):
     if hangs_up:
         rig.engine.detach(0)
     rig.assert_ends_right(links=[1, 2, 3])
+
+
+def test_taking_over_does_not_wait_for_the_prompts_that_are_queued(monkeypatch):
+    rig = Busy()
+    rig.rounds(7)
+    monkeypatch.setattr(Reader, "_allowance", lambda *_: 300)
+    for seed in range(40):
+        rig.engine.open(f"new {seed}", [1] + [9] * 300, 0, Settings(seed=seed, max_tokens=10), rig.now)
+    rig.rounds(2)
+    rig.engine.detach(0)
+    rig.rounds(1, without=[0])
+    assert rig.rounds(3, without=[0]).keys() >= rig.requests.keys()
 
 
 def test_the_engine_asks_to_be_woken_when_a_server_would_be_late_and_then_deals_again():

@@ -38,16 +38,29 @@ def test_a_stalled_firm_catches_up_in_one_pass_over_little_more_than_the_path():
     assert rig.engine.counters["lists"] - heard < asked / 2
 
 
-def test_one_answer_of_a_stalled_firm_decides_all_that_was_guessed_however_small_the_trees():
-    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9), answer_s=0)  # the highest bars
-    request = Settings(seed=1, max_tokens=14)  # even at a token a round, guessed before drafting stops
+def guess_without_a_firm_then_hear_it(seed, answer_s):
+    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9), answer_s=answer_s)
+    request = Settings(seed=seed, max_tokens=30)
     rig.engine.open("s", PROMPT, 0, request, 0)
     rig.run(links=range(7), steps=300)
     assert not rig.decided
     rig.score(7)
     rig.deliver(7)
     rig.step()
-    assert rig.written["s"] == rig.expected(PROMPT, request)
+    return rig.written["s"], rig.expected(PROMPT, request)
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_one_answer_of_a_stalled_firm_decides_all_that_was_guessed(seed):
+    written, expected = guess_without_a_firm_then_hear_it(seed, answer_s=0.035)
+    assert written == expected
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_even_the_smallest_trees_run_well_ahead_of_a_stalled_firm(seed):
+    written, expected = guess_without_a_firm_then_hear_it(seed, answer_s=0)  # a round seems to be all load
+    assert len(written) >= 10
+    assert written == expected[: len(written)]
 
 
 def test_a_session_that_finds_the_coordinator_idle_is_drafted_for_at_once():

@@ -64,7 +64,7 @@ class Mirror:
 
     @property
     def stalled(self) -> bool:
-        return self._head.serial - self._answered >= BACKLOG
+        return self._head.serial - self._answered >= BACKLOG and bool(len(self.handles()))
 
     def ready(self) -> Flags:
         """The slots that need no reading."""

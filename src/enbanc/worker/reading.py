@@ -30,15 +30,16 @@ class Reader:
     def read(
         self, work: Pass, mirrors: dict[int, Mirror], among: dict[int, Flags | bool], token_s: float
     ) -> set[int]:
-        """Read the prompts that are due first. Returns the feeds that have any to read."""
+        """Read the sessions under way, then the prompts that are due first. Returns the feeds that have any."""
         waiting = []
         for feed, mirror in mirrors.items():
-            unread, due = mirror.unread() * among[feed], mirror.forest.slots["due"]
+            unread, slots = mirror.unread() * among[feed], mirror.forest.slots
+            new, due = slots["opened"] > 0, slots["due"]
             for slot in np.flatnonzero(unread).tolist():
-                waiting.append((due[slot], feed, slot, int(unread[slot])))
+                waiting.append((new[slot], due[slot], feed, slot, int(unread[slot])))
         most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
         allowance = self._allowance(most, token_s)
-        for _, feed, slot, left in sorted(waiting):
+        for *_, feed, slot, left in sorted(waiting):
             size, forest = min(left, allowance - work.read), mirrors[feed].forest
             if size == 0:
                 break
@@ -50,7 +51,7 @@ class Reader:
                     (mirrors[feed].model, int(row["handle"]), forest.trunk(slot)[: row["read"]])
                 )
         self._total += work.read
-        return {feed for _, feed, *_ in waiting}
+        return {feed for *_, feed, _, _ in waiting}
 
     def _allowance(self, most: int, token_s: float) -> int:
         """How much a pass may read. It keeps pace with the scoring."""
