@@ -49,4 +49,4 @@ Between the last commit before this work and 04584fd, which includes [the new od
 - Wider bars help the laggards and cost everybody. At a bar of 0.85 a session gets little more than one token a round, and the fixed 20 ms of a pass is then paid more often for the same text.
 - The price is a first token that comes late for long outputs in such a rush: p99 21 s, where it was 11 to 14.
 
-What remains is the firms' own time. Each token costs 1.25 of reading and 1.45 of scoring at 10 microseconds, and ten passes a second cost 20% more. The servers are about 85% busy, so even perfect sharing gives little over 8.
+[slowest.md](slowest.md) tells what replaced this sharing. What remains is the firms' own time. Each token costs 1.25 of reading and 1.45 of scoring at 10 microseconds, and ten passes a second cost 20% more. The servers are about 85% busy, so even perfect sharing gives little over 8.
