@@ -14,7 +14,7 @@ import numpy as np
 from enbanc.coordinator.engine.pace import Pace
 from enbanc.decoding.arrays import Records
 
-LOAD_POWER = 1.25
+LOAD_POWER = 1.5
 """Short of overload, nodes cost less than the load says, since longer rounds meet fewer stalls."""
 BARS = (0.005, 0.72)
 DEAREST = 0.5

@@ -15,7 +15,7 @@ from enbanc.coordinator.engine.odds import breadth
 
 QUORUM = 0.55
 """The share of the weight that a batch waits for among 24 equal firms. Among more, less tells as much."""
-HEAD_START = 0.5
+HEAD_START = 0.8
 """The part of the quorum at which drafting begins, so that little is left to draft at the end."""
 PATIENCE = 1.4
 """Once half of the firms have answered, the rest get until this multiple of the time that took."""

@@ -14,7 +14,7 @@ AIM = 0.4
 """The quantile of the forecast speeds that every session aims for."""
 STEEPNESS = 4.0
 """Tokens a round grow with the logarithm of a tree's size, so its size grows exponentially with haste."""
-HASTE = (-0.3, 0.625)
+HASTE = (-0.3, 0.55)
 """A session that is ahead keeps moving, and a hopeless one does not take everything."""
 MARGIN_S = 1.3
 """Kept in hand for the end, where the last commit waits for every firm and one may be stalled."""
