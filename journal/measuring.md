@@ -71,4 +71,4 @@ showed a 49 s pause that we at first took for the product's.
   coordinator grew by under 1 MB in its last 19 minutes. They keep freed memory on purpose, and we found nothing that is kept for an ended
   session. We did not profile the heap.
 - **`long-outputs` confounds length with time**, since all its sessions start within 10 s. We guessed that the step near token 3,300 was the
-  next sessions' prompts being read, but it began before any session had ended. Staggered starts would settle it.
+  next sessions' prompts being read, but it began before any session had ended. Staggered starts [settled it](scaling.md#long-outputs-slowed-at-their-end).

@@ -54,3 +54,46 @@ A trace of full-size rounds found the rest; see [rounds.md](rounds.md#where-a-ro
 
 - **A firm's absence.** The measured speed fell to nothing, so the price did, and every tree grew to its limit. The firm's return then took one huge pass, and 400 clients paused for 6 to 12 s. Drafting now stops once nothing has been decided for 1.5 s.
 - **A starved machine.** The same fall in price made steps so long that a coordinator missed its heartbeats, lost its links and had to send every session again. The price now has a floor that grows with the number of sessions (66eccf2).
+
+## Memory that rose in steps
+
+In the first 30-minute run a coordinator went from 287 to 302 MB after minute 5, and a store node from 316 to 530 MB ([measuring.md](measuring.md)). We sampled private and shared memory apart, for each program.
+
+- **No leak.** With three firms and no stalls, a coordinator served 8,300 sessions and its private memory moved from 122 to 123 MB after the first minute. With stalls it rose from 142 to 154 MB between minutes 5 and 30,
+  in steps (both at ce0acd1). A stall widens the trees, the arenas are reallocated larger, and we had told the allocator to keep what is freed. So a node stayed as large as its worst moment.
+- **The store's growth was PostgreSQL's shared buffers**, which filled with ended sessions at 10 MB a minute on `peak`. Its private memory, and Patroni's, were level.
+
+Since 05f7c4a nodes give freed memory back every 20 s, and the buffers are 64 MB in place of 256. We did not try dropping the allocator's settings altogether, which would bring back a page fault for every 4 KiB of every round's arrays.
+In a 38-minute trial of 51,700 sessions, a coordinator's private memory wandered between 180 and 190 MB from minute 2 on, and the buffers were full after 6 minutes. The gateway, which that trial left as it was, rose from 104 to 110 MB
+and stopped at minute 20. etcd rose by 0.3 MB a minute throughout. It keeps an hour of history and 10,000 log entries, so it should stop, but no run was long enough to show that. We have not timed a large store with the smaller buffers.
+
+## Long outputs slowed at their end
+
+One run had shown tokens 7% slower after the 3,300th. We put it down to something in the cluster at that moment, since all sessions ran side by side, and we were wrong. We gave each lane's first request a random length, so that every
+position was being written at every moment. Mean milliseconds a token:
+
+| Commit | 100 to 1,000 | To 2,000 | To 3,000 | To 4,000 | Last 300 of those |
+| --- | --- | --- | --- | --- | --- |
+| 3f22099, one machine | 37.4 | 37.4 | 38.1 | 40.2 | 42.2 |
+| The same, another seed | 37.8 | 38.3 | 39.2 | 41.8 | 44.4 |
+| 10c50d0, separate machines | 36.1 | 36.3 | 36.1 | 36.5 | about 36 |
+
+The curve bends towards the session's end, which pointed away from any cost of length and at the budget. It aimed every session at one finishing speed, so a session with time in hand spent all of it on its last few hundred tokens.
+The pacing of 10c50d0 spreads that time over at least a quarter of the output. That commit changed more than this, so the cause is inferred and not isolated.
+
+## The first token on a replicated store
+
+With two servers a firm, the median first token took 0.20 s on one machine with SQLite and about 0.30 s on separate machines with PostgreSQL. Each read there costs 9 ms or more, because it ends with a replicated write to prove that what
+it saw is durable, and a new session waited for four in a row. Median milliseconds, one traced run each:
+
+| Stage | Before | With 7d100b0 |
+| --- | --- | --- |
+| The key | 16 | 10 |
+| Idempotency key, roster, tokenizing and saving | 46 | 22 |
+| From the nudge to the engine | 11 | none |
+| From there to the first decided token | 195 | 180 |
+| Its append | 9 | 8 |
+| First token, as the client saw it | 320 | 250 |
+
+The gateway now makes two of its reads at once, and the nudge carries the session. A stale copy is harmless, since the append is fenced by epoch and position. The key's row did not change in the code: the first run's gateway was short of CPU,
+so only about 25 ms of the gain is surely ours. We also wrote a version that skipped the idempotency look-up unless the request was refused. It saved the same one read and needed a case for each kind of refusal, so we dropped it untimed.
