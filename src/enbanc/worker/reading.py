@@ -30,7 +30,7 @@ class Reader:
     def read(
         self, work: Pass, mirrors: dict[int, Mirror], among: dict[int, Flags | bool], token_s: float
     ) -> set[int]:
-        """Read the sessions under way, then the prompts that are due first. Returns the feeds that have any."""
+        """Read the sessions under way, then the prompts due first. Returns the feeds that have any."""
         waiting = []
         for feed, mirror in mirrors.items():
             unread, slots = mirror.unread() * among[feed], mirror.forest.slots
