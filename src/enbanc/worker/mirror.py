@@ -71,9 +71,9 @@ class Mirror:
         return np.asarray((self.forest.slots["size"] > 0) & (self.unread() == 0))
 
     def overdue(self) -> Flags:
-        """The slots that were opened before the last two batches, and have yet to be scored."""
+        """The new sessions that have waited through a whole backlog, and have yet to be scored."""
         slots = self.forest.slots
-        waited = (slots["opened"] > 0) & (slots["opened"] <= self._head.serial - 2)
+        waited = (slots["opened"] > 0) & (slots["opened"] <= self._head.serial - BACKLOG)
         return np.asarray(waited & (slots["read"] < slots["size"]))
 
     def handles(self) -> I64:
