@@ -38,6 +38,8 @@ SLOT = np.dtype(
         ("root", np.int64),
         ("read", np.int64),  # how much of the trunk this side's model has read
         ("due", np.int64),  # the order in which this side reads prompts
+        ("first", np.int64),  # the trunk's size while its session waits for a first token here
+        ("opened", np.int64),
     ]
 )
 
@@ -186,7 +188,7 @@ class Forest:
             raise ProtocolError(f"slot {slot} cannot start at node {root} with {len(prefix)} tokens")
         start = self._take(terms.room)
         self.tokens[start : start + len(prefix)] = prefix
-        self.slots[slot] = (*terms.values(), len(prefix), start, root, 0, 0)
+        self.slots[slot] = (*terms.values(), len(prefix), start, root, 0, 0, 0, 0)
         _plant_root(self.nodes, self.slots, slot, np.concatenate((terms.values(), prefix)))
 
     def edit(self, edits: I64) -> None:

@@ -12,7 +12,7 @@ from enbanc.jit import kernel
 from enbanc.wire import rice
 from enbanc.wire.errors import ProtocolError
 
-_HEAD = struct.Struct("<qq8sIIII")
+_HEAD = struct.Struct("<qq8sI?III")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
 
 _CUTOFF_SHIFT, _CUTOFF_BIAS = 43, 1023 - 16 << 9
@@ -32,6 +32,8 @@ class Head(NamedTuple):
     model: bytes
     number: int
     """Counts this mirror's answers, so that a gap shows."""
+    warm: bool = True
+    """Whether the model has read every session that is under way, and so could take any of them over."""
 
 
 class Columns(NamedTuple):

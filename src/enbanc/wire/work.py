@@ -60,6 +60,19 @@ class Open(msgspec.Struct, frozen=True, array_like=True):
         return cls(slot, root, terms, varint.pack(prefix))
 
 
+class Duty(msgspec.Struct, frozen=True, array_like=True):
+    """The sessions that a server scores: those whose slot leaves `share` when divided by `shares`.
+
+    Of the others it reads the text, and scores only the first token.
+    """
+
+    share: Count
+    shares: Annotated[int, Meta(ge=1, lt=1 << 31)]
+
+
+EVERYTHING = Duty(0, 1)
+
+
 class Work(msgspec.Struct, frozen=True, array_like=True):
     """One step's changes, or with `mirror` a snapshot that starts a mirror afresh. Opens come first."""
 
@@ -73,6 +86,7 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     """A random name for the sender, the same on all its links."""
     turns: bool = False
     """Whether the sender asks to take turns with other coordinators, in place of sharing passes with all."""
+    duty: Duty = EVERYTHING
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

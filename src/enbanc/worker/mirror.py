@@ -9,20 +9,28 @@ from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, Open, Work
+from enbanc.wire.work import ADD, EVERYTHING, Open, Work
+
+
+SLACK = 8
+"""How many decided tokens of another server's session may wait to be read."""
+ENDING = 0
+OVERDUE = 3
+LASTS = 300
 
 
 @kernel
-def _unscored(nodes: Records, slots: Records) -> I64:
+def _unscored(nodes: Records, slots: Records, mine: I64, among: I64) -> I64:
     wanted, count = np.empty(len(nodes), np.int64), 0
-    for slot in slots:
-        node = slot["root"] if slot["size"] and slot["read"] + 1 >= slot["size"] else NONE
+    for index, slot in enumerate(slots):
+        ready = among[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
+        node = slot["root"] if ready and (mine[index] or slot["size"] == slot["first"]) else NONE
         while node != NONE:
             if nodes[node]["scored"] != nodes[node]["level"]:
                 nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
                 wanted[count] = node
                 count += 1
-            node = following(nodes, slot["root"], node)
+            node = following(nodes, slot["root"], node) if mine[index] else NONE
     return wanted[:count]
 
 
@@ -30,6 +38,11 @@ class Mirror:
     def __init__(self, model: Model, name: int, serial: int) -> None:
         self.model = model
         self.forest = Forest()
+        self.owes = True
+        """Whether to answer even with nothing to score. A new mirror shows whether it is warm, and
+        one that shares the sessions shows that it keeps up."""
+        self._duty = EVERYTHING
+        self._answered = serial
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
 
     def follow(self, work: Work) -> None:
@@ -39,6 +52,9 @@ class Mirror:
         self.forest.widen(work.nodes, work.slots)
         for opening in work.opens:
             self._open(opening)
+            if work.mirror is None:
+                self.forest.slots["opened"][opening.slot] = work.serial
+                self.forest.slots["first"][opening.slot] = self.forest.slots["size"][opening.slot]
         numbers = varint.unpack(work.edits)
         if len(numbers) % 4:
             raise ProtocolError("an edit is cut short")
@@ -46,6 +62,24 @@ class Mirror:
         self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
         self._head = self._head._replace(serial=work.serial)
+        self._duty = work.duty
+        self.owes |= work.duty != EVERYTHING
+
+    def mine(self) -> I64:
+        """Which slots this server is to score."""
+        slots = self.forest.slots
+        return (np.arange(len(slots)) % self._duty.shares == self._duty.share) | (slots["room"] - slots["size"] <= ENDING)
+
+    def awaited(self) -> tuple[I64, I64]:
+        slots, nodes, old = self.forest.slots, self.forest.nodes, self._head.serial - OVERDUE
+        firsts, lasts = np.zeros(len(slots), bool), np.zeros(len(slots), bool)
+        if self._answered <= old:
+            firsts = (slots["size"] > 0) & (slots["size"] == slots["first"]) & (slots["opened"] <= old + 1) & (slots["read"] < slots["size"])
+            if LASTS:
+                lasts[nodes["slot"][(nodes["size"] + 1 == slots["room"][nodes["slot"]]) & (nodes["scored"] == 0)]] = True
+            if LASTS > 1:
+                lasts |= (slots["size"] > 0) & (slots["room"] - slots["first"] <= LASTS)
+        return firsts, lasts
 
     def handles(self) -> I64:
         slots = self.forest.slots
@@ -61,14 +95,20 @@ class Mirror:
     def unread(self) -> I64:
         """For each slot, the tokens to read before its root can be scored."""
         slots = self.forest.slots
-        return np.asarray(np.maximum(slots["size"] - 1 - slots["read"], 0))
+        unread = np.maximum(slots["size"] - 1 - slots["read"], 0)
+        return np.asarray(unread * (self.mine() | (slots["size"] == slots["first"]) | (unread > SLACK)))
 
-    def claim(self) -> I64:
+    def claim(self, only=None) -> I64:
         """Every node that can be scored now and has not been, parents first. They count as scored."""
-        return _unscored(self.forest.nodes, self.forest.slots)
+        if only:
+            return _unscored(self.forest.nodes, self.forest.slots, only[1], only[0] | only[1])
+        return _unscored(self.forest.nodes, self.forest.slots, self.mine(), self.forest.slots["size"] > 0)
 
     def next_head(self) -> Head:
-        self._head = self._head._replace(number=self._head.number + 1)
+        slots = self.forest.slots
+        self._answered = self._head.serial
+        warm = not self.unread()[slots["size"] > slots["first"]].any()
+        self._head, self.owes = self._head._replace(number=self._head.number + 1, warm=warm), False
         return self._head
 
     def _open(self, opening: Open) -> None:

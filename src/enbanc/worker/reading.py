@@ -26,13 +26,16 @@ class Reader:
         patience = PATIENCE * math.isqrt(row["room"] - row["size"])
         row["due"] = self._total + row["size"] - row["read"] + patience
 
-    def read(self, work: Pass, mirrors: dict[int, Mirror], token_s: float) -> set[int]:
+    def read(self, work: Pass, mirrors: dict[int, Mirror], token_s: float, only=None) -> set[int]:
         """Read the prompts that are due first. Returns the feeds that have any to read."""
         waiting = []
         for feed, mirror in mirrors.items():
             unread, due = mirror.unread(), mirror.forest.slots["due"]
+            if only:
+                unread = unread * (only[feed][0] | only[feed][1])
             for slot in np.flatnonzero(unread).tolist():
                 waiting.append((due[slot], feed, slot, int(unread[slot])))
+        mine = {feed: mirror.mine() for feed, mirror in mirrors.items()}
         most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
         allowance = self._allowance(most, token_s)
         for _, feed, slot, left in sorted(waiting):
@@ -42,7 +45,7 @@ class Reader:
             row = forest.slots[slot]
             row["read"] += size
             work.read += size
-            if size < left:
+            if size < left or not mine[feed][slot]:
                 work.reads.append(
                     (mirrors[feed].model, int(row["handle"]), forest.trunk(slot)[: row["read"]])
                 )

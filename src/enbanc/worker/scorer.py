@@ -16,6 +16,8 @@ from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
 from enbanc.worker.reading import Reader
 
+EXPRESS = 1
+
 
 class Scorer:
     def __init__(self, *, max_entries: int, audits: bool) -> None:
@@ -26,6 +28,7 @@ class Scorer:
         self._reader = Reader()
         self._gathering = Gathering()
         self._meter = Meter()
+        self._hurried = False
         self._running: tuple[Pass, float] | None = None
 
     def attach(self, feed: int, model: Model) -> None:
@@ -61,14 +64,30 @@ class Scorer:
     def linger(self, now: float) -> float:
         """How much longer to wait for other coordinators before the next pass."""
         self._end_pass(now)
+        if self._hurried:
+            return 0.0
         return self._gathering.linger(now, self._meter.usual_s)
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
-        work = self._plan(self._gathering.begin()) or self._plan(set())
+        work = self._express() or self._plan(self._gathering.begin()) or self._plan(set())
         if work:
             self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
+        return work
+
+    def _express(self) -> Pass | None:
+        if self._hurried or not EXPRESS:
+            self._hurried = False
+            return None
+        only = {feed: mirror.awaited() for feed, mirror in self._mirrors.items()}
+        mirrors = {feed: self._mirrors[feed] for feed, (a, b) in only.items() if a.any() or b.any()}
+        if not mirrors:
+            return None
+        work, self._hurried = Pass(), True
+        self._reader.read(work, mirrors, self._meter.token_s, only)
+        for feed, mirror in mirrors.items():
+            work.shares.append(self._share(feed, mirror, mirror.claim(only[feed])))
         return work
 
     def _plan(self, left_out: set[int]) -> Pass | None:
@@ -77,7 +96,7 @@ class Scorer:
         reading = self._reader.read(work, mirrors, self._meter.token_s)
         for feed, mirror in mirrors.items():
             chosen = mirror.claim()
-            if len(chosen) or feed in reading:
+            if len(chosen) or feed in reading or mirror.owes:
                 work.shares.append(self._share(feed, mirror, chosen))
         work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
         return work if work.shares else None

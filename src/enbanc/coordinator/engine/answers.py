@@ -1,7 +1,8 @@
 """The table of answers: one list for each node and firm. Nothing enters it unchecked."""
 
+from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -16,6 +17,7 @@ from enbanc.wire.arena import Arena
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import asked
 from enbanc.wire.scores import DIGEST_MASK, Columns, decode, model_tag
+from enbanc.wire.work import EVERYTHING, Duty
 
 _STALE, _FITS, _CONTRADICTS, _WITHHELD = range(4)
 
@@ -34,6 +36,13 @@ class Source:
     quickest_s: float | None = None
     heard_at: float | None = None
     """None until its snapshot has been sent."""
+    warm: bool = False
+    duty: Duty = EVERYTHING
+    owed: deque[list] = field(default_factory=deque)
+
+    @property
+    def late_at(self) -> float:
+        return self.owed[0][1] if self.owed else np.inf
 
 
 @lean_kernel
@@ -157,7 +166,7 @@ class Answers:
             editor.trees(), self.entries, scores, head.serial, source.firm, caps, self._words, kinds
         ):
             raise ProtocolError("a list does not answer what was asked")
-        source.answers, source.serial = head.number, head.serial
+        source.answers, source.serial, source.warm = head.number, head.serial, head.warm
         listed = scores.lists.entries
         start = self._arena.take(len(listed), self._runs)
         self.entries[start : start + len(listed)] = listed

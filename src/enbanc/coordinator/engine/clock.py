@@ -5,7 +5,6 @@ step, makes them few and full, and lets each draft start from a well-informed gu
 """
 
 import statistics
-from collections import Counter
 from collections.abc import Collection, Iterable
 
 import numpy as np
@@ -22,7 +21,8 @@ PATIENCE = 1.4
 LONGEST_S = 0.5
 TURNS_S = (0.125, 0.075)
 """The time that a round's nodes must add for coordinators to begin taking turns, and to go on."""
-_SPARED = 0.9
+ALWAYS = 0
+HANDLING_S = 0.008
 _FADING = 0.25
 
 
@@ -48,25 +48,22 @@ class Clock:
         if was_running and now >= self.deadline:  # a round cut short for a snapshot says nothing
             self.period += _FADING * (now - self._sent_at - self.period)
             known = [source.quickest_s for source in sources if source.quickest_s is not None] or [0.0]
-            added_s = max(self.period - statistics.median(known), 0)
+            added_s = max(self.period - statistics.median(known) - HANDLING_S, 0)
             self.load = added_s / max(self.period, 1e-9)
-            self.turns = added_s > TURNS_S[self.turns] or self._has_spares(sources)
+            self.turns = added_s > TURNS_S[self.turns] or bool(ALWAYS)
         self._awaited, self._sent_at, self.deadline = serial, now, now + LONGEST_S
-
-    def _has_spares(self, sources: Iterable[Source]) -> bool:
-        """Whether nearly every firm has a second server, so that the stalls of more passes are hidden."""
-        servers = Counter(source.firm for source in sources)
-        return sum(self._shares[firm] for firm, count in servers.items() if count > 1) > _SPARED
 
     def has_heard(self, source: Source) -> bool:
         return source.serial >= self._awaited
 
     def read(self, sources: Iterable[Source], now: float) -> tuple[bool, bool]:
         """Whether it is time to draft, and whether it is time to send."""
-        heard = {source.firm for source in sources if self.has_heard(source)}
-        if 2 * len(heard) >= len(self._shares):
+        heard = [0.0] * len(self._shares)
+        for source in filter(self.has_heard, sources):
+            heard[source.firm] = min(heard[source.firm] + 1 / source.duty.shares, 1)
+        if 2 * sum(heard) >= len(heard):
             self.deadline = min(self.deadline, self._sent_at + PATIENCE * (now - self._sent_at))
-        share = sum(self._shares[firm] for firm in heard)
+        share = sum(part * share for part, share in zip(heard, self._shares, strict=True))
         if share >= self._quorum:
             self.deadline = -np.inf
         return share >= HEAD_START * self._quorum or now >= self.deadline, now >= self.deadline

@@ -12,6 +12,7 @@ from enbanc.coordinator.engine.answers import Answers, Source
 from enbanc.coordinator.engine.budget import Budget
 from enbanc.coordinator.engine.clock import Clock
 from enbanc.coordinator.engine.drafting import tend
+from enbanc.coordinator.engine.duties import Duties
 from enbanc.coordinator.engine.events import Decided, Halted, Reason, Step
 from enbanc.coordinator.engine.trees import PLAN, Editor
 from enbanc.coordinator.engine.verdicts import Verdicts
@@ -72,6 +73,7 @@ class Engine:
         self._halted: list[Halted] = []
         self._debts: F64 | None = None
         self._clock = Clock(roster.units())
+        self._duties = Duties()
         self._origin = secrets.randbits(63)
         self._budget = Budget(self._window)
         self._news = False
@@ -139,10 +141,15 @@ class Engine:
         """A twin's lists were set aside while this server would disclose more, so the twin starts afresh."""
         if (gone := self._sources.pop(link, None)) is None:
             return
+        self._news = True
         for twin, source in self._sources.items():
             if source.firm == gone.firm and (source.caps < gone.caps).any():
                 self._sources[twin] = Source(source.firm, source.server, source.caps, secrets.randbits(63))
-                self._news = True
+
+    def expect(self, link: int, quickest_s: float | None) -> None:
+        """Note the least time in which a server can answer."""
+        if source := self._sources.get(link):
+            source.quickest_s = quickest_s
 
     def expect(self, link: int, quickest_s: float | None) -> None:
         """Note the least time in which a server can answer."""
@@ -154,6 +161,7 @@ class Engine:
         contradicted, withheld = self._answers.take(source, payload, self._sources.values())
         if source.heard_at is not None:
             source.heard_at = now
+        self._duties.heard(source, self._sources.values(), now, self._clock.period)
         self._debts, self._news = None, True
         for slot in contradicted:
             self._halt(slot, source.firm, "contradiction")
@@ -168,6 +176,8 @@ class Engine:
         """
         sources = self._sources.values()
         drafting, sending = self._clock.read(sources, now)
+        if now >= self._duties.review_at:
+            self._held, self._duties.review_at = True, np.inf
         sending |= any(source.heard_at is None for source in sources)
         if not ((self._news and now >= self._rested_at) or (self._held and sending)):
             return Step([], [], [], self._wake_at())
@@ -193,6 +203,7 @@ class Engine:
 
     def _wake_at(self) -> float | None:
         times = [self._rested_at] * self._news + [self._clock.deadline] * self._held
+        times += [self._duties.review_at] * (self._duties.review_at < np.inf)
         return min(times, default=None)
 
     def _decide(self, now: float) -> list[Decided]:
@@ -236,15 +247,20 @@ class Engine:
         self.counters["batches"] += added > 0
         self.counters["nodes"] += added
         self._budget.spend(added)
-        changes = editor.flush()
-        payload = changes and replace(changes, origin=self._origin, turns=clock.turns).encode()
+        sources = self._sources.values()
+        changes = editor.flush(even_empty=self._duties.deal(sources, len(self._slots), now))
+        payloads = {}
+        if changes:
+            self._duties.expect(sources, changes.serial, added > 0, now, clock.period)
+            changes = replace(changes, origin=self._origin, turns=clock.turns)
+            payloads = {duty: replace(changes, duty=duty).encode() for duty in {s.duty for s in sources}}
         for *_, link in order:
             source = self._sources[link]
             if source.heard_at is None:
                 source.heard_at = now
                 sends.append((link, editor.snapshot(source.mirror).encode()))
-            elif payload:
-                sends.append((link, payload))
+            elif changes:
+                sends.append((link, payloads[source.duty]))
         return sends
 
     def _halt(self, slot: int, firm: int, reason: Reason) -> None:

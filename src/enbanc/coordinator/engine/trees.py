@@ -157,10 +157,10 @@ class Editor:
     def close(self, slot: int) -> None:
         edit(self.trees(), CLOSE, self.forest.slots[slot]["root"], 0, 0)
 
-    def flush(self) -> Work | None:
+    def flush(self, *, even_empty: bool = False) -> Work | None:
         """The changes since the last flush, if there are any."""
         edits = self._journal[: self._cursor[0]["edits"]]
-        if not (len(edits) or self._opens):
+        if not (len(edits) or self._opens or even_empty):
             return None
         work = self._work(self.serial, None, self._opens, edits)
         self._opens = []
