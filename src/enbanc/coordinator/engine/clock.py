@@ -21,7 +21,7 @@ PATIENCE = 1.4
 LONGEST_S = 0.5
 TURNS_S = (0.125, 0.075)
 """The time that a round's nodes must add for coordinators to begin taking turns, and to go on."""
-ALWAYS = 0
+ALWAYS = 1
 HANDLING_S = 0.008
 _FADING = 0.25
 
