@@ -12,7 +12,7 @@ import numpy as np
 from enbanc.coordinator.engine.answers import Source
 from enbanc.coordinator.engine.odds import breadth
 
-QUORUM = 0.55
+QUORUM = 0.7
 """The share of the weight that a batch waits for among 24 equal firms. Among more, less tells as much."""
 HEAD_START = 0.5
 """The part of the quorum at which drafting begins, so that little is left to draft at the end."""

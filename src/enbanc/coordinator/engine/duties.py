@@ -13,7 +13,7 @@ import numpy as np
 from enbanc.coordinator.engine.answers import Source
 from enbanc.wire.work import EVERYTHING, Duty
 
-FEWEST_SESSIONS = 9999
+FEWEST_SESSIONS = 16
 """With fewer, sharing would save less time than it takes to notice a stall."""
 LATE = 1.5
 """A server is late when a batch has waited for it this many rounds."""
