@@ -56,6 +56,8 @@ class Membership:
         self._reconcile(held, leases)
         listed = await registry.coordinators()
         ownership.observe(listed)
+        for panel in self._links.panels.values():
+            panel.engine.place = ownership.place()
         for peer in listed:
             if peer.name == self._name and peer.address not in (self.address, self._namesake):
                 self._namesake = peer.address

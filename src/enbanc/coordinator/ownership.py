@@ -115,6 +115,11 @@ class Ownership:
         if lacking := {roster: heard.lacking for roster, heard in self._reach.items() if heard.lacking}:
             self._shunned = lacking
 
+    def place(self) -> tuple[int, int]:
+        """Our rank among the coordinators at work, and how many they are."""
+        names = sorted({self._name, *self._willing()})
+        return names.index(self._name), len(names)
+
     def heirs(self, roster: str) -> list[str]:
         """The coordinators that could carry a roster's sessions on."""
         return [name for name, peer in self._willing().items() if peer.lacking.get(roster) == []]

@@ -70,6 +70,13 @@ class Duty(msgspec.Struct, frozen=True, array_like=True):
     shares: Annotated[int, Meta(ge=1, lt=1 << 31)] = 1
     twinned: bool = False
     """Whether the firm has another server."""
+    relied_on: bool = False
+    """Whether no other server has these sessions, so that it must show that it keeps up."""
+
+    @property
+    def part(self) -> float:
+        """Of the sessions. It is none if `share` is out of range."""
+        return (self.share < self.shares) / self.shares
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True):

@@ -33,6 +33,7 @@ class Gathering:
     def note(self, feed: int, work: Work) -> None:
         """A feed has sent work, and has sessions that will need more."""
         self._members[feed] = _Member(work.origin, work.turns)
+        self._since = self._since if self._sent else None
         self._sent[feed] = None
 
     def leave(self, feed: int) -> None:
@@ -43,9 +44,9 @@ class Gathering:
     def turns(self) -> bool:
         return 2 * sum(member.turns for member in self._members.values()) > len(self._members)
 
-    def linger(self, now: float, pass_s: float) -> float:
-        """How much longer the next pass should wait."""
-        if self._next_group() <= self._sent.keys():
+    def linger(self, now: float, pass_s: float, *, standby: bool = False) -> float:
+        """How much longer the next pass should wait. Work on `standby` is worth no pass of its own."""
+        if (self._next_group() or (self._members.keys() if standby else set())) <= self._sent.keys():
             return 0.0
         self._since = now if self._since is None else self._since
         return max(self._since + max(LINGER_S, pass_s) - now, 0.0)

@@ -59,7 +59,7 @@ class Mirror:
         self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
         self._head = self._head._replace(serial=work.serial)
-        self.duty, self.owes = work.duty, self.owes or work.duty.shares > 1
+        self.duty, self.owes = work.duty, self.owes or work.duty.relied_on
         self.mine = np.arange(len(self.forest.slots)) % work.duty.shares == work.duty.share
 
     @property

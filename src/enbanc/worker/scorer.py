@@ -49,7 +49,7 @@ class Scorer:
         except ProtocolError:
             self._orphan(feed)
             raise
-        if len(mirror.handles()):
+        if len(mirror.handles()) and work.duty.part:
             self._gathering.note(feed, work)
         else:
             self._gathering.leave(feed)
@@ -62,7 +62,8 @@ class Scorer:
     def linger(self, now: float) -> float:
         """How much longer to wait for other coordinators before the next pass."""
         self._end_pass(now)
-        return 0.0 if self._recovering else self._gathering.linger(now, self._meter.usual_s)
+        standby = any(not mirror.duty.part for mirror in self._mirrors.values())
+        return 0.0 if self._recovering else self._gathering.linger(now, self._meter.usual_s, standby=standby)
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""

@@ -59,7 +59,7 @@ class Clock:
         """Whether it is time to draft, and whether it is time to send."""
         heard = [0.0] * len(self._shares)  # the part of each firm's sessions
         for source in filter(self.has_heard, sources):
-            heard[source.firm] = min(heard[source.firm] + 1 / source.duty.shares, 1)
+            heard[source.firm] = min(heard[source.firm] + source.duty.part, 1)
         if 2 * sum(heard) >= len(heard):
             self.deadline = min(self.deadline, self._sent_at + PATIENCE * (now - self._sent_at))
         share = sum(map(operator.mul, heard, self._shares))

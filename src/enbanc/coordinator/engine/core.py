@@ -59,6 +59,8 @@ class Arrival(NamedTuple):
 class Engine:
     def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24) -> None:
         self.counters = dict.fromkeys(COUNTERS, 0)
+        self.place = 0, 1
+        """This coordinator's rank among those at work, and how many they are."""
         self._roster = roster
         self._drafter = drafter if drafter and drafter.vocabulary == roster.vocabulary else None
         self._draft_tokens = draft_tokens
@@ -232,7 +234,8 @@ class Engine:
         """The servers that made the quorum set the pace, so they go first, and the farthest of them first."""
         editor, clock, sources, sends = self._editor, self._clock, self._sources.values(), []
         order = sorted(
-            (not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items()
+            (not (s.duty.part and clock.has_heard(s)), -(s.heard_at or 0), link)
+            for link, s in self._sources.items()
         )
         added = editor.added()
         clock.start(sources, editor.serial if added else None, now)
@@ -240,7 +243,7 @@ class Engine:
         self.counters["nodes"] += added
         self._budget.spend(added)
         payloads = {}
-        if changes := editor.flush(even_empty=duties.deal(sources, len(self._slots), now)):
+        if changes := editor.flush(even_empty=duties.deal(sources, len(self._slots), self.place, now)):
             duties.charge(sources, changes.serial, added > 0, clock.period, now)
             changes = replace(changes, origin=self._origin, turns=clock.turns)
             payloads = {duty: replace(changes, duty=duty).encode() for duty in {s.duty for s in sources}}

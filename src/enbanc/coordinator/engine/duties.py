@@ -19,7 +19,7 @@ LATE = 1.5
 """A server is late when a batch has waited for it this many rounds."""
 
 
-def deal(sources: Collection[Source], sessions: int, now: float) -> bool:
+def deal(sources: Collection[Source], sessions: int, place: tuple[int, int], now: float) -> bool:
     """Set each server's duty. Returns whether any has changed."""
     firms, changed = defaultdict(list), False
     for source in sorted(sources, key=lambda source: source.server):
@@ -29,19 +29,28 @@ def deal(sources: Collection[Source], sessions: int, now: float) -> bool:
         alike = all((server.caps == servers[0].caps).all() for server in servers[1:])
         sharing = [s for s in servers if alike and sessions >= FEWEST_SESSIONS and s.warm and now < s.late_at]
         for server in servers:
-            share, shares = (sharing.index(server), len(sharing)) if server in sharing else (0, 1)
-            duty = Duty(share, shares, twinned=len(servers) > 1)
+            duty = Duty(twinned=len(servers) > 1)
+            if server in sharing and len(sharing) > 1:
+                duty = _share(sharing.index(server), len(sharing), *place)
             server.duty, changed = duty, changed or duty != server.duty
     return changed
+
+
+def _share(server: int, servers: int, coordinator: int, coordinators: int) -> Duty:
+    """Where the numbers allow, each coordinator has one server, which halves the answers that it waits for."""
+    if coordinators % servers:
+        return Duty(server, servers, twinned=True, relied_on=True)
+    chosen = server == coordinator % servers
+    return Duty(int(not chosen), 1, twinned=True, relied_on=chosen)
 
 
 def charge(sources: Iterable[Source], serial: int, drafts: bool, period: float, now: float) -> None:
     """Note who owes an answer to that work: all if it has drafts, and any server that shares."""
     for source in sources:
-        if (drafts or source.duty.shares > 1) and now < source.late_at:
+        if ((drafts and source.duty.part) or source.duty.relied_on) and now < source.late_at:
             source.owed.append((serial, now + LATE * max(period, source.quickest_s or 0)))
 
 
 def review_at(sources: Iterable[Source]) -> float:
     """When to deal again, unless a server that shares the sessions answers first."""
-    return min((source.late_at for source in sources if source.duty.shares > 1), default=np.inf)
+    return min((source.late_at for source in sources if source.duty.relied_on), default=np.inf)
