@@ -26,7 +26,7 @@ Between the last commit before this work and 04584fd, which includes [the new od
 ### Two ways in which it failed
 
 - **F was first the fastest round seen.** On `all-hands` no round is ever light, so F came out at about twice its value and turns never began. A worker now answers even an empty snapshot. A coordinator that
-  restarts under load still overestimates F, and we left that.
+  restarts under load still overestimated F. Worse, F differed between coordinators by luck ([slowest.md](slowest.md)), so the servers now report it (611a811).
 - **Returning servers made rounds look free.** On separate machines, twelve servers coming back one after another paused new sessions for up to 2.8 s. A simulation in which they came back together showed
   only a blip in the number of nodes, and that was the clue. Each snapshot cut a round short, the measured load fell to nothing, and the next trees were 13 times their size in a test. Such rounds no longer count (bf9480f).
   We had also dropped the floor under the price as no longer needed. It is back.

@@ -94,4 +94,4 @@ Asking both keeps the shortest first tokens and pauses, and needs no failover.
   no hedge at all. It should not be used.
 - **The hedge adds less to the split than we had modelled:** 1.5 tokens/s in the slowest 1%, and nothing in the median.
 
-Asking both gained about 2 tokens/s after these runs, by taking turns, and [rounds.md](rounds.md#the-second-server) says why it stays. To replace it, the warm hedge would need a wake-up of its own for the 150 ms, tests of losing and regaining either server, and a way to divide the sessions of a single coordinator.
+Asking both gained about 2 tokens/s after these runs, by taking turns. A warm hedge that also asks both for first tokens has since replaced it ([second-server.md](second-server.md)).

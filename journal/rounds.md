@@ -85,13 +85,13 @@ Turns that arose by themselves were uneven, and each firm made different ones, s
 A first rule, by the *share* of the round that they add, would have taken turns at the peak on links with no delay.
 
 Choosing by load alone lost something that the choice by lateness had got right. With two servers a firm, stalls are hidden and turns pay at the peak too: in step the slowest 1% had 21.8 and the median 24.9, and
-taking turns 23.9 and 27.5 (one 30 s run each). So coordinators also take turns when nearly every firm has a spare (bf55720). That depends on who is connected and not on how rounds go, so it cannot feed itself.
+taking turns 23.9 and 27.5 (one 30 s run each). So coordinators also took turns when nearly every firm had a spare (bf55720), until the first token [ruled that out](second-server.md).
 
 ## The second server
 
 | Use | Worker time for each token written | Slowest 1% |
 | --- | --- | --- |
-| **Both always asked (built)** | 1.2 of prompt + 1.8 scored = 3.0 | 28.4, first token p99 0.7 s |
+| Both always asked | 1.2 of prompt + 1.8 scored = 3.0 | 28.4, first token p99 0.7 s |
 | Split, no hedge (modelled as 200 sessions on one server) | (1.2 + 3.0) / 2 = 2.1 | 25.5, first token p99 1.0 s |
 | Split, hedged after 150 ms, if a warm cache were free (modelled by cutting stalls short) | (1.2 + 2.6) / 2 = 1.9 | 34.1 |
 | The same, paying to keep the other half warm | 1.9 + (1.2 + 1) / 2 = 3.0 | not run |
@@ -100,5 +100,4 @@ taking turns 23.9 and 27.5 (one 30 s run each). So coordinators also take turns 
 A hedge is only useful with a warm cache, and keeping it warm costs as much as asking both, which has no hedging delay and needs no failover at all. So we shipped only that. It doubles the uploads, and
 it doubles the stand-ins' real CPU, which matters when all 48 servers share one machine.
 
-Built and measured later, the warm hedge beat asking both in step by 2.7 tokens/s ([rivals.md](rivals.md)), so that reasoning was wrong about speed. We still ask both. Taking turns has since won back about 2 of the 2.7, the
-hedge's first tokens are slower (p99 1.0 to 1.2 s against 0.7 to 0.9), and losing a server needs no step of its own. The two were not timed against each other after that change.
+Built and measured later, the warm hedge beat asking both in step by 2.7 tokens/s ([rivals.md](rivals.md)), so that reasoning was wrong about speed. [second-server.md](second-server.md) has the design that replaced both.
