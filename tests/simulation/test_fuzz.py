@@ -118,6 +118,8 @@ def example(kind: inspect.Type) -> Any:
             return example(kind.types[0])
         case inspect.LiteralType():
             return kind.values[0]
+        case inspect.EnumType():
+            return next(iter(kind.cls))
         case inspect.CollectionType():
             return [example(kind.item_type)]
         case inspect.DictType():
