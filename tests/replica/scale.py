@@ -132,11 +132,11 @@ async def compare(trios: dict[str, Trio], tokens: int) -> None:
     await asyncio.gather(full.close(), empty.close())
 
 
-def main(tokens: int = 10_000_000, folder: Path | None = None) -> None:
+def main(tokens: int = 10_000_000, cache_mb: int = 64, folder: Path | None = None) -> None:
     with (
         tempfile.TemporaryDirectory(dir=folder) as scratch,
-        Trio(Path(scratch, "full"), cache_mb=256, failover_after_s=15) as full,
-        Trio(Path(scratch, "empty"), cache_mb=256, failover_after_s=15) as empty,
+        Trio(Path(scratch, "full"), cache_mb=cache_mb, failover_after_s=15) as full,
+        Trio(Path(scratch, "empty"), cache_mb=cache_mb, failover_after_s=15) as empty,
     ):
         asyncio.run(compare({"full": full, "empty": empty}, tokens))
 
