@@ -74,6 +74,7 @@ with a store node, a coordinator, a gateway and one server of every firm: all th
 | `42f7a1e` | 1 | 8,581 | 3,308,308 | 14 | 15 |
 | `bf55720` | 2 | 10,354 | 4,072,194 | 15 | 15 |
 | `0f9ca85` | 3 | 9,876 | 4,198,032 | 15 | 15 |
+| `4ec3504` | 4 | 9,440 | 3,706,321 | 15 | 15 |
 
 The first run reported six streams that had not resumed. Each was the client's fault: it had sent a cancellation to the frozen or
 cut-off gateway, and was waiting for that instead of reading. `593f4bf` lets it do both. The rule did not change.
@@ -81,7 +82,11 @@ A run on `bf9480f` was stopped after nine minutes, with no verdict, because the 
 
 One fault on `0f9ca85` proved little. After the primary came back with an old disk, the election ended just as the frozen firm was released, so
 only one session was read back in time. On `bf55720` all 387 were. A fixed schedule also meets a different primary each time: sessions were
-required to carry on during 12 faults on `bf55720`, and during 9 on `0f9ca85`.
+required to carry on during 12 faults on `bf55720`, 9 on `0f9ca85` and 11 on `4ec3504`.
+
+On `4ec3504` nothing was read back in time after the primary's old disk, nor after the third power cut. That one took the primary while the node
+with an old disk from the second was still catching up, 32 s after its return, so the store stopped. A schedule that holds the firm until
+the store answers would close this gap. The fixed one cannot.
 
 These were the longest waits of any client on `bf55720`, first tokens included, from one trial each:
 
@@ -100,8 +105,38 @@ the longest such waits were all spent on the silent gateway. `enbanc.client` has
 
 The loss of one of two servers was timed apart, with `enbanc chaos watch` and two trials of each way. On `bf9480f` the longest waits were 1.7 s
 (killed), 1.8 (frozen), 1.8 (cut), 1.4 (cut inwards) and 1.9 (cut outwards), all for first tokens, and six trials of ten missed the goal of 1.5 s.
-[The chaos page](../docs/chaos.md#pauses) has those of `bf55720`.
+On `bf55720` two of ten missed, with 2.1 s (killed) and 1.6 s (cut).
 
 When the primary and a coordinator go together, the takeover waits for the failover: 7.7 s in the first run. Three times over the runs on `42f7a1e` and `bf55720`, a cut
 came while the former primary was still rejoining, and the store stopped until the repair, as its manual says. A node that returned from a power
 cut with an old disk took about 20 s to become a standby on `bf55720`, against about 5 s with an empty one.
+
+## Once a firm's servers shared its sessions
+
+Until `1327b61` both servers were asked for everything, so losing one needed no action. Now a coordinator must notice and deal again.
+
+**Did the run share at all?** Provenance says so. On `4ec3504`, in sessions of 100 tokens or more, a firm's main server gave a median 91% of the
+tokens, and for every firm server 0 was the main one in 44 to 46% of those sessions.
+
+**Could a session wait for ever?** The simulation revives every server at its end, so it cannot say. A throwaway harness moved the engine only on
+news and on its own alarms, with two or three servers a firm. They stalled, restarted, disclosed different amounts or stayed dead, under audits
+and follow-ups. On `1327b61`, 1,392 schedules ended equal to the reference, 859 of them with sharing. One more hung because the harness had lost an alarm.
+The models were made up, so this says nothing of a transformer's cache.
+
+Reading the change found two faults, both fixed in `227acb2`:
+
+| Found | Measured |
+| --- | --- |
+| A server that stood in for its twin read the few tokens that it lacked only after every queued prompt of a shorter session | With 0, 10 and 40 prompts queued, sessions under way waited 2, 10 and 40 rounds |
+| A test of running ahead of a stalled firm had been shortened from 30 tokens to 14, and passed by its seed | Eight seeds reached 10 to 25 tokens. The old test had never had the smallest trees that it claimed |
+
+**What does a lost server cost?** One schedule of 20 faults ran on two commits: five ways, twice each, at one firm and at 12.
+
+| Commit | Tokens checked | No fault | One firm | 12 firms | Trials over 1.5 s |
+| --- | --- | --- | --- | --- | --- |
+| `227acb2` | 2,976,951 | 0.8 s | 0.7 to 1.4 s | 0.7 to 1.9 s | One: 12 firms cut outwards, in which 37 waits were over |
+| `4ec3504` | 3,225,950 | 0.9 s | 0.8 to 1.4 s | 1.0 to 1.6 s | One: 12 firms frozen, in which one wait was over |
+
+The commits differ only in which first tokens go first after a stall, so both misses count. Neither came at the hand-over: they began 3.7 and 4.8 s
+into the fault. For the second run the workers had one more line, to log each injected stall. Its miss matched three stalls of two firms' remaining
+servers, which overlapped and together lasted 1.48 s. With no twin left, nothing hides those. The first miss was not traced.
