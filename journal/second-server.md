@@ -78,3 +78,8 @@ Sharing has one cost that is not speed. Twins used to be compared at nearly ever
 
 A round takes about 95 ms, and 9 of those keep the twin warm. The rest is as with [one server](rounds.md#where-a-round-goes). Without any stalls the simulated median was only 5% higher, so stalls no longer limit the speed; the round's length does,
 and the way to shorten it is more passes. A third server should allow turns within the first token's limit. We did not measure that.
+
+## The result
+
+On one quiet machine, in turn and at full length, the slowest 1% went from 22.9, 23.2 and 22.4 (ce0acd1) to 26.1, 25.9 and 25.6 (4ec3504), and the first token's p99 from 0.80, 0.80 and 0.94 s to 0.70, 0.72 and 0.70.
+That includes the better pacing and the cheaper kernels. The servers' CPU fell from 22 cores to 13.
