@@ -14,6 +14,14 @@ ORPHAN_PASSES = 2000
 Key = tuple[Model, int]
 
 
+_BLOCK = 16
+
+
+def _common(trunk: I32, cached: I32) -> int:
+    size = min(len(trunk), len(cached))
+    return int(np.argmin(np.append(trunk[:size] == cached[:size], False)))
+
+
 class Caches:
     def __init__(self) -> None:
         self._orphans: dict[Key, tuple[int, I32]] = {}
@@ -37,9 +45,14 @@ class Caches:
         known = [other.cached(handle) for other in mirrors if other.model is mirror.model]
         if orphan := self._orphans.pop((mirror.model, handle), None):
             known.append(orphan[1])
-        trunk, cached = mirror.forest.trunk(slot)[:-1], max(known, key=len)
-        size = min(len(trunk), len(cached))
-        row["read"] = np.argmin(np.append(trunk[:size] == cached[:size], False))
+        trunk = mirror.forest.trunk(slot)[:-1]
+        for other in mirrors if len(trunk) >= _BLOCK else ():
+            slots, tokens = other.forest.slots, other.forest.tokens
+            read = np.flatnonzero((slots["size"] > 0) & (slots["read"] >= _BLOCK) & (other.model is mirror.model))
+            alike = read[(tokens[slots["start"][read, None] + np.arange(_BLOCK)] == trunk[:_BLOCK]).all(axis=1)]
+            for each in alike[np.argsort(-slots["read"][alike])[:16]].tolist():
+                known.append(other.forest.trunk(each)[: slots[each]["read"]])
+        row["read"] = max(_common(trunk, cached) for cached in known)
 
     def expire(self, mirrors: Collection[Mirror]) -> list[Key]:
         """Count a pass, and return the caches that no session needs any more."""
