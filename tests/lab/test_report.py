@@ -25,6 +25,14 @@ def test_an_unfinished_session_pays_for_its_last_silence() -> None:
     assert (session.speed, session.longest_pause, session.length) == (5, 10, 400)
 
 
+def test_a_blind_session_counts_only_what_it_wanted_and_is_compared_as_far_as_it_got() -> None:
+    session = summarize(record(stop_at=90))
+    assert (session.speed, session.length, session.tokens) == (9, 90, 90)
+    assert summarize(record(stop_at=150, outcome="unfinished")).length == 150
+    assert difference(record(stop_at=90), list(range(100)), "abc") is None
+    assert "token 99" in str(difference(record(stop_at=90), [*range(99), 0], "abc"))
+
+
 @pytest.mark.parametrize("outcome", ["refused", "failed", "wrong"])
 def test_a_session_that_was_not_served_counts_as_zero(outcome: str) -> None:
     records = [record(outcome=outcome)] * 2 + [record()] * 148

@@ -12,10 +12,10 @@ from typer import Argument, Option
 
 from enbanc.cli.console import messages, orderly
 from enbanc.domain.settings import Reconstruction
+from enbanc.lab.bench.builtin import NAMES
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.report import lines
 from enbanc.lab.bench.run import Plan, run
-from enbanc.lab.bench.workloads import SHAPES
 from enbanc.lab.conditions import load_conditions
 
 app = typer.Typer()
@@ -24,13 +24,16 @@ _TO_THE_END = Timing(0, math.inf, math.inf)
 
 @app.command()
 def bench(
-    workload: Annotated[str, Argument(help=f"{', '.join(SHAPES)}, or a JSON Lines file.")],
+    workload: Annotated[str, Argument(help=f"{', '.join(NAMES)}, or a JSON Lines file.")],
     conditions: Annotated[
         str | None, Option(help="A conditions file or a built-in name.", show_default="reference")
     ] = None,
     directory: Annotated[
         Path | None, Option("--dir", help="Use the cluster that runs here, or else start one here.")
     ] = None,
+    blind: Annotated[
+        bool, Option("--blind", help="Ask for 3,200 tokens, and cancel at the request's real length.")
+    ] = False,
     reconstruction: Annotated[Reconstruction | None, Option(help="For every request.")] = None,
     k: Annotated[int | None, Option("--k", min=1, help="For every request.")] = None,
     seed: Annotated[int | None, Option(min=0, help="Fixes the requests.", show_default="random")] = None,
@@ -59,10 +62,11 @@ def bench(
             workload=workload,
             seed=secrets.randbelow(1_000_000) if seed is None else seed,
             timing=msgspec.structs.replace(
-                Timing() if workload in SHAPES else _TO_THE_END,
+                Timing() if workload in NAMES else _TO_THE_END,
                 **{name: value for name, value in timing.items() if value is not None},
             ),
             lanes=lanes,
+            blind=blind,
             overrides={name: value for name, value in overrides.items() if value is not None},
             sample=None if compare_all else compare,
             directory=directory and directory.resolve(),

@@ -41,6 +41,8 @@ class Firm(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
 class Conditions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     firms: Annotated[tuple[Firm, ...], msgspec.Meta(min_length=1, max_length=MAX_FIRMS)]
     ingress_mbit_s: _Positive | None = None
+    cache_tokens: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = 500_000
+    """The most tokens that one server may keep for ended sessions and published precedents."""
     faults: Any = None
     """A fault schedule may travel in the same file. It is not a condition."""
 
@@ -74,6 +76,7 @@ NAMED: dict[str, Callable[[], Conditions]] = {
     "reference": reference,
     "96-firms": lambda: reference(96),
     "old-accelerator": _varied(lambda _, firm: replace(firm, position_us=60)),
+    "no-stalls": _varied(lambda _, firm: replace(firm, stall_rate=0)),
     "timed-stalls": _varied(lambda _, firm: replace(firm, stall_rate=0, stalls_per_s=0.15)),
     "uneven-weights": _varied(lambda index, firm: replace(firm, weight=1 / (1 + index * 7 % 24))),
     "thin-link": _varied(lambda index, firm: firm if index else replace(firm, rtt_ms=150, link_mbit_s=10)),

@@ -1,6 +1,7 @@
 """One lawyer's session over the native routes, with a record of what was seen and when."""
 
 import asyncio
+import contextlib
 import time
 import uuid
 from collections.abc import AsyncIterator, Callable
@@ -11,6 +12,7 @@ import msgspec
 
 MARK_EVERY = 100
 _RETRY_S = 0.25
+_CANCEL_S = 30
 _USED = "seed", "k", "reconstruction", "roster", "max_tokens"
 
 
@@ -22,6 +24,8 @@ class Record(msgspec.Struct, kw_only=True):
     body: dict[str, Any]
     """The request, completed with the settings that the cluster chose."""
     submitted: float
+    stop_at: int | None = None
+    """In a blind session, the number of tokens at which the clock stops and the client cancels."""
     id: str | None = None
     first: float | None = None
     last: float | None = None
@@ -37,6 +41,16 @@ class Record(msgspec.Struct, kw_only=True):
     """How many of the tokens arrived inside the window."""
     marks: list[float] = []
     """When each hundredth token arrived."""
+
+    @property
+    def counted(self) -> int:
+        """The tokens that count. The commit that ends a blind session may bring more than it wanted."""
+        return len(self.tokens) if self.stop_at is None else min(len(self.tokens), self.stop_at)
+
+    @property
+    def stopped(self) -> bool:
+        """Whether the client had all that it wanted, and so did not wait for the session's end."""
+        return self.counted == self.stop_at
 
 
 class _Event(msgspec.Struct, gc=False):
@@ -96,6 +110,21 @@ class Client:
             except aiohttp.ClientError:
                 record.reconnects += 1
                 await asyncio.sleep(_RETRY_S)
+        if record.stopped:
+            await self.cancel(record, key)
+
+    async def cancel(self, record: Record, key: str) -> None:
+        """Keeps trying for a while, since a session left open would be load that no lane accounts for."""
+        path = f"/v1/sessions/{record.id}/cancel"
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_CANCEL_S):
+                while True:
+                    with contextlib.suppress(aiohttp.ClientError):
+                        async with self._http.post(path, headers=bearer(key)) as response:
+                            await response.read()
+                            if response.status < 500:
+                                return
+                    await asyncio.sleep(_RETRY_S)
 
     async def _submit(self, record: Record, headers: dict[str, str]) -> None:
         async with self._http.post("/v1/sessions", json=record.body, headers=headers) as response:
@@ -124,7 +153,7 @@ class Client:
                 if show:
                     show(event.text)
                 (self._commit if name == b"commit" else self._done)(record, event)
-                if record.outcome == "wrong":
+                if record.outcome == "wrong" or record.stopped:
                     return
         if record.ended is None:
             raise aiohttp.ServerDisconnectedError
@@ -140,9 +169,11 @@ class Client:
             record.longest_pause = max(record.longest_pause, now - record.last)
         record.last = now
         record.tokens += event.tokens
-        record.marks += [now] * (len(record.tokens) // MARK_EVERY - len(record.marks))
+        record.marks += [now] * (record.counted // MARK_EVERY - len(record.marks))
         if self._window[0] <= now < self._window[1]:
-            record.in_window += len(event.tokens)
+            record.in_window += record.counted - event.start
+        if record.stopped:
+            self._end(record, "finished", "cancelled at its drawn length")
 
     def _done(self, record: Record, event: _Event) -> None:
         if event.count != len(record.tokens):

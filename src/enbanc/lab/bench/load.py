@@ -21,7 +21,7 @@ import msgspec
 import uvloop
 
 from enbanc.lab.bench.client import Client, Record, bearer, connect
-from enbanc.lab.bench.workloads import Workload
+from enbanc.lab.bench.workloads import Workload, blinded
 
 _LANES_A_PROCESS = 500
 _MOST_PROCESSES = 8
@@ -54,6 +54,7 @@ class Load:
     keys: Mapping[str, str]
     overrides: Mapping[str, Any]
     """Fields that replace those of every request."""
+    blind: bool = False
 
 
 @dataclass(frozen=True)
@@ -136,17 +137,24 @@ class _Shard:
         unfinished = [record for record in self._current.values() if record.ended is None]
         for record in unfinished:
             record.ended = now
-        await asyncio.gather(*map(self._cancel, unfinished))
+        # A cluster that is not the benchmark's own should not go on writing for nobody.
+        begun = [record for record in self._current.values() if record.id is not None]
+        await asyncio.gather(*(self._client.cancel(record, self._load.keys[record.user]) for record in begun))
         return Played(list(filter(self._load.timing.counts, [*self._ended, *self._current.values()])), busy)
 
     async def _lane(self, lane: int) -> None:
-        for request in self._load.workload.requests(lane):
+        output: list[int] = []
+        for drawn in self._load.workload.requests(lane, output.copy):
+            request = blinded(drawn) if self._load.blind else drawn
             await asyncio.sleep(max(request.at_s - self._client.now(), 0))
             body = {**request.body, **self._load.overrides}
-            record = Record(lane=lane, user=request.user, body=body, submitted=self._client.now())
+            record = Record(
+                lane=lane, user=request.user, body=body, submitted=self._client.now(), stop_at=request.stop_at
+            )
             self._current[lane] = record
             await self._client.run(record, self._load.keys[request.user])
             self._ended.append(self._current.pop(lane))
+            output[:] = record.tokens
 
     def _settled(self) -> bool:
         timing, now = self._load.timing, self._client.now()
@@ -154,14 +162,6 @@ class _Shard:
             timing.counts(record) and record.ended is None and now - record.submitted < timing.limit_s
             for record in self._current.values()
         )
-
-    async def _cancel(self, record: Record) -> None:
-        """A cluster that is not the benchmark's own should not go on writing for nobody."""
-        if record.id is not None:
-            headers = bearer(self._load.keys[record.user])
-            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                async with asyncio.timeout(30):
-                    (await self._http.post(f"/v1/sessions/{record.id}/cancel", headers=headers)).release()
 
 
 async def enrol(url: str, admin_key: str, users: Sequence[str]) -> dict[str, str]:

@@ -15,10 +15,10 @@ from pathlib import Path
 from typing import Any
 
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.lab.bench import gauges, verify
+from enbanc.lab.bench import builtin, gauges, verify
 from enbanc.lab.bench.load import Load, Timing, enrol, play
 from enbanc.lab.bench.report import Report, assemble
-from enbanc.lab.bench.workloads import SHAPES, Generated, Precedents, Recorded, Workload, WorkloadError
+from enbanc.lab.bench.workloads import Precedents, Recorded, Workload, WorkloadError
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, reference
 from enbanc.lab.home import Home
@@ -32,6 +32,7 @@ class Plan:
     seed: int
     timing: Timing
     lanes: int | None
+    blind: bool
     overrides: Mapping[str, Any]
     sample: int | None
     """How many sessions to compare with the reference. None is all."""
@@ -44,7 +45,7 @@ class Plan:
 
 
 def run(plan: Plan, say: Callable[[str], None]) -> Report:
-    recorded = None if plan.workload in SHAPES else Recorded(Path(plan.workload))
+    recorded = None if plan.workload in builtin.NAMES else Recorded(Path(plan.workload))
     with contextlib.ExitStack() as stack:
         directory = plan.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="enbanc-")))
         options = ["--coordinators", str(default_coordinators()), *plan.options]
@@ -58,7 +59,7 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         workload = recorded or _generate(plan, home)
         keys = asyncio.run(enrol(manifest.url, manifest.admin_key, workload.users))
         say(f"Playing {plan.workload} in {workload.lanes:,} lanes with seed {plan.seed}")
-        load = Load(workload, plan.timing, manifest.urls or [manifest.url], keys, plan.overrides)
+        load = Load(workload, plan.timing, manifest.urls or [manifest.url], keys, plan.overrides, plan.blind)
         if plan.kill and plan.kill not in (node.name for node in manifest.processes):
             raise WorkloadError(f"--kill: this cluster has no process named {plan.kill}")
         played, usage = play(load, partial(_watch, plan, cluster))
@@ -73,6 +74,7 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
     setup = {
         "workload": plan.workload,
         "lanes": workload.lanes,
+        "blind": any(record.stop_at for record in played.records),
         "seed": plan.seed,
         "timing": plan.timing,
         "overrides": plan.overrides,
@@ -105,4 +107,4 @@ def _is_running(cluster: Cluster) -> bool:
 
 def _generate(plan: Plan, home: Home) -> Workload:
     precedents = Precedents(held_out_documents(), Tokenizer.from_bytes(home.tokenizer.read_bytes()))
-    return Generated(SHAPES[plan.workload], plan.seed, precedents, plan.lanes)
+    return builtin.generate(plan.workload, plan.seed, precedents, plan.lanes)

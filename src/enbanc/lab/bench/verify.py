@@ -34,7 +34,7 @@ def compare(directory: Path, records: Sequence[Record]) -> list[str]:
 def _compare(directory: Path, records: list[Record]) -> list[str]:
     with tempfile.NamedTemporaryFile("w", encoding="utf-8", suffix=".jsonl") as requests:
         for record in records:
-            cut = {} if record.outcome == "finished" else {"max_tokens": len(record.tokens)}
+            cut = {} if _is_whole(record) else {"max_tokens": len(record.tokens)}
             print(json.dumps(record.body | cut), file=requests, flush=True)
         command = ["reference", "--dir", str(directory), "--requests", requests.name]
         done = subprocess.run([sys.executable, "-m", "enbanc", *command], capture_output=True)
@@ -48,12 +48,16 @@ def _compare(directory: Path, records: list[Record]) -> list[str]:
     return [line for line in found if line]
 
 
+def _is_whole(record: Record) -> bool:
+    return record.outcome == "finished" and not record.stopped
+
+
 def difference(record: Record, tokens: list[int], text: str) -> str | None:
     if record.tokens != tokens:
         pairs = enumerate(zip(record.tokens, tokens, strict=False))
         at = next((at for at, (got, due) in pairs if got != due), min(len(tokens), len(record.tokens)))
         return f"session {record.id}: token {at} differs from the reference"
     received = "".join(record.text)
-    if received != (text if record.outcome == "finished" else text[: len(received)]):
+    if received != (text if _is_whole(record) else text[: len(received)]):
         return f"session {record.id}: the text differs from the reference"
     return None

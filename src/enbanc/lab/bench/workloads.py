@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 import random
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Annotated, Any, Protocol
@@ -13,13 +13,19 @@ import msgspec
 import numpy as np
 
 from enbanc.domain.request import MAX_SEED, RequestError, SessionRequest, convert, parse_object
+from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.errors import Explained
 
 USERS = 3000
+LAWYERS = [f"lawyer-{rank:04d}" for rank in range(USERS)]
 TEMPLATES = 1000
+BLIND_MAX_TOKENS = 3200
 RAMP_S = 10.0
 """The lanes of a built-in workload join evenly over this time."""
+
+LastOutput = Callable[[], Sequence[int]]
+"""Gives the output tokens of the lane's previous request. It is called only once that has ended."""
 
 
 class WorkloadError(Explained, ValueError):
@@ -30,6 +36,16 @@ class Request(msgspec.Struct, frozen=True):
     at_s: float
     user: str
     body: dict[str, Any]
+    stop_at: int | None = None
+    """The client cancels once it has this many tokens. The cluster is never told the number."""
+
+
+def blinded(request: Request) -> Request:
+    """The same request, with a `max_tokens` that says nothing about its length."""
+    if request.stop_at is not None:
+        return request
+    length = request.body.get("max_tokens", Settings(seed=0).max_tokens)
+    return Request(request.at_s, request.user, request.body | {"max_tokens": BLIND_MAX_TOKENS}, length)
 
 
 class Workload(Protocol):
@@ -39,7 +55,7 @@ class Workload(Protocol):
     @property
     def users(self) -> Sequence[str]: ...
 
-    def requests(self, lane: int) -> Iterable[Request]:
+    def requests(self, lane: int, last_output: LastOutput = tuple) -> Iterable[Request]:
         """The requests of one lane, which run one after another."""
 
 
@@ -83,6 +99,7 @@ class Precedents:
 
     def __init__(self, documents: Iterable[str], tokenizer: Tokenizer) -> None:
         pieces = [tokenizer.pieces[token] for token in tokenizer.encode("\n\n".join(documents))[1:]]
+        self._pieces = tokenizer.pieces
         self._text = b"".join(pieces)
         self._offsets = np.cumsum([0, *map(len, pieces)])
         self._paragraphs = [
@@ -91,9 +108,12 @@ class Precedents:
             if piece == b"\n" and following[:1].isupper()
         ]
 
-    def templates(self, rng: random.Random, longest: int) -> list[int]:
-        starts = [start for start in self._paragraphs if start + longest < len(self._offsets)]
-        return rng.choices(starts, k=TEMPLATES)
+    def starts(self, longest: int) -> list[int]:
+        """The paragraphs that have at least `longest` tokens after their start."""
+        return [start for start in self._paragraphs if start + longest < len(self._offsets)]
+
+    def spell(self, tokens: Iterable[int]) -> str:
+        return b"".join([self._pieces[token] for token in tokens]).decode(errors="ignore")
 
     def prompt(self, template: int, tokens: int) -> str:
         return self._text[self._offsets[template] : self._offsets[template + tokens]].decode(errors="ignore")
@@ -116,12 +136,13 @@ class Generated:
         self._shape = shape if lanes is None else replace(shape, lanes=lanes)
         self._seed = seed
         self._precedents = precedents
-        self._templates = precedents.templates(random.Random(f"templates {seed}"), shape.prompt.most)
+        starts = precedents.starts(shape.prompt.most)
+        self._templates = random.Random(f"templates {seed}").choices(starts, k=TEMPLATES)
         self._user_ranks, self._template_ranks = Zipf(USERS), Zipf(TEMPLATES)
         self.lanes = self._shape.lanes
-        self.users = [f"lawyer-{rank:04d}" for rank in range(USERS)]
+        self.users = LAWYERS
 
-    def requests(self, lane: int) -> Iterator[Request]:
+    def requests(self, lane: int, last_output: LastOutput = tuple) -> Iterator[Request]:
         for number in itertools.count(lane, self.lanes):
             rng = random.Random(f"request {self._seed} {number}")
             template = self._templates[self._template_ranks.draw(rng)]
@@ -150,8 +171,9 @@ class Recorded:
         try:
             lines = path.read_bytes().splitlines()
         except OSError as error:
-            known = ", ".join(SHAPES)
-            raise WorkloadError(f"{path}: {error.strerror}. The built-in workloads are: {known}") from None
+            raise WorkloadError(
+                f"{path}: {error.strerror}. `bench --help` names the built-in workloads"
+            ) from None
         lanes: dict[object, list[Request]] = {}
         for number, line in enumerate(lines, 1):
             if not line.strip():
@@ -171,5 +193,5 @@ class Recorded:
         self.lanes = len(lanes)
         self.users = sorted({request.user for lane in self._lanes for request in lane})
 
-    def requests(self, lane: int) -> list[Request]:
+    def requests(self, lane: int, last_output: LastOutput = tuple) -> list[Request]:
         return self._lanes[lane]
