@@ -4,6 +4,7 @@ import subprocess
 import sys
 from asyncio import create_task, to_thread
 
+import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -17,6 +18,11 @@ TEXT = "§ 4.2 “Énergie” 株式会社 🙂\n\nshall\u2028pay."
 
 def text_of(events: list[Event]) -> str:
     return "".join(event.text for event in events if isinstance(event, Commit | Done))
+
+
+async def test_a_session_has_every_field_of_the_apis(rig: Rig) -> None:
+    session = await to_thread(Client(rig.url, rig.user.key).start, "The Licensee")
+    assert msgspec.structs.asdict(session) == await rig.user.get(f"/v1/sessions/{session.id}")
 
 
 async def test_a_stream_cut_anywhere_loses_and_repeats_nothing(rig: Rig) -> None:

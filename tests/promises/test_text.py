@@ -44,7 +44,10 @@ async def test_prompt_and_output_read_as_the_whole_token_sequence_does(
     bodies = [request(seed, prompt=prompt, temperature=1.3) for prompt in prompts for seed in range(3)]
     for transcript in await user.write(bodies):
         prompt = transcript.body["prompt"]
-        assert prompt + transcript.text == pieces.decode(pieces.encode(prompt) + transcript.tokens)
+        spelt = prompt.removesuffix(" ") or prompt  # A space after the last word is the output's own.
+        whole = pieces.decode(pieces.encode(spelt) + transcript.tokens)
+        assert whole.startswith(spelt)
+        assert transcript.text == whole.removeprefix(spelt).removeprefix(prompt.removeprefix(spelt))
         assert not {0, BOS} & set(transcript.tokens)
 
 

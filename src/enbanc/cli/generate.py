@@ -38,7 +38,7 @@ def generate(
     stop: Annotated[list[str] | None, Option(help="End before this text. May be repeated.")] = None,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Write on past the end of a text.")] = False,
     matter: Annotated[str | None, Option(help="A label for your history.")] = None,
-    tidy: Annotated[bool, Option(help="Make line ends uniform and drop trailing spaces.")] = True,
+    tidy: Annotated[bool, Option(help="Drop the blank lines around the prompt.")] = True,
     as_json: Annotated[bool, Option("--json", help="Print the whole session at its end instead.")] = False,
     docx: Annotated[Path | None, Option(help="Also save a Word file with a provenance note.")] = None,
     url: remote.Url = None,

@@ -1,11 +1,7 @@
 """Prompts as people save them."""
 
-import re
-import unicodedata
-
 from enbanc.client.errors import ClientError
-
-_LINE_END = re.compile("\r\n|[\r\n\v\f\x85\u2028\u2029]")
+from enbanc.domain import prompts
 
 
 def decode(content: bytes, source: str) -> str:
@@ -22,10 +18,8 @@ def decode(content: bytes, source: str) -> str:
 
 
 def tidy(text: str) -> str:
-    """Make line ends and accents uniform, and drop trailing spaces and the blank lines at both ends.
+    """What the gateway makes of a prompt, less the blank lines and the line break that end most files.
 
-    A token carries its leading space, so a prompt that ends in one leads the models astray, and one
-    that ends in a line break tells them that the sentence is over. The page's `tidy` does the same.
+    A last line break would tell the models that the sentence is over.
     """
-    lines = _LINE_END.split(unicodedata.normalize("NFC", text.replace("\ufeff", "")))
-    return "\n".join(line.rstrip() for line in lines).strip("\n")
+    return prompts.tidy(text).strip("\n").removesuffix(" ")

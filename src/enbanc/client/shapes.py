@@ -22,6 +22,7 @@ class Options(TypedDict, total=False):
     matter: str | None
     parent: str | None
     clause_start: int | None
+    roster: str | None
 
 
 class _Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,6 +36,9 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
     roster: str
     matter: str
     parent: str | None
+    clause_start: int
+    dropped_mass: float | None
+    prompt_tokens: int
     seed: int
     max_tokens: int
     temperature: float
@@ -43,10 +47,12 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
     reconstruction: str
     stop: list[str]
     ignore_eos: bool
+    rule: int
 
 
 class Session(_Overview, frozen=True, kw_only=True):
     prompt: str
+    prompt_token_ids: list[int]
     tokens: list[int]
     text: str
 

@@ -12,6 +12,7 @@ from typing import Annotated, TypeVar
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
 
@@ -77,16 +78,28 @@ def parse_request(body: bytes) -> SessionRequest:
     return convert(parse_object(body), SessionRequest)
 
 
+def tidied(request: SessionRequest) -> SessionRequest:
+    """The request with its text tidied, and `clause_start` moved with it. Token ids are never altered."""
+    if not isinstance(request.prompt, str):
+        return request
+    if request.clause_start > len(request.prompt):
+        raise RequestError("clause_start lies past the end of the prompt", "clause_start")
+    text = tidy(request.prompt)
+    clause_start = min(len(tidy(request.prompt[: request.clause_start])), len(text))
+    return msgspec.structs.replace(request, prompt=text, clause_start=clause_start)
+
+
 def resolve(
     request: SessionRequest, roster: Roster, encode: Encode, limits: Limits | None = None
 ) -> tuple[list[int], Settings]:
-    """The prompt's tokens, and the settings with every default filled in.
+    """The tidied prompt's tokens, and the settings with every default filled in.
 
     Without `limits`, only the roster's own context and vocabulary bound the request.
     """
     limits = limits or Limits(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
+    request = tidied(request)
     prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
     longest = min(limits.prompt_tokens, roster.context - 1)
     if len(prompt) > longest:
@@ -103,6 +116,7 @@ def resolve(
         reconstruction=request.reconstruction,
         stop=(request.stop,) if isinstance(request.stop, str) else request.stop,
         ignore_eos=request.ignore_eos,
+        space_in_prompt=isinstance(request.prompt, str) and for_models(request.prompt) != request.prompt,
     )
 
 
@@ -164,7 +178,7 @@ def _is_text(value: object) -> bool:
 
 def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Encode) -> list[int]:
     if isinstance(prompt, str):
-        return list(encode(prompt))
+        return list(encode(for_models(prompt)))
     opening = list(encode(""))
     body = prompt[len(opening) :] if prompt[: len(opening)] == opening else prompt
     control = {vocabulary.eos, *vocabulary.banned}

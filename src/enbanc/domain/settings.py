@@ -32,3 +32,6 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     stop: tuple[str, ...] = ()
     ignore_eos: bool = False
     rule: int = RULE
+    space_in_prompt: bool = False
+    """Whether the prompt's text ends in a space that its tokens lack. The output's text then omits
+    its own first space, so that the two read as one."""

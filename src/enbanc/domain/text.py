@@ -39,7 +39,8 @@ class TextStream:
         self._max_tokens = settings.max_tokens
         self._stops = [stop for stop in settings.stop if stop]
         self._doubtful = ""
-        self._drop_space = tokenizer.leading_space and not any(pieces[token] for token in prompt)
+        opens_text = tokenizer.leading_space and not any(pieces[token] for token in prompt)
+        self._drop_space = opens_text or settings.space_in_prompt
         # A prompt given as tokens may end inside a character, which the output then finishes.
         self._decoder = _Decoder(INVALID_BYTES)
         self._decoder.decode(b"".join([pieces[token] for token in prompt[-_LONGEST_UNFINISHED:]]))

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve
+from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve, tidied
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import NewSession, Session
 from enbanc.gateway.admission import Admission
@@ -99,6 +99,7 @@ class Intake:
         return await self._tokenizing.run(user.id, len(request.prompt), tokenize)
 
     def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
+        request = tidied(request)
         prompt, settings = resolve(request, entry.roster, entry.tokenizer.encode, self.limits)
         text = request.prompt if isinstance(request.prompt, str) else entry.tokenizer.decode(prompt)
         if request.clause_start > len(text):

@@ -42,6 +42,7 @@ class SessionView(Overview, kw_only=True):
     """A session with its committed output and every setting that it uses."""
 
     prompt: str
+    prompt_token_ids: list[int]
     tokens: list[int]
     text: str
 
@@ -107,7 +108,11 @@ class Provenance(msgspec.Struct):
 
 def session_view(session: Session, waiting_for: list[str], tokens: list[int], text: str) -> SessionView:
     return SessionView(
-        **_overview(session, waiting_for), prompt=session.prompt_text, tokens=tokens, text=text
+        **_overview(session, waiting_for),
+        prompt=session.prompt_text,
+        prompt_token_ids=session.prompt,
+        tokens=tokens,
+        text=text,
     )
 
 
@@ -135,6 +140,8 @@ def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
 
 def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
     skewed = session.settings.reconstruction is not Reconstruction.EXACT
+    settings = msgspec.structs.asdict(session.settings)
+    del settings["space_in_prompt"]  # `prompt` shows it
     return {
         "id": session.id,
         "state": "paused" if waiting_for else session.state,
@@ -149,5 +156,5 @@ def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
         "clause_start": session.clause_start,
         "dropped_mass": session.dropped / session.count if skewed and session.count else None,
         "prompt_tokens": len(session.prompt),
-        **msgspec.structs.asdict(session.settings),
+        **settings,
     }

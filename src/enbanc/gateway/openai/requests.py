@@ -3,7 +3,8 @@
 import msgspec
 
 from enbanc.domain.request import RequestError, Sampling, SessionRequest, convert
-from enbanc.gateway.openai.shapes import MODEL, ChatRequest, CompletionRequest, Delivery, Message
+from enbanc.gateway.openai.messages import as_prompt
+from enbanc.gateway.openai.shapes import MODEL, ChatRequest, CompletionRequest, Delivery
 from enbanc.gateway.replies import ApiError
 
 _NEUTRAL: dict[str, tuple[object, ...]] = {
@@ -49,7 +50,7 @@ def chat(fields: dict[str, object]) -> tuple[SessionRequest, Delivery]:
     cap = request.max_tokens if request.max_completion_tokens is None else request.max_completion_tokens
     if request.max_tokens not in (None, cap):
         raise RequestError("max_tokens is given under two names, with different values", "max_tokens")
-    return _session(request, _prompt(request.messages), cap), request
+    return _session(request, as_prompt(request.messages), cap), request
 
 
 def chat_names(fields: dict[str, object]) -> dict[str, str]:
@@ -86,17 +87,3 @@ def _without_blanks(message: object) -> object:
     if not isinstance(message, dict):
         return message
     return {name: value for name, value in message.items() if value not in (None, [])}
-
-
-def _prompt(messages: list[Message]) -> str:
-    """The models continue text and know no roles.
-
-    An assistant's message was written to continue what came before it, so it follows directly.
-    Any other message starts a new paragraph.
-    """
-    pieces: list[str] = []
-    for message in messages:
-        content = message.content
-        if text := content if isinstance(content, str) else "".join(part.text for part in content):
-            pieces += ["\n\n", text] if pieces and message.role != "assistant" else [text]
-    return "".join(pieces)

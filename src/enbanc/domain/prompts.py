@@ -1,0 +1,37 @@
+"""The one tidying of text prompts. What a reader cannot see must not steer the models."""
+
+import re
+import unicodedata
+
+_LINE_END = re.compile("\r\n|[\r\n\v\f\x85\u2028\u2029]")
+_MEANINGLESS = re.compile("[\x1f\xad\u180e\u200b\u2060-\u2064\ufeff]")
+"""Soft hyphens (Word's own is U+001F), zero-width spaces and word joiners."""
+_SPACES = " \t\xa0\u1680\u202f\u205f\u3000" + "".join(map(chr, range(0x2000, 0x200B)))
+_MARKS = "\u034f\u061c\u200c\u200d\u200e\u200f\u202a\u202b\u202c\u202d\u202e\u2066\u2067\u2068\u2069"
+"""Joiners and direction marks. They shape the text that follows them, so they stay inside a line."""
+_BLANKS = _SPACES + _MARKS + "".join(map(chr, [*range(0x20), 0x7F]))
+_SYMBOL_RUN = re.compile(r"([^\w\s]{64,})")
+"""Left as it is, since normalising a run of accents takes time quadratic in its length."""
+
+
+def tidy(text: str) -> str:
+    """Make line ends and accents uniform, and drop invisible characters and the blanks that end a line.
+
+    A line break at the end stays, and blanks after the last word become one space if they held any.
+    Tidy text is left unchanged. Text that is all blanks becomes one space, never an empty prompt.
+    """
+    lines = _LINE_END.split(_MEANINGLESS.sub("", text))
+    kept = [line.rstrip(_BLANKS) for line in lines]
+    if kept[-1] and not set(lines[-1][len(kept[-1]) :]).isdisjoint(_SPACES):
+        kept[-1] += " "
+    parts = _SYMBOL_RUN.split("\n".join(kept))
+    parts[::2] = [unicodedata.normalize("NFC", part) for part in parts[::2]]
+    return "".join(parts) or (text and " ")
+
+
+def for_models(text: str) -> str:
+    """What the tokens of a tidy prompt spell.
+
+    A word's token carries the space before it, so after a lone space models expect a number.
+    """
+    return text.removesuffix(" ") or text
