@@ -1,15 +1,18 @@
 """HTTPS and draining."""
 
 import asyncio
+import ssl
 from pathlib import Path
 
 import aiohttp
 import pytest
+from cryptography.hazmat.primitives.asymmetric import rsa
 
 from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https
 from enbanc.gateway.node import serving
 from enbanc.store import Unavailable
+from enbanc.wire.certificates import Root, key_pem, new_key
 from tests.gateway.rig import Client, Rig, Stream, issue_certificate, until
 
 
@@ -52,6 +55,26 @@ async def test_https_streams_and_picks_up_a_renewed_certificate(rig: Rig, tmp_pa
         await until(renewed)
         await rig.puppet.commit(session, [500])
         assert [event.name for event in await stream.rest()] == ["commit", "done"]
+
+
+async def test_a_renewal_may_change_the_type_of_key(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(https, "_WATCH_S", 0.02)
+    root, cert, key = Root.create("test"), tmp_path / "cert.pem", tmp_path / "key.pem"
+    issue_certificate(tmp_path)
+    config = GatewayConfig(store="given", listen="127.0.0.1:0", tls_cert=str(cert), tls_key=str(key))
+    port = int((await rig.stack.enter_async_context(serving(config, rig.store))).rpartition(":")[2])
+
+    async def serves_the_files() -> bool:
+        hosts = ("127.0.0.1", "localhost")  # A client names the host only if it is no address.
+        served = {await asyncio.to_thread(ssl.get_server_certificate, (host, port)) for host in hosts}
+        return served == {cert.read_text()}
+
+    for private in (rsa.generate_private_key(65537, 2048), new_key()):
+        key.write_bytes(key_pem(private))
+        cert.write_bytes(root.sign(private.public_key(), "gateway", role="gateway", days=30))
+        await until(serves_the_files)
 
 
 @pytest.mark.parametrize("finishes", [True, False])

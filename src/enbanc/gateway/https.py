@@ -19,11 +19,14 @@ _WATCH_S = 2.0
 class Https:
     def __init__(self, certificate: Path, key: Path) -> None:
         self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        """It holds no certificate, and hands each handshake to the latest context that does.
+        A context keeps one certificate for each type of key, so reloading one would not drop the old."""
+        self.context.sni_callback = self._hand_over
         self.expires_at = 0.0
         self._certificate = certificate
         self._key = key
         self._seen = self._read()
-        self._load(self.context)
+        self._latest = self._load()
 
     async def watch(self) -> NoReturn:
         """Give new connections a renewed certificate, without a restart."""
@@ -32,12 +35,14 @@ class Https:
             try:
                 if (files := self._read()) != self._seen:
                     self._seen = files
-                    # A failed load spoils a context, and a renewal may have replaced one file so far.
-                    self._load(ssl.create_default_context(ssl.Purpose.CLIENT_AUTH))
-                    self._load(self.context)
+                    self._latest = self._load()
                     structlog.get_logger().info("loaded a renewed HTTPS certificate")
             except ConfigError as error:
                 structlog.get_logger().warning("keeping the old HTTPS certificate", reason=str(error))
+
+    def _hand_over(self, connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
+        """OpenSSL calls this whether or not the client names a host."""
+        connection.context = self._latest
 
     def _read(self) -> tuple[bytes, bytes]:
         try:
@@ -46,7 +51,8 @@ class Https:
             key = "tls_cert" if error.filename == str(self._certificate) else "tls_key"
             raise ConfigError(f"{key}: cannot read {error.filename}: {error.strerror}") from None
 
-    def _load(self, context: ssl.SSLContext) -> None:
+    def _load(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         try:
             context.load_cert_chain(self._certificate, self._key, password="")
             own, *_ = x509.load_pem_x509_certificates(self._seen[0])
@@ -56,6 +62,7 @@ class Https:
                 f"tls_cert and tls_key: {self._certificate} must be a PEM certificate chain, "
                 f"and {self._key} its PEM private key with no passphrase"
             ) from None
+        return context
 
 
 def configure(config: GatewayConfig) -> Https | None:
