@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from contextlib import AbstractAsyncContextManager
 from typing import TypeVar
 
 import msgspec
@@ -15,9 +16,11 @@ from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.hub import Hub
 from enbanc.gateway.intake import Intake
 from enbanc.gateway.metrics import Metrics
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.replies import ApiError, invalid_key
+from enbanc.gateway.revocation import KeyWatch
 from enbanc.gateway.sessions import Sessions
 from enbanc.store import Store, User
+from enbanc.store.accounts import key_id
 
 _MAX_BODY = 1 << 20
 ID = "{id:[0-9A-Za-z_-]+}"
@@ -38,6 +41,7 @@ class Gateway:
         self.store = store
         self.catalog = Catalog(store)
         self.hub = Hub(store)
+        self.key_watch = KeyWatch(store)
         self.coordinators = Coordinators(store, self.catalog, self.hub, config.identity)
         self.admission = Admission(config, store)
         self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
@@ -50,15 +54,25 @@ class Gateway:
 GATEWAY = web.AppKey("gateway", Gateway)
 
 
-async def caller(request: web.Request) -> User:
-    """Whose key the request carries. The store is asked every time, so revoking is immediate."""
+def bearer(request: web.Request) -> str:
+    """The key that the request carries, valid or not."""
     scheme, _, key = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer" or not key.strip():
         raise ApiError(401, "missing_api_key", "send your key in the header Authorization: Bearer KEY")
-    user = await request.app[GATEWAY].store.accounts.authenticate(key.strip())
+    return key.strip()
+
+
+async def caller(request: web.Request) -> User:
+    """Whose key the request carries. The store is asked every time, so revoking is immediate."""
+    user = await request.app[GATEWAY].store.accounts.authenticate(bearer(request))
     if user is None:
-        raise ApiError(401, "invalid_api_key", "this key is unknown or revoked")
+        raise invalid_key()
     return user
+
+
+def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:
+    """For a block that may wait long. It ends with a 401 if the request's key is revoked meanwhile."""
+    return request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request)))
 
 
 async def require_admin(request: web.Request) -> Gateway:

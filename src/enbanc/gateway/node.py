@@ -52,6 +52,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.hub.sweep(),
         gateway.hub.repair(),
         gateway.admission.count(),
+        gateway.key_watch.poll(),
         retention.count_minutes(store),
         retention.enforce(store),
         return_freed_memory(),

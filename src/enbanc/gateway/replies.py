@@ -53,5 +53,9 @@ def no_such_session() -> ApiError:
     return ApiError(404, "session_not_found", "there is no such session", "id")
 
 
+def invalid_key() -> ApiError:
+    return ApiError(401, "invalid_api_key", "this key is unknown or revoked")
+
+
 def draining() -> ApiError:
     return ApiError(503, "draining", "this gateway is shutting down; send the request again", retry_after=1)

@@ -7,8 +7,9 @@ from collections.abc import AsyncIterator, Callable
 
 from aiohttp import web
 
-from enbanc.gateway.context import GATEWAY
+from enbanc.gateway.context import GATEWAY, while_authorised
 from enbanc.gateway.events import Event
+from enbanc.gateway.replies import ApiError, draining
 
 HEARTBEAT = b": waiting\n\n"
 _NEVER_BLOCKS = 8192
@@ -23,28 +24,39 @@ async def send(
     request: web.Request,
     events: AsyncIterator[Event],
     render: Callable[[Event], bytes],
-    farewell: Callable[[], bytes] = bytes,
+    farewell: Callable[[ApiError], bytes] = lambda _: b"",
 ) -> web.StreamResponse:
-    """Write the events as they come, then the farewell. A client that stops reading is cut off."""
+    """Write the events as they come, then the farewell. A client that stops reading is cut off.
+
+    The farewell is told why the events stopped, in case that was before their end.
+    """
     patience_s = request.app[GATEWAY].config.slow_reader_s
     response = web.StreamResponse(headers=_HEADERS)
     transport = request.transport
     if transport is None or transport.is_closing():
         return response
     transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MOST_UNSENT)
+
+    async def write(frame: bytes) -> None:
+        # Timers are not free, so only a write that may fill the buffer gets one.
+        if transport.get_write_buffer_size() + len(frame) < _NEVER_BLOCKS:
+            await response.write(frame)
+        else:
+            async with asyncio.timeout(patience_s):
+                await response.write(frame)
+
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
         try:
-            async for event in events:
-                frame = _escaped(render(event))
-                # Timers are not free, so only a write that may fill the buffer gets one.
-                if transport.get_write_buffer_size() + len(frame) < _NEVER_BLOCKS:
-                    await response.write(frame)
-                else:
-                    async with asyncio.timeout(patience_s):
-                        await response.write(frame)
+            reason = draining()
+            try:
+                async with while_authorised(request):
+                    async for event in events:
+                        await write(_escaped(render(event)))
+            except ApiError as error:
+                reason = error
             async with asyncio.timeout(patience_s):
-                await response.write_eof(farewell())
+                await response.write_eof(farewell(reason))
         except TimeoutError:
             transport.abort()
         except Exception:

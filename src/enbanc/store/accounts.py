@@ -38,7 +38,7 @@ def key_id(key: str) -> str:
 class Accounts:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._holders = Lookups(self._holders_of)
+        self._holders = Lookups(self.holders)
 
     async def add_user(
         self, name: str, firm: str, *, admin: bool = False, user_id: str | None = None
@@ -83,7 +83,8 @@ class Accounts:
         )
         return len(rows)
 
-    async def _holders_of(self, keys: list[str]) -> dict[str, User]:
+    async def holders(self, keys: list[str]) -> dict[str, User]:
+        """The user of each of these key ids that is valid."""
         rows = await self._database.read(
             """SELECT users.id, name, firm, admin, keys.id FROM keys JOIN users ON users.id = keys.user_id
                WHERE keys.id IN (SELECT id FROM {batch}) AND revoked_at IS NULL""",

@@ -39,9 +39,9 @@ class Answer:
             frames += _frame(self._completion(self.chunk_object, [], self._usage(event.count)))
         return frames + b"data: [DONE]\n\n"
 
-    def farewell(self) -> bytes:
+    def farewell(self, reason: ApiError) -> bytes:
         """A stream that just stops looks complete to the stock client."""
-        return b"" if self.done else _frame(draining().body)
+        return b"" if self.done else _frame(reason.body)
 
     def whole(self, text: str) -> Completion:
         """The answer that is not streamed. Set `done` first."""

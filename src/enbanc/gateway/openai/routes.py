@@ -5,7 +5,7 @@ from aiohttp import web
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.gateway import sse
-from enbanc.gateway.context import GATEWAY, caller, fields
+from enbanc.gateway.context import GATEWAY, caller, fields, while_authorised
 from enbanc.gateway.openai import requests
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.shapes import Delivery, ModelCard, ModelList
@@ -58,11 +58,12 @@ async def _answer(
             if delivery.stream:
                 return await sse.send(request, events, answer.frames, answer.farewell)
             pieces = []
-            async for event in events:
-                if isinstance(event, Commit | Done):
-                    pieces.append(event.text)
-                if isinstance(event, Done):
-                    answer.done = event
+            async with while_authorised(request):
+                async for event in events:
+                    if isinstance(event, Commit | Done):
+                        pieces.append(event.text)
+                    if isinstance(event, Done):
+                        answer.done = event
             return reply(answer.whole("".join(pieces)))
     finally:
         if answer.done is None:
