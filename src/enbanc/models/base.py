@@ -1,13 +1,18 @@
 """The interface between a model and the rest of the system. Drafters use it too."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists
 from enbanc.decoding.select import select_rows
 from enbanc.domain.roster import Vocabulary
+
+States = NDArray[Any]
+"""What a model computed for a run of tokens, such as keys and values. The first axis is the token."""
 
 
 class Model(ABC):
@@ -24,6 +29,13 @@ class Model(ABC):
     """The most prompt to read in one pass."""
     thread_safe = False
     """Whether several threads may call `score` at once."""
+    state_bytes = 0
+    """The size of one token's row of `States`. At 0 the model has no `save`, and no prefix is shared."""
+    open_tokens: int | None = None
+    """How many tokens the caches of all handles can hold together, if there is a limit.
+
+    The worker keeps within it by calling `forget`. The model must not drop a cache by itself.
+    """
 
     @abstractmethod
     def probabilities(self, handle: int, prefix: I32) -> F32:
@@ -34,6 +46,21 @@ class Model(ABC):
 
     def forget(self, handle: int) -> None:  # noqa: B027
         """Drop whatever is cached for `handle`."""
+
+    def save(self, handle: int, prefix: I32, start: int) -> States:
+        """A copy of the states of `prefix[start:]`.
+
+        The model first reads whatever part of `prefix` the cache of `handle` lacks.
+        If that cache goes on beyond `prefix`, it keeps the rest.
+        """
+        raise NotImplementedError
+
+    def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
+        """Make the cache of `handle` hold `prefix`, without reading it.
+
+        Joined, `states` have one row for each token of `prefix`. They are shared, so must not be changed.
+        """
+        raise NotImplementedError
 
     def rows(self, batch: Batch) -> Iterator[F32]:
         """The probabilities of every position of a pass, in order. Override it to batch."""
