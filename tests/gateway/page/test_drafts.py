@@ -1,8 +1,10 @@
 """Passages, the Word export and the pages' files."""
 
+import gc
 import io
 
 import docx
+import psutil
 import pytest
 
 from tests.gateway.rig import Rig
@@ -62,6 +64,20 @@ async def test_an_export_before_the_end_says_so(rig: Rig) -> None:
     paragraphs, rows = await exported(rig, await rig.user.create())
     assert "No text was generated" in paragraphs[3]
     assert "still being written" in rows["Ending"][0]
+
+
+async def test_an_export_frees_its_memory_without_the_collector(rig: Rig) -> None:
+    path = f"/v1/sessions/{await rig.user.create()}/export.docx"
+    resident = []
+    gc.disable()
+    try:
+        for _ in range(16):
+            async with rig.user.request("GET", path) as response:
+                assert (await response.read()).startswith(b"PK")
+            resident.append(psutil.Process().memory_info().rss)
+    finally:
+        gc.enable()
+    assert resident[-1] - resident[3] < 20e6  # Each document that was kept would take 5 MB.
 
 
 @pytest.mark.parametrize("route", ["passages", "export.docx"])

@@ -41,6 +41,9 @@ def document(session: Session, author: str, record: Passages) -> bytes:
     _table(word, (1.5, 0.8, 0.9, 2.8), _firms(record), header=True)
     file = io.BytesIO()
     word.save(file)
+    # A document is a cycle of a few objects that hold megabytes of XML, which the collector does not count.
+    for holder in (*word.part.package.parts, word):
+        vars(holder).clear()
     return file.getvalue()
 
 
