@@ -1,72 +1,19 @@
 """Both pages in real Chromium, against a real gateway whose coordinator the test scripts."""
 
 import asyncio
-import shutil
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 
 import docx
-import pytest
-from playwright.async_api import Locator, Page, async_playwright, expect
+from playwright.async_api import Page, expect
 
 from enbanc.client import Client
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm
 from tests.client.line import line_to
-from tests.client.test_prompts import UNTIDY
+from tests.gateway.page.browser import NEEDS_BROWSER, SELECT, button, clause_is, press, sign_in, start
 from tests.gateway.rig import Rig
 
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
-pytestmark = [pytest.mark.heavy, pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not on PATH")]
-expect.set_options(timeout=60_000)
-
-SELECT = """([id, from, to]) => {
-  const node = document.getElementById(id).firstChild;
-  getSelection().setBaseAndExtent(node, from, node, to);
-}"""
-
-
-@pytest.fixture
-async def page() -> AsyncIterator[Page]:
-    """Fails the test on a script error, a breach of the content policy or a request to another host."""
-    faults: list[object] = []
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-quic"])
-        context = await browser.new_context(permissions=["clipboard-read", "clipboard-write"])
-        context.set_default_timeout(60_000)
-        page = await context.new_page()
-        page.on("pageerror", lambda error: faults.append(error))
-        page.on("console", lambda message: "Policy" in message.text and faults.append(message.text))
-        page.on("request", lambda request: "//127.0.0.1:" in request.url or faults.append(request.url))
-        yield page
-        await browser.close()
-    assert faults == []
-
-
-def button(page: Page, name: str) -> Locator:
-    return page.get_by_role("button", name=name, exact=True)
-
-
-async def sign_in(page: Page, url: str, key: str) -> None:
-    await page.goto(url)
-    await page.locator("[name=key]").fill(key)
-    await button(page, "Sign in").click()
-
-
-async def press(page: Page, name: str) -> str:
-    """Press a button that starts a session, and return the session's id."""
-    before = page.url
-    await button(page, name).click()
-    await page.wait_for_url(lambda url: url != before and "#/draft/" in url)
-    return page.url.rpartition("/")[2]
-
-
-async def start(page: Page, opening: str = "The Licensee") -> str:
-    await page.get_by_label("Opening words").fill(opening)
-    return await press(page, "Start drafting")
-
-
-async def clause_is(page: Page, text: str) -> None:
-    await expect(page.locator("#clause")).to_have_js_property("textContent", text)
+pytestmark = NEEDS_BROWSER
 
 
 async def test_signing_in_and_out(page: Page, rig: Rig) -> None:
@@ -99,7 +46,7 @@ async def test_a_draft_from_precedent_to_word(page: Page, rig: Rig) -> None:
     await page.get_by_label("Length limit").select_option("160")
     first = await start(page, "The Licensee ")
     session = await rig.user.get(f"/v1/sessions/{first}")
-    assert (session["prompt"], session["matter"]) == ("Old 🙂 clause.\nSecond line.\n\nThe Licensee", "Acme")
+    assert (session["prompt"], session["matter"]) == ("Old 🙂 clause.\nSecond line.\n\nThe Licensee ", "Acme")
 
     await rig.puppet.commit(first, rig.spell("shall pay twice"))
     await clause_is(page, "The Licensee shall pay twice")
@@ -224,10 +171,10 @@ async def test_markup_stays_text(page: Page, rig: Rig) -> None:
     await expect(page.locator("b, img[src=x]")).to_have_count(0)
 
 
-async def test_the_page_tidies_as_the_command_does(page: Page, rig: Rig) -> None:
-    await page.goto(rig.url)
-    script = "async (texts) => texts.map((await import('./assets/prompt.js')).tidy)"
-    assert await page.evaluate(script, list(UNTIDY)) == list(UNTIDY.values())
+async def test_a_heading_keeps_its_line_break(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    session = await start(page, "12. Termination\n")
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["prompt"] == "12. Termination\n"
 
 
 async def test_both_pages_follow_a_real_firms_absence(

@@ -2,8 +2,9 @@
 
 import { byId, counted, element, number, say } from "./dom.js";
 import { EXAMPLES } from "./examples.js";
+import { drop, formSlot, keep, recall } from "./kept.js";
 import { join, split } from "./prompt.js";
-import { inherited, keep, start } from "./start.js";
+import { inherited, start } from "./start.js";
 
 const LENGTHS = [["Short", 100], ["Standard", 300], ["Long", 800], ["Very long", 2000]];
 const TOKENS_A_WORD = 1.6;
@@ -39,7 +40,7 @@ export class Composer {
       const { precedent, opening } = split(earlier);
       this.#fill({ ...inherited(earlier), precedent, opening: opening + earlier.text });
     }
-    this.#fill(JSON.parse(sessionStorage.getItem(this.#slot)) ?? {});
+    this.#fill(recall(this.#slot) ?? {});
     this.#form.dataset.mode = earlier ? "edit" : "new";
     byId("edit-back").href = earlier ? `#/draft/${earlier.id}` : "#/";
     say(byId("composer-problem"));
@@ -52,10 +53,11 @@ export class Composer {
 
   close() {
     this.#form.hidden = true;
+    this.#form.reset();
   }
 
   get #slot() {
-    return `enbanc.#form/${this.#earlier?.id ?? ""}`;
+    return formSlot(this.#earlier?.id);
   }
 
   get #values() {
@@ -100,8 +102,8 @@ export class Composer {
         max_tokens: Number(max_tokens),
         temperature: Number(temperature),
         seed: seed ? Number(seed) : null,
-      });
-      sessionStorage.removeItem(slot);
+      }, this.#earlier?.id);
+      drop(slot);
       onStarted(session);
     } catch (error) {
       say(problem, `${error.message} Your text is still here${error.passing ? "; try again shortly" : ""}.`);

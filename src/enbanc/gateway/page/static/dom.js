@@ -1,6 +1,9 @@
 // Building and finding elements. Strings only ever become text nodes.
 
-export const byId = (id) => document.getElementById(id);
+// Signing out replaces the body. Work that is still under way then writes to this one, which nobody sees.
+const { body } = document;
+
+export const byId = (id) => body.querySelector(`#${id}`);
 
 export function element(tag, properties = {}, ...children) {
   const made = Object.assign(document.createElement(tag), properties);

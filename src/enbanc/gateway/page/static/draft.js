@@ -2,6 +2,7 @@
 
 import { persist, sessionPath } from "./api.js";
 import { byId, counted, dateTime, element, listed, say } from "./dom.js";
+import { announceDeleted } from "./kept.js";
 import { countWords, split } from "./prompt.js";
 import { Sources } from "./sources.js";
 import { inherited, start } from "./start.js";
@@ -28,7 +29,7 @@ export class Draft {
   #session = null;
   #text = new Text();
 
-  /** `on.started`, `on.changed` and `on.deleted` are each called with a session. */
+  /** `on.started` and `on.changed` are each called with a session. */
   constructor(api, on) {
     this.#api = api;
     this.#on = on;
@@ -125,9 +126,9 @@ export class Draft {
   async #reseed(session) {
     const { prompt, clause_start, parent } = session;
     const body = { ...inherited(session), prompt, clause_start, parent };
-    const sibling = await start(this.#api, body).catch((error) => {
+    const sibling = await start(this.#api, body, session.id).catch((error) => {
       if (error.param !== "parent") throw error;
-      return start(this.#api, { ...body, parent: session.id }); // The parent has been deleted.
+      return start(this.#api, { ...body, parent: session.id }, session.id); // The parent has been deleted.
     });
     this.#on.started(sibling);
     await this.#stop(session);
@@ -149,6 +150,6 @@ export class Draft {
   async #delete(session) {
     if (!confirm("Delete this draft and its prompt for good?")) return;
     await this.#api.read(sessionPath(session.id), { method: "DELETE", kind: "text" });
-    this.#on.deleted(session);
+    announceDeleted(session.id);
   }
 }

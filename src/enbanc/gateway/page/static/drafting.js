@@ -4,12 +4,13 @@ import { Composer } from "./composer.js";
 import { byId, say } from "./dom.js";
 import { Draft, load } from "./draft.js";
 import { History } from "./history.js";
+import { dropOrphans } from "./kept.js";
 import { signIn } from "./signin.js";
 
 const { api, me } = await signIn({ admin: false });
 const history = new History(api);
 const composer = new Composer(api, me, started);
-const draft = new Draft(api, { started, changed: (session) => history.update(session), deleted });
+const draft = new Draft(api, { started, changed: (session) => history.update(session) });
 let visit = new AbortController();
 
 function started(session) {
@@ -17,8 +18,8 @@ function started(session) {
   history.reload();
 }
 
-function deleted() {
-  location.hash = "#/";
+function deleted({ detail: id }) {
+  if (location.hash.endsWith(`/${id}`)) location.hash = "#/";
   history.reload();
 }
 
@@ -45,5 +46,8 @@ async function route() {
 }
 
 addEventListener("hashchange", route);
+addEventListener("draft-deleted", deleted);
+addEventListener("focus", () => dropOrphans(api));
+dropOrphans(api);
 history.reload();
 route();

@@ -1,11 +1,17 @@
 // Signing in and out. The key lasts as long as the tab, unless its owner asks for longer.
 
 import { Api, persist } from "./api.js";
-import { byId, say } from "./dom.js";
+import { byId, element, say } from "./dom.js";
+import { dropAll, keep, recall } from "./kept.js";
 
 /** Wait for a key of the right kind, then show the application. Returns `{api, me}`. */
 export async function signIn({ admin }) {
   const slot = admin ? "enbanc.admin-key" : "enbanc.key";
+  // What a tab holds is good only while its copy of this mark equals the browser's. Signing out removes the
+  // browser's, and so also ends the tabs that are asleep, closed or at another site, and hear no event.
+  const mark = `${slot}.mark`;
+  const signedOut = () => !localStorage.getItem(mark) || sessionStorage.getItem(mark) !== localStorage.getItem(mark);
+  const stored = () => sessionStorage.getItem(slot) ?? localStorage.getItem(slot);
   const form = byId("sign-in");
   const problem = byId("sign-in-problem");
 
@@ -16,21 +22,30 @@ export async function signIn({ admin }) {
     throw new Error(admin ? "This page needs the admin key." : "The admin key cannot draft. Use your own key.");
   }
 
-  function forget() {
-    localStorage.removeItem(slot);
-    sessionStorage.removeItem(slot);
-  }
-
   function refuse(error) {
     form.hidden = false;
     say(problem, error?.message);
   }
 
-  let key = sessionStorage.getItem(slot) ?? localStorage.getItem(slot);
+  function clearTab(options) {
+    for (const name of [slot, mark]) sessionStorage.removeItem(name);
+    if (!admin) dropAll(options);
+  }
+
+  function leave() {
+    clearTab({ seal: true });
+    blank("You are signed out.");
+    location.replace(location.pathname);
+  }
+
+  if (signedOut()) clearTab();
+  addEventListener("storage", () => sessionStorage.getItem(mark) && signedOut() && leave());
+  let key = stored();
   let me = null;
   if (key) me = await persist(() => check(key), new AbortController().signal, refuse).catch(refuse);
+  if (key !== stored()) me = null; // Another tab signed out while this one waited.
   while (!me) {
-    forget();
+    for (const storage of [localStorage, sessionStorage]) storage.removeItem(slot);
     form.hidden = false;
     form.elements.key.focus();
     await new Promise((resolve) => form.addEventListener("submit", resolve, { once: true }));
@@ -38,19 +53,18 @@ export async function signIn({ admin }) {
     me = await check(key).catch(refuse);
     if (me) (form.elements.remember?.checked ? localStorage : sessionStorage).setItem(slot, key);
   }
+  localStorage.setItem(mark, localStorage.getItem(mark) ?? crypto.getRandomValues(new Uint32Array(2)));
+  sessionStorage.setItem(mark, localStorage.getItem(mark));
 
   // Unsent text outlives a revoked key, but must not reach whoever signs in next.
-  if (!admin && sessionStorage.getItem("enbanc.user") !== me.id) {
-    for (const name of Object.keys(sessionStorage)) if (name.includes("#")) sessionStorage.removeItem(name);
-    sessionStorage.setItem("enbanc.user", me.id);
+  if (!admin && recall("user") !== me.id) {
+    dropAll();
+    keep("user", me.id);
   }
   byId("sign-out").onclick = () => {
-    forget();
-    sessionStorage.clear();
-    location.replace(location.pathname);
+    for (const name of [slot, mark]) localStorage.removeItem(name);
+    leave();
   };
-  // Signing out in one tab ends the others that relied on the remembered key.
-  addEventListener("storage", (event) => event.key === slot && !event.newValue && location.reload());
   form.reset();
   form.hidden = true;
   byId("who").textContent = [me.name, me.firm].filter(Boolean).join(" · ");
@@ -58,6 +72,12 @@ export async function signIn({ admin }) {
   return { me, api: new Api(key, () => location.reload()) };
 }
 
+/** Take everything off the screen now. A reload would leave it there until the gateway answered. */
+function blank(message) {
+  document.body = element("body", {}, element("p", { id: "blank", className: "hint" }, message));
+}
+
 addEventListener("submit", (event) => event.preventDefault());
-// Going back after signing out must not revive a page that still holds the key in its memory.
+// The browser may keep this page for Back, with its text and key, and by then she may have signed out.
+addEventListener("pagehide", () => blank(""));
 addEventListener("pageshow", (event) => event.persisted && location.reload());

@@ -1,34 +1,28 @@
 // Starting a session exactly once, however often the request has to be sent.
 
 import { sleep } from "./api.js";
+import { STARTING, drop, keep, recall } from "./kept.js";
 
-const SLOT = "enbanc.#starting";
 const ATTEMPTS = 3;
 
-/** The same request keeps its idempotency key until it succeeds, even across a reload. */
-export async function start(api, body) {
+/**
+ * The same request keeps its idempotency key until it succeeds, even across a reload.
+ * `source` is the id of the draft that its text comes from, if any.
+ */
+export async function start(api, body, source) {
   const request = JSON.stringify(body);
-  const earlier = JSON.parse(sessionStorage.getItem(SLOT));
+  const earlier = recall(STARTING);
   const once = earlier?.request === request ? earlier.once : crypto.getRandomValues(new Uint32Array(4)).join("-");
-  keep(SLOT, { request, once });
+  keep(STARTING, { request, once, source });
   for (let attempt = 1; ; attempt++) {
     try {
       const session = await api.read("v1/sessions", { method: "POST", body, headers: { "Idempotency-Key": once } });
-      sessionStorage.removeItem(SLOT);
+      drop(STARTING);
       return session;
     } catch (error) {
       if (error.status !== 0 || attempt === ATTEMPTS) throw error;
       await sleep(500 * attempt);
     }
-  }
-}
-
-/** Save a value for this tab. One too large for the browser's quota is also too large to send. */
-export function keep(slot, value) {
-  try {
-    sessionStorage.setItem(slot, JSON.stringify(value));
-  } catch {
-    sessionStorage.removeItem(slot);
   }
 }
 

@@ -1,0 +1,53 @@
+// What a tab keeps for its user across a reload. None of it may outlive her signing out, or its draft.
+
+import { sessionPath } from "./api.js";
+
+const PREFIX = "enbanc.#";
+export const STARTING = "starting";
+export const formSlot = (id = "") => `form/${id}`;
+
+const otherTabs = new BroadcastChannel("enbanc.deleted");
+const slots = () =>
+  Object.keys(sessionStorage).flatMap((name) => (name.startsWith(PREFIX) ? [name.slice(PREFIX.length)] : []));
+let sealed = false;
+
+export const recall = (slot) => JSON.parse(sessionStorage.getItem(PREFIX + slot));
+
+export const drop = (slot) => sessionStorage.removeItem(PREFIX + slot);
+
+/** A value too large for the browser's quota is also too large to send. */
+export function keep(slot, value) {
+  try {
+    if (!sealed) sessionStorage.setItem(PREFIX + slot, JSON.stringify(value));
+  } catch {
+    drop(slot);
+  }
+}
+
+/** With `seal`, a request that is still under way cannot put anything back. */
+export function dropAll({ seal = false } = {}) {
+  slots().forEach(drop);
+  sealed = seal;
+}
+
+/** Say that a draft no longer exists, to this tab and the others. Each hears a `draft-deleted` event. */
+export function announceDeleted(id) {
+  otherTabs.postMessage(id);
+  dropDraft(id);
+}
+
+function dropDraft(id) {
+  drop(formSlot(id));
+  if (recall(STARTING)?.source === id) drop(STARTING);
+  dispatchEvent(new CustomEvent("draft-deleted", { detail: id }));
+}
+
+/** Look for drafts that were deleted where no tab saw it: on another computer, or by the operator. */
+export function dropOrphans(api) {
+  const edited = slots().map((slot) => slot.match(/^form\/(.+)/)?.[1]);
+  for (const id of new Set([...edited, recall(STARTING)?.source].filter(Boolean))) {
+    api.read(sessionPath(id)).catch((error) => error.status === 404 && announceDeleted(id));
+  }
+}
+
+otherTabs.onmessage = ({ data }) => dropDraft(data);
