@@ -13,9 +13,9 @@ from enbanc.decoding.arrays import F32, I32
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 from enbanc.store import Append, Receipt, Store
-from enbanc.store.database import Batch, Row, Trigger, Value
+from enbanc.store.database import Batch, Definition, Row, Value
 from enbanc.store.schema import migrate
-from enbanc.store.sqlite.database import _definition, _statements, _translate
+from enbanc.store.sqlite.database import _statements, definition
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
 from tests.oracle.toys import Toy
@@ -38,9 +38,9 @@ class Memory:
     def __init__(self) -> None:
         self.connection = sqlite3.connect(":memory:", isolation_level=None)
 
-    async def define(self, statements: Sequence[str | Trigger]) -> None:
+    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         for statement in statements:
-            self.connection.execute(_translate(_definition(statement)))
+            self.connection.execute(definition(statement))
 
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, **_: bool

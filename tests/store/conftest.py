@@ -17,13 +17,15 @@ def replicated(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trio]:
 
 
 @pytest.fixture(params=["sqlite", pytest.param("postgres", marks=pytest.mark.heavy)])
-def address(request: pytest.FixtureRequest, tmp_path: Path) -> str:
+def address(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
     """An empty store of each kind."""
     if request.param == "sqlite":
-        return f"sqlite://{tmp_path}/store.db"
+        yield f"sqlite://{tmp_path}/store.db"
+        return
     trio: Trio = request.getfixturevalue("replicated")
     asyncio.run(trio.drop_tables())
-    return trio.address
+    yield trio.address
+    asyncio.run(trio.drop_tables())  # the test may have left a schema that nothing else can open
 
 
 @pytest.fixture

@@ -1,4 +1,7 @@
-"""Backing a store up, restoring it, and moving it. A backup is a SQLite store that refuses to be served."""
+"""Backing a store up, restoring it, and moving it. A backup is a SQLite store that refuses to be served.
+
+A backup has the schema version of its store, and neither making nor restoring one migrates the original.
+"""
 
 import contextlib
 import os
@@ -16,8 +19,10 @@ from enbanc.store.base import Store
 from enbanc.store.copying import CLOSED
 from enbanc.store.database import Trigger
 from enbanc.store.errors import StoreError
+from enbanc.store.layout import layout
+from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect, sqlite_path
-from enbanc.store.schema import MIGRATIONS, migrate, version
+from enbanc.store.schema import migrate, version
 
 Progress = Callable[[int], None]
 """Told how many more sessions have been copied."""
@@ -27,13 +32,6 @@ _REMOVALS = b"it is a record of removals, for `enbanc store restore --removals`"
 _FILLING = b"a restore or move into it has not finished; run that command again"
 _MOVED = b"it was moved by `enbanc store move`; if that did not finish, run it again"
 _INSTALLATION, _TAKEN_AT = "installation", "backup taken at"
-_FENCES = [
-    Trigger(
-        f"moved_{table}_{event}", f"{event} ON {table}", "TRUE", "SELECT RAISE(ABORT, 'the store has moved');"
-    )
-    for table in ("sessions", "live", "users", "keys", "rosters", "tokenizers", "documents", "tombstones")
-    for event in ("INSERT", "UPDATE", "DELETE")
-]
 
 
 class Restored(NamedTuple):
@@ -60,11 +58,7 @@ async def back_up(
         await source.registry.put_once(_INSTALLATION, secrets.token_bytes(16))
         with _draft_of(file) as draft:
             async with Store(connect(draft)) as target:
-                await migrate(target.database)
-                if not removals_only:
-                    await copying.copy_sessions(source.database, target.database, progress)
-                taken_at = time.time()
-                await copying.copy_directory(source.database, target.database)
+                taken_at = await _copy(source, target, progress, removals_only=removals_only)
                 await target.registry.put(_TAKEN_AT, str(taken_at).encode())
                 await target.registry.put(CLOSED, kind)
 
@@ -77,10 +71,12 @@ async def restore(
     That is the old store, or any later backup of it. With none, every key is revoked.
     """
     async with contextlib.AsyncExitStack() as stack:
-        backup = await stack.enter_async_context(_existing(file))
+        backup = await stack.enter_async_context(_migrated(file))
         if await backup.registry.get(CLOSED) != _FULL:
             raise StoreError(f"{file} is not a full backup from `enbanc store backup`")
-        later = await stack.enter_async_context(_existing(removals)) if removals else backup
+        later = backup
+        if removals:
+            later = await stack.enter_async_context(_migrated(removals, removals_only=True))
         taken_at, removals_at = await _taken_at(backup), await _taken_at(later)
         if await later.registry.get(_INSTALLATION) != await backup.registry.get(_INSTALLATION):
             raise StoreError(f"{removals} belongs to another installation than {file}")
@@ -89,7 +85,7 @@ async def restore(
         target = await stack.enter_async_context(_filling(address))
         await _copy(backup, target, progress)
         if removals:
-            await copying.copy_directory(later.database, target.database)
+            await copying.copy_directory(later.database, target.database, layout(MIGRATIONS))
         else:
             await target.database.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
         await target.registry.delete(_TAKEN_AT)
@@ -109,37 +105,72 @@ async def move(origin: str, address: str, *, progress: Progress = _unwatched) ->
             raise StoreError(f"{origin} is not a store in use: {(reason or b'').decode()}")
         async with _filling(address) as target:
             if reason is None:
+                await migrate(source.database, MIGRATIONS)
                 notice = f"INSERT INTO documents VALUES ('{CLOSED}', x'{_MOVED.hex()}')"
-                await source.database.define([notice, *_FENCES])
+                await source.database.define([notice, *_fences()])
             await _copy(source, target, progress)
 
 
-async def _copy(source: Store, target: Store, progress: Progress) -> None:
-    await copying.copy_sessions(source.database, target.database, progress)
-    await copying.copy_directory(source.database, target.database)
+def _fences() -> list[Trigger]:
+    return [
+        Trigger(
+            f"moved_{table}_{event}",
+            f"{event} ON {table}",
+            "TRUE",
+            "SELECT RAISE(ABORT, 'the store has moved');",
+        )
+        for table in layout(MIGRATIONS).keys() - {"coordinators", "uptime"}
+        for event in ("INSERT", "UPDATE", "DELETE")
+    ]
+
+
+async def _copy(source: Store, target: Store, progress: Progress, *, removals_only: bool = False) -> float:
+    """Copies at the source's schema version. Returns the time up to which the copy knows of removals."""
+    migrations = MIGRATIONS[: await version(source.database, MIGRATIONS)]
+    await migrate(target.database, migrations)
+    tables = layout(migrations)
+    if not removals_only:
+        await copying.copy_sessions(source.database, target.database, tables, progress)
+    taken_at = time.time()
+    await copying.copy_directory(source.database, target.database, tables)
+    return taken_at
 
 
 @contextlib.asynccontextmanager
 async def _existing(address: str | Path) -> AsyncIterator[Store]:
-    """Opens a store or a backup without creating one, and writes to it only if it needs migrating."""
+    """Opens a store or a backup as it is: this neither creates nor migrates it."""
     if (path := sqlite_path(address)) is not None and not path.is_file():
         raise StoreError(f"{path}: no such file")
     async with Store(connect(address)) as store:
-        if await version(store.database) != len(MIGRATIONS):
-            await migrate(store.database)
         yield store
+
+
+@contextlib.asynccontextmanager
+async def _migrated(address: str | Path, *, removals_only: bool = False) -> AsyncIterator[Store]:
+    """A store or a backup to read from. One with an older schema is copied, and the copy is migrated."""
+    async with _existing(address) as original:
+        if await version(original.database, MIGRATIONS) == len(MIGRATIONS):
+            yield original
+            return
+        with tempfile.TemporaryDirectory(prefix="enbanc-") as folder:
+            async with Store(connect(Path(folder, "migrated"))) as copy:
+                await _copy(original, copy, _unwatched, removals_only=removals_only)
+                await migrate(copy.database, MIGRATIONS)
+                if reason := await original.registry.get(CLOSED):
+                    await copy.registry.put(CLOSED, reason)
+                yield copy
 
 
 @contextlib.asynccontextmanager
 async def _filling(address: str) -> AsyncIterator[Store]:
     """An empty store that nobody can open until the block has ended well."""
     async with Store(connect(address)) as store:
-        await migrate(store.database)
+        await migrate(store.database, MIGRATIONS)
         reason = await store.registry.get(CLOSED)
         if reason != _FILLING and (reason or await copying.holds_data(store.database)):
             raise StoreError(f"{address} is not empty; nothing was changed")
         await store.registry.put(CLOSED, _FILLING)
-        await copying.clear(store.database)
+        await copying.clear(store.database, layout(MIGRATIONS))
         yield store
         await store.registry.delete(CLOSED)
 

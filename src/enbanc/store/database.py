@@ -28,14 +28,22 @@ class Trigger(NamedTuple):
     body: str
 
 
+class DropTrigger(NamedTuple):
+    name: str
+
+
+Definition = str | Trigger | DropTrigger
+Migration = Sequence[Definition]
+
+
 class Database(Protocol):
     """Statements use `$1` for arguments and `{name}` for the few words that differ by dialect.
 
     Every method returns only what is durable, and raises `Unavailable` when the outcome is unknown.
     """
 
-    async def define(self, statements: Sequence[str | Trigger]) -> None:
-        """Changes the schema, completely or not at all."""
+    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
+        """Changes the schema, completely or not at all. `patience_s` replaces the usual time limit."""
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]: ...
 

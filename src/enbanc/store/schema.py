@@ -1,114 +1,33 @@
-"""The tables, as a list of migrations that both databases run.
-
-An open session has one small row in `live`, which each append rewrites. When its `tail` of segments
-has grown enough, or the session ends, the tail moves to `pages`. So the cost of an append does not
-depend on how much is stored, and a stored token carries almost no overhead of rows and indexes.
-"""
+"""Brings a database's schema up to date."""
 
 from collections.abc import Sequence
 
-from enbanc.store.database import Database, Trigger
+from enbanc.store.database import Database, Migration
 from enbanc.store.errors import StoreError, Unavailable
+from enbanc.store.migrations import MIGRATIONS
 
-Migration = Sequence[str | Trigger]
-
-_INITIAL: Migration = (
-    """CREATE TABLE users (
-        id TEXT PRIMARY KEY, name TEXT NOT NULL, firm TEXT NOT NULL, admin BOOLEAN NOT NULL)""",
-    """CREATE TABLE keys (
-        id TEXT PRIMARY KEY, user_id TEXT NOT NULL REFERENCES users,
-        created_at FLOAT NOT NULL, revoked_at FLOAT)""",
-    "CREATE INDEX keys_by_user ON keys (user_id)",
-    """CREATE TABLE rosters (
-        id TEXT PRIMARY KEY, adopted INTEGER NOT NULL DEFAULT 0,
-        created_at FLOAT NOT NULL, retired_at FLOAT, content {blob} NOT NULL)""",
-    "CREATE TABLE tokenizers (fingerprint TEXT PRIMARY KEY, content {blob} NOT NULL)",
-    "CREATE TABLE documents (name TEXT PRIMARY KEY, content {blob} NOT NULL)",
-    """CREATE TABLE coordinators (
-        name TEXT PRIMARY KEY, address TEXT NOT NULL, draining BOOLEAN NOT NULL, beats BIGINT NOT NULL,
-        note {blob} NOT NULL DEFAULT {no_bytes})""",
-    "CREATE TABLE uptime (id INTEGER PRIMARY KEY, minutes BIGINT NOT NULL)",
-    "INSERT INTO uptime VALUES (0, 0)",
-    """CREATE TABLE sessions (
-        number {serial}, id TEXT NOT NULL UNIQUE, once {blob},
-        user_id TEXT NOT NULL, roster TEXT NOT NULL, matter TEXT NOT NULL,
-        created_at FLOAT NOT NULL, minute BIGINT NOT NULL DEFAULT 0,
-        owner TEXT, epoch INTEGER NOT NULL DEFAULT 0, count INTEGER NOT NULL DEFAULT 0,
-        dropped FLOAT NOT NULL DEFAULT 0, finish_reason TEXT, failure TEXT,
-        words TEXT NOT NULL, request {blob} NOT NULL)""",
-    "CREATE UNIQUE INDEX sessions_once ON sessions (once) WHERE once IS NOT NULL",
-    "CREATE INDEX sessions_by_user ON sessions (user_id, number)",
-    "CREATE INDEX sessions_by_age ON sessions (minute)",
-    """CREATE TABLE live (
-        id TEXT PRIMARY KEY, number BIGINT NOT NULL, roster TEXT NOT NULL,
-        owner TEXT, epoch INTEGER NOT NULL DEFAULT 0, count INTEGER NOT NULL DEFAULT 0,
-        sealed INTEGER NOT NULL DEFAULT 0, dropped FLOAT NOT NULL DEFAULT 0,
-        finish_reason TEXT, failure TEXT, words TEXT NOT NULL DEFAULT '',
-        tail {blob} NOT NULL DEFAULT {no_bytes}) {rewritten_often}""",
-    """CREATE TABLE pages (
-        session BIGINT NOT NULL, start INTEGER NOT NULL, stop INTEGER NOT NULL, data {blob} NOT NULL,
-        PRIMARY KEY (session, stop))""",
-    "CREATE TABLE tombstones (id TEXT PRIMARY KEY, number BIGINT NOT NULL, deleted_at FLOAT NOT NULL)",
-    Trigger(
-        "open_session",
-        after="INSERT ON sessions",
-        when="NEW.finish_reason IS NULL",
-        body="""INSERT INTO live (id, number, roster, owner)
-                VALUES (NEW.id, NEW.number, NEW.roster, NEW.owner);""",
-    ),
-    Trigger(
-        "seal_tail",
-        after="UPDATE OF count ON live",
-        when="length(NEW.tail) >= 320 AND NEW.finish_reason IS NULL",
-        body="""INSERT INTO pages VALUES (NEW.number, NEW.sealed, NEW.count, NEW.tail);
-                UPDATE live SET sealed = NEW.count, tail = {no_bytes} WHERE id = NEW.id;""",
-    ),
-    Trigger(
-        "end_session",
-        after="UPDATE OF finish_reason ON live",
-        when="NEW.finish_reason IS NOT NULL",
-        body="""INSERT INTO pages
-                SELECT NEW.number, NEW.sealed, NEW.count, NEW.tail WHERE NEW.count > NEW.sealed;
-                UPDATE sessions SET owner = NULL, epoch = NEW.epoch, count = NEW.count, dropped = NEW.dropped,
-                    finish_reason = NEW.finish_reason, failure = NEW.failure,
-                    words = words || ' ' || NEW.words
-                WHERE number = NEW.number;
-                DELETE FROM live WHERE id = NEW.id;""",
-    ),
-    Trigger(
-        "retire_roster",
-        after="UPDATE OF retired_at ON rosters",
-        when="NEW.retired_at IS NOT NULL",
-        body="UPDATE live SET finish_reason = 'roster_retired' WHERE roster = NEW.id;",
-    ),
-    Trigger(
-        "erase_session",
-        after="INSERT ON tombstones",
-        when="TRUE",
-        body="""DELETE FROM live WHERE id = NEW.id;
-                DELETE FROM pages WHERE session = (SELECT number FROM sessions WHERE id = NEW.id);
-                DELETE FROM sessions WHERE id = NEW.id;""",
-    ),
-)
-
-MIGRATIONS: Sequence[Migration] = (_INITIAL,)
+_STEP_PATIENCE_S = 3600.0
+"""A migration may rewrite every session."""
 
 
 async def migrate(database: Database, migrations: Sequence[Migration] = MIGRATIONS) -> None:
-    """Brings the schema up to date. Any number of processes may do so at once."""
+    """Runs those that the database lacks, each completely or not at all. Many processes may do so at once."""
     await database.define(["CREATE TABLE IF NOT EXISTS migrations (version INTEGER PRIMARY KEY)"])
-    while (found := await version(database)) < len(migrations):
+    while (found := await version(database, migrations)) < len(migrations):
+        steps = f"INSERT INTO migrations VALUES ({found + 1})", *migrations[found]
         try:
-            await database.define([f"INSERT INTO migrations VALUES ({found + 1})", *migrations[found]])
+            await database.define(steps, patience_s=_STEP_PATIENCE_S if found else None)
         except StoreError as error:
-            if isinstance(error, Unavailable) or await version(database) == found:
+            if isinstance(error, Unavailable) or await version(database, migrations) == found:
                 raise
+
+
+async def version(database: Database, migrations: Sequence[Migration] = MIGRATIONS) -> int:
+    """How many migrations the database has run. Raises if that is more than this code knows."""
+    found = len(await database.read("SELECT version FROM migrations"))
     if found > len(migrations):
         raise StoreError(
             f"the store's schema is version {found}, but this enbanc knows only {len(migrations)}: "
             "upgrade enbanc"
         )
-
-
-async def version(database: Database) -> int:
-    return len(await database.read("SELECT version FROM migrations"))
+    return found

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 import asyncpg
 
-from enbanc.store.database import Batch, Row, Trigger, Value
+from enbanc.store.database import Batch, Definition, DropTrigger, Row, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import LOST, Connection, Servers, fetch
@@ -50,7 +50,7 @@ class PostgresDatabase:
         self._running: set[asyncio.Task[object]] = set()
         self._closed = False
 
-    async def define(self, statements: Sequence[str | Trigger]) -> None:
+    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         script = ";".join(["SELECT pg_advisory_xact_lock(0)", "CREATE SCHEMA IF NOT EXISTS enbanc"])
         script += "".join(f";{_definition(each).format(**_DIALECT)}" for each in statements)
 
@@ -58,7 +58,7 @@ class PostgresDatabase:
             await connection.execute(script)
             return []
 
-        await self._run(work, self._writers, repeatable=True)
+        await self._run(work, self._writers, repeatable=True, patience_s=patience_s)
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self._run(_statement(sql, arguments, batch, False), self._readers, repeatable=True)
@@ -74,10 +74,12 @@ class PostgresDatabase:
         if self._running:
             await asyncio.wait(self._running)
 
-    async def _run(self, work: _Work, slots: asyncio.Semaphore, repeatable: bool) -> Sequence[Row]:
-        trouble = ""
+    async def _run(
+        self, work: _Work, slots: asyncio.Semaphore, repeatable: bool, patience_s: float | None = None
+    ) -> Sequence[Row]:
+        trouble, patience_s = "", patience_s or self._patience_s
         try:
-            async with asyncio.timeout(self._patience_s):
+            async with asyncio.timeout(patience_s):
                 while True:
                     attempt = await self._start(work, slots)
                     await asyncio.wait([attempt])  # unlike awaiting it, this passes no cancellation on
@@ -88,7 +90,7 @@ class PostgresDatabase:
                     await asyncio.sleep(_RETRY_S)
         except TimeoutError:
             trouble += self._servers.report()
-            raise Unavailable(f"no two store nodes answered in {self._patience_s:g} s ({trouble})") from None
+            raise Unavailable(f"no two store nodes answered in {patience_s:g} s ({trouble})") from None
 
     async def _start(self, work: _Work, slots: asyncio.Semaphore) -> asyncio.Task[Sequence[Row] | Exception]:
         await slots.acquire()
@@ -181,9 +183,11 @@ def _translate(sql: str, arguments: int, batch_columns: str) -> str:
     return sql.format(batch=f"unnest({arrays}) AS batch ({names})", **_DIALECT)
 
 
-def _definition(statement: str | Trigger) -> str:
+def _definition(statement: Definition) -> str:
     if isinstance(statement, str):
         return statement
+    if isinstance(statement, DropTrigger):
+        return f"DROP FUNCTION {statement.name} CASCADE"
     name, after, when, body = statement
     return f"""
         CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body} RETURN NULL; END $$;

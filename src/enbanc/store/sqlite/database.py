@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
 
-from enbanc.store.database import Batch, Row, Trigger, Value
+from enbanc.store.database import Batch, Definition, DropTrigger, Row, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.executor import Reply, Statement
@@ -36,8 +36,9 @@ class SqliteDatabase:
         self._writer = _Child(path, "write")
         self._readers = [_Child(path, "read") for _ in range(_READERS)]
 
-    async def define(self, statements: Sequence[str | Trigger]) -> None:
-        await self._writer.ask([(_translate(_definition(each)), (), False) for each in statements])
+    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
+        request = [(definition(each), (), False) for each in statements]
+        await self._writer.ask(request, patience_s or _TIMEOUT_S)
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         reader = min(self._readers, key=lambda child: len(child.waiting))
@@ -66,7 +67,7 @@ class _Child(asyncio.Protocol):
         self._process: asyncio.subprocess.Process | None = None
         self._closed = False
 
-    async def ask(self, request: Sequence[Statement]) -> Sequence[Row]:
+    async def ask(self, request: Sequence[Statement], patience_s: float = _TIMEOUT_S) -> Sequence[Row]:
         transport = self._transport or await self._start()
         if transport.is_closing():
             raise Unavailable(f"{self._path}: the SQLite process has ended")
@@ -74,10 +75,10 @@ class _Child(asyncio.Protocol):
         reply = asyncio.get_running_loop().create_future()
         self.waiting.append(reply)
         try:
-            async with asyncio.timeout(_TIMEOUT_S):
+            async with asyncio.timeout(patience_s):
                 outcome, content = await reply
         except TimeoutError:
-            raise Unavailable(f"{self._path}: no answer in {_TIMEOUT_S} s") from None
+            raise Unavailable(f"{self._path}: no answer in {patience_s:g} s") from None
         if outcome != "rows":
             raise (Unavailable if outcome == "unavailable" else StoreError)(f"{self._path}: {content}")
         rows: Sequence[Row] = content
@@ -147,8 +148,11 @@ def _translate(sql: str, batch: str = "") -> str:
     return sql.format(batch=batch, **_DIALECT).replace("$", "?")
 
 
-def _definition(statement: str | Trigger) -> str:
+def definition(statement: Definition) -> str:
+    """A step of a migration in SQLite's dialect."""
     if isinstance(statement, str):
-        return statement
+        return _translate(statement)
+    if isinstance(statement, DropTrigger):
+        return f"DROP TRIGGER {statement.name}"
     name, after, when, body = statement
-    return f"CREATE TRIGGER {name} AFTER {after} FOR EACH ROW WHEN {when} BEGIN {body} END"
+    return _translate(f"CREATE TRIGGER {name} AFTER {after} FOR EACH ROW WHEN {when} BEGIN {body} END")

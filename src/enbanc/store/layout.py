@@ -1,0 +1,51 @@
+"""The tables of a schema version, worked out from its migrations, so that a copy misses none.
+
+A table that a migration adds needs a primary key that the application chooses, and no foreign key.
+If it has a column `session_id`, its rows belong to that session: they are copied with it, and the migration
+must add a trigger on `tombstones` that erases them. Any other table is part of the directory, which
+every backup holds, and of which a restore keeps the newest copy.
+"""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from enbanc.store.database import Migration
+from enbanc.store.sqlite.database import definition
+
+SESSION_ID = "session_id"
+
+
+class Table(NamedTuple):
+    name: str
+    columns: dict[str, str]
+    """Each column's type, as a `Batch` spells it."""
+    key: list[str]
+
+    def declare(self, names: Iterable[str]) -> str:
+        return ", ".join(f"{name} {self.columns[name]}" for name in names)
+
+
+Layout = dict[str, Table]
+
+
+def layout(migrations: Sequence[Migration]) -> Layout:
+    """The tables by name, in the order of their creation."""
+    with contextlib.closing(sqlite3.connect(":memory:")) as scratch:
+        for migration in migrations:
+            for step in migration:
+                scratch.execute(definition(step))
+        names = scratch.execute(
+            "SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT LIKE 'sqlite%'"
+        )
+        return {name: _table(scratch, name) for (name,) in names.fetchall()}
+
+
+def _table(scratch: sqlite3.Connection, name: str) -> Table:
+    columns = scratch.execute("SELECT name, type, pk FROM pragma_table_info(?)", [name]).fetchall()
+    return Table(
+        name,
+        {column: "{blob}" if kind == "BLOB" else kind for column, kind, _ in columns},
+        [column for column, _, place in sorted(columns, key=lambda each: each[2]) if place],
+    )

@@ -1,0 +1,15 @@
+"""The schema, as the migrations that both databases run in order. Version N is the first N of them.
+
+To change the schema, write a module with `STEPS` and append it here. Never edit or reorder a released one.
+Backups, restores and moves carry the new columns and tables by themselves: see `layout.py`.
+"""
+
+from collections.abc import Sequence
+
+from enbanc.store.database import Migration
+from enbanc.store.migrations import initial
+
+MIGRATIONS: Sequence[Migration] = (
+    initial.STEPS,
+    # The next one goes above this line.
+)
