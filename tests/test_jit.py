@@ -1,8 +1,15 @@
 import os
 import subprocess
 import sys
+import tomllib
+from pathlib import Path
 
+import numba
+import numpy as np
 import pytest
+from packaging.requirements import Requirement
+
+from enbanc.jit import cache_home, kernel, lean_kernel
 
 PROGRAM = "from enbanc.decoding.codes import mass_of as f; print(f(39936), f.stats.cache_hits.total())"
 
@@ -17,3 +24,27 @@ def test_a_cache_file_that_a_power_cut_emptied_is_made_again(tmp_path, kind):
     [file] = tmp_path.rglob(f"*.{kind}")
     file.write_bytes(b"")
     assert [run(), run()] == [[str(1 << 39), "0"], [str(1 << 39), "1"]]
+
+
+def test_the_package_admits_only_the_minor_release_of_numba_that_is_tested():
+    project = tomllib.loads((Path(__file__).parent.parent / "pyproject.toml").read_text())["project"]
+    [admitted] = [
+        need.specifier for need in map(Requirement, project["dependencies"]) if need.name == "numba"
+    ]
+    major, minor = numba.version_info.short
+    assert numba.__version__ in admitted
+    assert f"{major}.{minor - 1}.99" not in admitted
+    assert f"{major}.{minor + 1}.0" not in admitted
+
+
+def first(values):
+    return values[0] + np.zeros(1)[0]
+
+
+def test_kernels_are_cached_in_our_folder():
+    assert Path(kernel(lambda: 0).stats.cache_path).is_relative_to(cache_home() / "kernels")
+
+
+def test_a_lean_kernel_is_compiled_without_the_runtime_that_counts_references():
+    with pytest.raises(numba.TypingError, match="zeros"):
+        lean_kernel(first)(np.ones(3))

@@ -2,6 +2,9 @@
 
 Numba checks only a kernel's own file, so an edit to a kernel that it calls would go unnoticed.
 Here each module's cache folder is named by the source of everything that the module imports.
+
+`FunctionCache`, `_cache` and `_nrt` are Numba's internals, which any minor release may change. So
+pyproject.toml admits one minor release, and tests/test_jit.py checks what we expect of each.
 """
 
 import contextlib
