@@ -5,10 +5,14 @@ import contextlib
 import signal
 from pathlib import Path
 
+import aiohttp
 import asyncpg
+import psutil
 import pytest
+from cryptography import x509
 
-from enbanc.replica.status import survey
+from enbanc.replica.config import Port, endpoint
+from enbanc.replica.status import https, survey
 from enbanc.store import Store, Unavailable, open_store
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Servers, dial, glance
@@ -113,7 +117,10 @@ async def test_only_the_consortiums_own_nodes_get_in(trio: Trio, tmp_path: Path)
 
 
 async def test_a_revoked_gateway_is_thrown_out(trio: Trio) -> None:
-    node, gateway = trio.nodes[(await trio.healthy())[0]], trio.issue(Role.GATEWAY, "gateway-9")
+    primary, *_ = await trio.healthy()
+    node, gateway = trio.nodes[primary], trio.issue(Role.GATEWAY, "gateway-9")
+    ports = [endpoint(node, port) for port in (Port.STATUS, Port.ETCD, Port.ETCD_PEERS)]
+    assert [await _lets_in(port, gateway) for port in ports] == [True] * 3
     connection = await dial(node, gateway)
     trio.authority.revoke("gateway-9")
     async with await open_store(trio.address) as store:
@@ -125,6 +132,26 @@ async def test_a_revoked_gateway_is_thrown_out(trio: Trio) -> None:
         with pytest.raises(LOST):
             await dial(node, gateway)
         assert await store.registry.get(REVOCATIONS_DOCUMENT)
+    assert [await _lets_in(port, gateway) for port in ports] == [False] * 3
+    [flag] = [word for word in trio.program(primary, "bin/etcd").cmdline() if "client-crl-file" in word]
+    assert len(x509.load_der_x509_crl(await asyncio.to_thread(Path(flag.partition("=")[2]).read_bytes))) == 1
+
+
+async def test_no_certificate_reaches_patronis_control_port(trio: Trio) -> None:
+    primary, *_ = await trio.healthy()
+    sockets = trio.program(primary, "patroni.yaml").net_connections()
+    [(host, port)] = [each.laddr for each in sockets if each.status == psutil.CONN_LISTEN]
+    assert host == "127.0.0.1"
+    for identity in trio.identity, trio.issue(Role.STORE, "admin"):
+        assert not await _lets_in(f"{host}:{port}", identity)
+
+
+async def _lets_in(port: str, identity: Path) -> bool:
+    try:
+        async with https(identity, 60) as client, client.get(f"https://{port}/version") as reply:
+            return reply.ok
+    except aiohttp.ClientError:
+        return False
 
 
 async def test_a_refused_statement_leaves_no_prompt_in_the_log(trio: Trio) -> None:

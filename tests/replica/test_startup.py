@@ -7,7 +7,7 @@ from typer.testing import CliRunner
 
 from enbanc.cli.main import build
 from enbanc.lab.ports import Ports
-from enbanc.replica.programs import require_programs
+from enbanc.replica.installed import postgres_for, require_programs
 from enbanc.store import StoreError, Unavailable, open_store
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import Servers, parse_address, postgres_address
@@ -23,12 +23,27 @@ def test_missing_programs_are_named_with_how_to_install_them(
         require_programs()
 
 
+def test_a_database_gets_the_postgres_that_made_it(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    folders = {major: tmp_path / str(major) for major in (92, 91)}
+    for major, folder in folders.items():
+        folder.mkdir()
+        (folder / "postgres").write_text(f"#!/bin/sh\necho 'postgres (PostgreSQL) {major}.2'")
+        (folder / "postgres").chmod(0o700)
+    monkeypatch.setenv("PATH", ":".join(map(str, folders.values())))
+    assert postgres_for(tmp_path) == folders[92]
+    (tmp_path / "PG_VERSION").write_text("91\n")
+    assert postgres_for(tmp_path) == folders[91]
+    (tmp_path / "PG_VERSION").write_text("90\n")
+    with pytest.raises(StoreError, match="needs PostgreSQL 90, which is not installed"):
+        postgres_for(tmp_path)
+
+
 def test_nodes_whose_ports_overlap_are_refused(tmp_path: Path) -> None:
     nodes = [f"--nodes=127.0.0.1:{port}" for port in (7000, 7001, 7010)]
     command = ["store", "node", *nodes, "--index=0", f"--data-dir={tmp_path}", "--identity=x"]
     result = CliRunner().invoke(build("store"), command)
     assert result.exit_code == 2
-    assert "5 ports of its own" in result.output
+    assert "4 ports of its own" in result.output
 
 
 def test_an_address_keeps_an_awkward_folder() -> None:

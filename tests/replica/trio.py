@@ -14,7 +14,7 @@ import psutil
 
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import NODES, PORTS, StoreConfig, member_name
-from enbanc.replica.programs import require_programs
+from enbanc.replica.installed import require_programs
 from enbanc.replica.status import survey
 from enbanc.store import Store
 from enbanc.store.opening import connect

@@ -18,7 +18,7 @@ from enbanc.lab.manifest import write_json
 from enbanc.lab.supervisor import Node
 from enbanc.lab.topology import of_role, role_of, seat_of
 from enbanc.replica import config as replica
-from enbanc.replica.programs import require_programs
+from enbanc.replica.installed import require_programs
 from enbanc.store.postgres.servers import postgres_address
 from enbanc.wire.authority import Authority
 from enbanc.wire.credentials import Role

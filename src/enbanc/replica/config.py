@@ -18,7 +18,6 @@ class Port(IntEnum):
     STATUS = 1
     ETCD = 2
     ETCD_PEERS = 3
-    PATRONI = 4
 
 
 PORTS = len(Port)

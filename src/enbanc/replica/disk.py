@@ -8,7 +8,11 @@ import shutil
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+
 from enbanc.files import sync_folder
+from enbanc.replica.installed import postgres_for
 from enbanc.replica.programs import Process, ProgramFailed, Programs
 from enbanc.wire import address
 
@@ -26,6 +30,9 @@ class Disk:
         self.run = folder / "run"
         self.etcd = self.run / "etcd"
         self.identity = self.run / "identity"
+        self.revoked_pem = self.run / "crl.pem"
+        self.revoked_der = self.run / "crl.der"
+        """The same list for etcd, which since 3.6 reads no PEM."""
         self.careful_rewind = self.run / "pg_rewind"
         self.pulse = self.run / "pulse"
         self.permit = self.run / "permit"
@@ -54,8 +61,18 @@ class Disk:
         shutil.rmtree(self.run, ignore_errors=True)
         shutil.rmtree(self._incoming, ignore_errors=True)
         self.identity.mkdir(parents=True)
-        for name in "ca.pem", "cert.pem", "key.pem", "crl.pem":
+        for name in "ca.pem", "cert.pem", "key.pem":
             Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
+        self.write_revocations((identity / "crl.pem").read_bytes())
+        self._write_rewind()
+        self.programs.hand_over(self.run.parent)
+
+    def write_revocations(self, pem: bytes) -> None:
+        der = x509.load_pem_x509_crl(pem).public_bytes(Encoding.DER)
+        for path, content in (self.revoked_pem, pem), (self.revoked_der, der):
+            self.write("crl.new", content).replace(path)
+
+    def _write_rewind(self) -> None:
         defaults = self.write(
             "service.conf", "[rewind]\n" + "".join(f"{k}={v}\n" for k, v in _LIVENESS.items())
         )
@@ -71,11 +88,10 @@ class Disk:
             touch {failed}; exit 1
         """
         self.write(self.careful_rewind.name, script).chmod(0o700)
-        self.programs.hand_over(self.run.parent)
 
-    def write(self, name: str, text: str) -> Path:
+    def write(self, name: str, content: str | bytes) -> Path:
         path = self.run / name
-        path.write_text(text, encoding="utf-8")
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
         self.programs.hand_over(path)
         return path
 
@@ -159,6 +175,8 @@ class Disk:
         self._rewind_failed.unlink(missing_ok=True)
         sync_folder(self.data.parent)
         await asyncio.to_thread(shutil.rmtree, self.run / "discarded", ignore_errors=True)
+        self.programs.postgres = postgres_for(self.data)  # a copy has the primary's version
+        self._write_rewind()
 
     async def _postgres(self, program: str, *arguments: str | Path) -> str:
         return await self.programs.run(self.programs.postgres / program, *arguments)

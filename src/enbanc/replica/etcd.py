@@ -19,6 +19,7 @@ from enbanc.replica import patroni
 from enbanc.replica.config import Port, StoreConfig, endpoint, member_name
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import Term
+from enbanc.replica.installed import version
 from enbanc.replica.programs import Process, Programs
 
 _LEADER = f"{patroni.KEYS}/leader"
@@ -83,11 +84,12 @@ class Etcd:
                 f"{side}trusted_ca_file": str(disk.identity / "ca.pem"),
                 f"{side}client_cert_auth": "true",
             }
-        settings["client_crl_file"] = settings["peer_crl_file"] = str(disk.identity / "crl.pem")
-        flags = (f"--{key.replace('_', '-')}={value}" for key, value in settings.items())
+        settings["client_crl_file"] = settings["peer_crl_file"] = str(disk.revoked_der)
         # A peer is known by its certificate, from whichever of its addresses it happens to dial.
-        env = {"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true", "GOMAXPROCS": "2"}
-        return programs.start(programs.etcd, *flags, env=env)
+        prefix = "experimental_" if version(programs.etcd) < (3, 6) else ""
+        settings[f"{prefix}peer_skip_client_san_verification"] = "true"
+        flags = (f"--{key.replace('_', '-')}={value}" for key, value in settings.items())
+        return programs.start(programs.etcd, *flags, env={"GOMAXPROCS": "2"})
 
     async def read(self) -> Record:
         """The present term, confirmed by a majority."""

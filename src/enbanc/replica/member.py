@@ -114,7 +114,7 @@ class Member:
                 if time.monotonic() - excused_at > _ESTRANGED_S:
                     raise Estranged(
                         f"etcd has no majority although both other nodes answer ({error}); "
-                        "check that all five ports of each node are open to the others"
+                        "check that all four ports of each node are open to the others"
                     ) from None
             await asyncio.sleep(POLL_S)
 

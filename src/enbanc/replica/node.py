@@ -41,7 +41,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
             peers = Peers(client, others, config.failover_after_s)
             node = Node(config, bind, Disk(folder), Etcd(config, bind, client), peers)
             status = functools.partial(node.status, credentials.identity.expires_at)
-            await stack.enter_async_context(publishing(status, bind, port + Port.STATUS, identity))
+            await stack.enter_async_context(publishing(status, bind, port + Port.STATUS, credentials))
         except BlockingIOError:
             raise StoreError(f"another store node is using {folder}") from None
         except OSError as error:

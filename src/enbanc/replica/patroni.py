@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from enbanc.replica.config import Port, StoreConfig, endpoint
 from enbanc.replica.disk import LIMITS, Disk
 from enbanc.replica.programs import Process, Programs
+from enbanc.wire.certificates import Root
 
 KEYS = "/enbanc/store"
 RECESS = "recess"
@@ -66,10 +67,11 @@ def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Pro
         "log": {"level": "WARNING", "traceback_level": "DEBUG"},
         "tags": {"nofailover": True},
         "watchdog": {"mode": "off"},
+        # Nothing uses the control port, but it cannot be turned off and checks no revocation list.
+        # So it is local, and trusts only a root whose key is thrown away.
         "restapi": {
-            "listen": endpoint(config.node, Port.PATRONI, bind),
-            "connect_address": endpoint(config.node, Port.PATRONI),
-            "cafile": authority,
+            "listen": "127.0.0.1:0",
+            "cafile": str(disk.write("nobody.pem", Root.create("nobody").pem())),
             "certfile": certificate,
             "keyfile": key,
             "verify_client": "required",
@@ -95,7 +97,7 @@ def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Pro
             "pg_ident": _ROLES,
             "parameters": _parameters(config)
             | {"ssl": "on", "ssl_ca_file": authority, "ssl_cert_file": certificate, "ssl_key_file": key}
-            | {"ssl_crl_file": str(disk.identity / "crl.pem")},
+            | {"ssl_crl_file": str(disk.revoked_pem)},
         },
     }
     file = disk.write("patroni.yaml", json.dumps(settings, indent=2, ensure_ascii=False))

@@ -1,13 +1,10 @@
-"""Finding PostgreSQL, Patroni and etcd, and running them so that they end when their node does."""
+"""Running PostgreSQL, Patroni and etcd so that they end when their node does."""
 
 import asyncio
 import contextlib
 import ctypes
-import importlib.util
 import os
 import pwd
-import re
-import shutil
 import subprocess
 import sys
 from collections.abc import Mapping
@@ -15,18 +12,13 @@ from pathlib import Path
 
 import psutil
 
+from enbanc.replica.installed import postgres_for, require_programs
 from enbanc.store import StoreError
 
 Process = subprocess.Popen[bytes]
 
-OLDEST_POSTGRES = 15
-
 _POLL_S = 0.02
 _PR_SET_CHILD_SUBREAPER = 36
-_ADVICE = """The replicated store needs Linux, PostgreSQL 15 or newer, etcd 3.4 or newer, and Patroni.
-  Debian or Ubuntu:  sudo apt-get install postgresql etcd-server
-  conda-forge:       micromamba create -p DIR -c conda-forge postgresql etcd, then put DIR/bin on PATH
-  Patroni:           .venv/bin/pip install -r requirements/postgres.txt, in the enbanc checkout"""
 _END_POSTMASTER = """
     read -r pid < "$1/postmaster.pid" && [ "/proc/${pid#-}/cwd" -ef "$1" ] &&
         kill -s QUIT "${pid#-}" && kill -s CONT "${pid#-}"
@@ -40,34 +32,12 @@ class ProgramFailed(Exception):
     """A program ended with an error, which the message quotes."""
 
 
-def require_programs() -> tuple[Path, Path]:
-    """The folder of PostgreSQL's programs, and etcd."""
-    postgres, etcd = _find_postgres(), shutil.which("etcd")
-    found = {"Linux": sys.platform == "linux", "PostgreSQL": postgres, "etcd": etcd}
-    found["Patroni"] = all(map(importlib.util.find_spec, ["patroni", "psycopg", "etcd"]))
-    if not (postgres and etcd and all(found.values())):
-        raise StoreError(f"missing: {', '.join(name for name in found if not found[name])}. {_ADVICE}")
-    return postgres, Path(etcd)
-
-
-def _find_postgres() -> Path | None:
-    on_path = [Path(found).resolve()] if (found := shutil.which("postgres")) else []
-    packaged = [
-        *Path("/usr/lib/postgresql").glob("*/bin/postgres"),
-        *Path("/usr").glob("pgsql-*/bin/postgres"),
-    ]
-    for program in on_path + sorted(packaged, reverse=True):
-        answer = subprocess.run([program, "--version"], capture_output=True, text=True, check=False)
-        if (version := re.search(r"\d+", answer.stdout)) and int(version[0]) >= OLDEST_POSTGRES:
-            return program.parent
-    return None
-
-
 class Programs:
     """The node's children. It adopts their orphans too, so that the whole node is one process tree."""
 
     def __init__(self, folder: Path, postgres_data: Path) -> None:
-        self.postgres, self.etcd = require_programs()
+        self.etcd = require_programs()
+        self.postgres = postgres_for(postgres_data)
         self._folder = folder
         self._user = _unprivileged_user() if os.geteuid() == 0 else None
         self._prefix = self._dropping_root(self._user) if self._user else []

@@ -8,7 +8,7 @@ from cryptography import x509
 
 from enbanc.replica.disk import Disk
 from enbanc.store.postgres.servers import LOST, dial, glance
-from enbanc.wire.credentials import REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials
+from enbanc.wire.credentials import REVOCATIONS_DOCUMENT, Credentials
 
 _CHECK_S = 2.0
 _PUBLISHED = f"SELECT (SELECT content FROM documents WHERE name = '{REVOCATIONS_DOCUMENT}')"
@@ -26,7 +26,7 @@ async def enforce(node: str, credentials: Credentials, disk: Disk) -> None:
                 credentials.learn(published)
         if (newest := credentials.revocations) != enforced:
             with contextlib.suppress(*LOST):
-                disk.write("crl.new", newest.decode()).replace(disk.identity / REVOCATIONS)
+                disk.write_revocations(newest)
                 await _ask(node, disk.identity, "postgres", "SELECT pg_reload_conf()")
                 await asyncio.sleep(_CHECK_S / 2)  # a connection made before the reload must not be missed
                 serials = ", ".join(["-1", *(str(e.serial_number) for e in x509.load_pem_x509_crl(newest))])

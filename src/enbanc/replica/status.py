@@ -11,10 +11,13 @@ from typing import Literal
 import aiohttp
 import msgspec
 from aiohttp import web
+from cryptography import x509
 
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.election import EMPTY, Position, Vote
 from enbanc.store.postgres.servers import tls
+from enbanc.wire.certificates import Identity
+from enbanc.wire.credentials import Credentials
 
 POLL_S = 0.1
 
@@ -85,15 +88,20 @@ class Peers:
 
 @contextlib.asynccontextmanager
 async def publishing(
-    status: Callable[[], Status], host: str, port: int, identity: Path
+    status: Callable[[], Status], host: str, port: int, credentials: Credentials
 ) -> AsyncIterator[None]:
-    async def answer(_: web.BaseRequest) -> web.Response:
+    async def answer(request: web.BaseRequest) -> web.Response:
+        link = request.get_extra_info("ssl_object")
+        caller = link and Identity.of(x509.load_der_x509_certificate(link.getpeercert(binary_form=True)))
+        if not caller or credentials.objection(caller):
+            return web.Response(status=403)
         return web.Response(body=msgspec.json.encode(status()), content_type="application/json")
 
     runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=0.1)
     await runner.setup()
     try:
-        await web.TCPSite(runner, host, port, ssl_context=tls(identity, ssl.Purpose.CLIENT_AUTH)).start()
+        context = tls(credentials.folder, ssl.Purpose.CLIENT_AUTH)
+        await web.TCPSite(runner, host, port, ssl_context=context).start()
         yield
     finally:
         await runner.cleanup()

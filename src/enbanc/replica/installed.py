@@ -1,0 +1,64 @@
+"""Finding the PostgreSQL, Patroni and etcd that are installed on this machine."""
+
+import importlib.util
+import os
+import re
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+from enbanc.store import StoreError
+
+OLDEST_POSTGRES = 15
+
+_ADVICE = """The replicated store needs Linux, PostgreSQL 15 or newer, etcd 3.4 or newer, and Patroni.
+  Debian or Ubuntu:  sudo apt-get install postgresql etcd-server
+  conda-forge:       micromamba create -p DIR -c conda-forge postgresql etcd, then put DIR/bin on PATH
+  Patroni:           .venv/bin/pip install -r requirements/postgres.txt, in the enbanc checkout"""
+
+
+def require_programs() -> Path:
+    """Raises unless all that a store node needs is installed. Returns etcd."""
+    etcd = shutil.which("etcd")
+    found = {"Linux": sys.platform == "linux", "PostgreSQL": any(_postgres_folders()), "etcd": etcd}
+    found["Patroni"] = all(map(importlib.util.find_spec, ["patroni", "psycopg", "etcd"]))
+    if not (etcd and all(found.values())):
+        raise StoreError(f"missing: {', '.join(name for name in found if not found[name])}. {_ADVICE}")
+    return Path(etcd)
+
+
+def postgres_for(data: Path) -> Path:
+    """The folder of the programs for a database, which only the major version that made it can open.
+
+    With no database, or one too damaged to name its version, any version will do to make or copy one.
+    """
+    marker = data / "PG_VERSION"
+    wanted = marker.read_bytes().strip() if marker.exists() else b""
+    for major, folder in _postgres_folders():
+        if not wanted.isdigit() or major == int(wanted):
+            return folder
+    raise StoreError(
+        f"the database in {data} needs PostgreSQL {wanted.decode()}, which is not installed. Install it: "
+        "a newer version can stay beside it. To change versions, back up and restore into a new store."
+    )
+
+
+def version(program: Path) -> tuple[int, ...]:
+    """The numbers that a program gives as its version, or none."""
+    answer = subprocess.run([program, "--version"], capture_output=True, text=True, check=False)
+    found = re.search(r"\d+(\.\d+)*", answer.stdout)
+    return tuple(map(int, found[0].split("."))) if found else ()
+
+
+def _postgres_folders() -> Iterator[tuple[int, Path]]:
+    """Each usable major version and its folder: those on PATH in order, then packaged ones, newest first."""
+    on_path = [shutil.which("postgres", path=folder) for folder in os.get_exec_path()]
+    packaged = [
+        *Path("/usr/lib/postgresql").glob("*/bin/postgres"),
+        *Path("/usr").glob("pgsql-*/bin/postgres"),
+    ]
+    for program in [Path(found).resolve() for found in on_path if found] + sorted(packaged, reverse=True):
+        if (numbers := version(program)) >= (OLDEST_POSTGRES,):
+            yield numbers[0], program.parent
