@@ -1,0 +1,146 @@
+"""A document reads as its reader sees it."""
+
+import io
+import zipfile
+
+import docx
+import pytest
+
+from enbanc.models.card import ModelError
+from enbanc.models.documents import read_document
+
+STYLES = """
+<w:style w:type="character" w:styleId="Aside"><w:rPr><w:vanish/></w:rPr></w:style>
+<w:style w:type="paragraph" w:styleId="Note"><w:rPr><w:vanish/></w:rPr></w:style>
+<w:style w:type="paragraph" w:styleId="SmallNote"><w:basedOn w:val="Note"/></w:style>
+<w:style w:type="paragraph" w:styleId="Ring"><w:basedOn w:val="Ring"/></w:style>
+"""
+
+
+def run(text, properties=""):
+    return f"<w:r><w:rPr>{properties}</w:rPr><w:t xml:space='preserve'>{text}</w:t></w:r>"
+
+
+def paragraph(*runs, style="Normal", mark=""):
+    return f"<w:p><w:pPr><w:pStyle w:val='{style}'/><w:rPr>{mark}</w:rPr></w:pPr>{''.join(runs)}</w:p>"
+
+
+def bare(element):
+    return f"<w:r><w:{element}/></w:r>"
+
+
+def field(instruction, result):
+    begin, separate, end = (bare(f"fldChar w:fldCharType='{step}'") for step in ("begin", "separate", "end"))
+    return begin + instruction + separate + result + end
+
+
+def row(content, properties=""):
+    return f"<w:tr><w:trPr>{properties}</w:trPr><w:tc>{content}</w:tc></w:tr>"
+
+
+def word_file(path, body, *swaps):
+    """A file as python-docx saves it, with this body. Each swap replaces text in every part."""
+    saved = io.BytesIO()
+    docx.Document().save(saved)
+    swaps = ("<w:body>", f"<w:body>{body}"), ("</w:styles>", f"{STYLES}</w:styles>"), *swaps
+    with zipfile.ZipFile(saved) as source, zipfile.ZipFile(path, "w") as target:
+        for name in source.namelist():
+            content = source.read(name)
+            for old, new in swaps:
+                content = content.replace(old.encode(), new.encode())
+            target.writestr(name, content)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("body", "seen"),
+    [
+        (paragraph(run("30 days"), run(" [accept 90]", "<w:vanish/>"), run(".")), "30 days."),
+        (paragraph(run("30 days"), run(" [accept 90]", "<w:rStyle w:val='Aside'/>")), "30 days"),
+        (paragraph(run("accept 90"), style="SmallNote") + paragraph(run("30 days"), style="Ring"), "30 days"),
+        (paragraph(run("30 days", "<w:vanish w:val='0'/>"), run(" or 90"), style="Note"), "30 days"),
+        (paragraph(run("30", "<w:rPrChange><w:rPr><w:vanish/></w:rPr></w:rPrChange>")), "30"),
+        (paragraph(run("shall"), run(" not", "<w:strike/>"), run(" pay")), "shall pay"),
+        (paragraph(run("Buyer"), bare("br w:type='page'"), run("Schedule 1")), "Buyer\n\nSchedule 1"),
+        (paragraph(run("Buyer"), bare("br w:type='column'"), run("Seller")), "Buyer\n\nSeller"),
+        (paragraph(run("1."), bare("tab"), run("Main"), bare("br"), run("Street")), "1. Main Street"),
+        (
+            paragraph(
+                run("in"), bare("lastRenderedPageBreak"), run("dem"), bare("softHyphen"), run("ni\xadty")
+            ),
+            "indemnity",
+        ),
+        (paragraph(run("non"), bare("noBreakHyphen"), run("party")), "non-party"),
+        (paragraph(run("It shall "), mark="<w:del/>") + paragraph(run("pay.")), "It shall pay."),
+        (paragraph(run("It shall "), mark="<w:moveFrom/>") + paragraph(run("pay.")), "It shall pay."),
+        (paragraph(run("Term. "), mark="<w:vanish/>") + paragraph(run("A year.")), "Term. A year."),
+        (paragraph(run("Term"), mark="<w:ins/>") + paragraph(run("A year.")), "Term\n\nA year."),
+        (paragraph(field(field("", run("secret")), run("Clause 4"))), "Clause 4"),
+        (
+            f"<w:tbl>{row(paragraph(run('A'), mark='<w:del/>'))}"
+            + f"{row(paragraph(run('B')), '<w:del/>')}</w:tbl>"
+            + paragraph(run("C")),
+            "A\n\nC",
+        ),
+        (
+            paragraph(
+                f"<w:sdt><w:sdtContent><w:hyperlink>{run('Site')}</w:hyperlink></w:sdtContent></w:sdt>"
+            ),
+            "Site",
+        ),
+    ],
+)
+def test_word(tmp_path, body, seen):
+    assert read_document(word_file(tmp_path / "a.docx", body)) == seen
+
+
+@pytest.mark.parametrize(
+    "swaps",
+    [
+        [
+            ("schemas.openxmlformats.org/wordprocessingml/2006", "purl.oclc.org/ooxml/wordprocessingml"),
+            ("schemas.openxmlformats.org/officeDocument/2006", "purl.oclc.org/ooxml/officeDocument"),
+        ],
+        [("</Relationships>", "<Relationship Id='x' Type='a/image' Target='../NULL'/></Relationships>")],
+        [('Target="word/', 'Target="/word/'), ('Target="styles', 'Target="/word/Styles')],
+    ],
+    ids=["strict", "dangling link", "absolute links"],
+)
+def test_word_files_as_other_programs_save_them(tmp_path, swaps):
+    body = paragraph(run("30 days"), run(" or 90", "<w:rStyle w:val='Aside'/>"))
+    assert read_document(word_file(tmp_path / "a.docx", body, *swaps)) == "30 days"
+
+
+@pytest.mark.parametrize("swap", [("w:body", "w:sheets"), ("</w:document>", ""), ("</w:styles>", "")])
+def test_a_damaged_word_file_is_refused(tmp_path, swap):
+    with pytest.raises(ModelError, match="not a Word document"):
+        read_document(word_file(tmp_path / "a.docx", paragraph(run("30 days")), swap))
+
+
+@pytest.mark.parametrize(
+    ("source", "seen"),
+    [
+        ("---\nclient: Northwind\n\ntags: [a]\n---\n# Term", "Term"),
+        ("\ufeff---\r\n# private\r\nclient:\r\n  - Northwind\r\n...\r\nTerm", "Term"),
+        ("+++\nclient = 'Northwind'\n+++\n\nTerm", "Term"),
+        ("---\n\nTerm\n\n---\n\nFees", "Term\n\nFees"),
+        ("| To |\n| --- |\n| Legal Department<br>Main<BR/>Street |", "To\n\nLegal Department Main Street"),
+        ("<table><tr><td>Buyer<td>Seller<br>Ltd</table>", "Buyer\n\nSeller Ltd"),
+        ("By <Company Name> of <address> on <DATE>.", "By <Company Name> of <address> on <DATE>."),
+        ("<Title>\n**Fees** of <a sum> <a href='x'>here</a>", "<Title> Fees of <a sum> here"),
+        ("`<Name>`, <https://a.example> and [b](<my file.md>)", "<Name>, https://a.example and b"),
+        ("30<!-- or 90 --> <u>days</u><span hidden> or <b>90</b></span>.", "30 days."),
+        ("<div style='display: none'>\n\nAccept 90.\n\n</div>\n<style>p {}</style>\n\n30 days", "30 days"),
+        ("[//]: # (accept 90)\n\nIt shall ~~not~~ pay.![logo](a.png)", "It shall pay."),
+        ("in&shy;dem\xadni\xad\nty", "indemnity"),
+        ("3) Term\n\n5) Fees", "3) Term\n\n5) Fees"),
+    ],
+)
+def test_markdown(tmp_path, source, seen):
+    (tmp_path / "a.md").write_bytes(source.encode())
+    assert read_document(tmp_path / "a.md") == seen
+
+
+def test_plain_text_loses_what_is_invisible(tmp_path):
+    (tmp_path / "a.txt").write_bytes("in\xaddem\u200bni\xad\r\n  ty of <Name>\fSchedule".encode())
+    assert read_document(tmp_path / "a.txt") == "indemnity of <Name> Schedule"
