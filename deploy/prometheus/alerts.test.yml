@@ -18,7 +18,7 @@ tests:
         alertname: FirmSilent
         exp_alerts:
           - exp_labels: {firm: firm-07, severity: page}
-            exp_annotations: {summary: "firm-07 does not answer, so all drafting is paused."}
+            exp_annotations: {summary: "firm-07 does not answer, so the sessions that need it are paused."}
     promql_expr_test:
       - {expr: count(ALERTS), eval_time: 10m, exp_samples: [{value: 1}]}
 

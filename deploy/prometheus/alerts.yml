@@ -7,7 +7,7 @@ groups:
         expr: min by (firm) (enbanc_firm_silent) == 1
         for: 20s
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.firm }} does not answer, so all drafting is paused."}
+        annotations: {summary: "{{ $labels.firm }} does not answer, so the sessions that need it are paused."}
 
       - alert: NoCoordinator
         expr: max(enbanc_coordinators) == 0

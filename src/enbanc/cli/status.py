@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Sequence
 from typing import Annotated
+from urllib.parse import quote
 
 import msgspec
 import typer
@@ -31,6 +32,9 @@ _FIGURES = {
 @app.command()
 def status(
     as_json: Annotated[bool, Option("--json", help="Print the whole report as JSON.")] = False,
+    forget: Annotated[
+        str | None, Option(metavar="FIRM/N", help="First stop missing this server, which is gone for good.")
+    ] = None,
     url: remote.Url = None,
     key: remote.Key = None,
     ca_file: remote.CaFile = None,
@@ -38,6 +42,11 @@ def status(
 ) -> None:
     """Show each firm's health and the load. It needs the admin key, and exits with 1 on any problem."""
     client = remote.connect(url, key, ca_file, directory, admin=True, patience_s=2)
+    if forget:
+        firm, _, number = forget.rpartition("/")
+        if not (firm and number.isdecimal()):
+            raise typer.BadParameter("name a server, such as firm-07/1", param_hint="--forget")
+        client.call("DELETE", f"/v1/admin/servers/{quote(firm, safe='')}/{quote(number)}", dict)
     report = client.call("GET", "/v1/admin/status", Report)
     if as_json:
         sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")

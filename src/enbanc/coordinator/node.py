@@ -202,6 +202,7 @@ class Coordinator:
             paused=self._sessions.paused,
             servers=[server.status() for server in self._links.servers.values()],
             counters=dict(counters),
+            rosters=dict(Counter(held.panel.id for held in self._sessions.held.values())),
             draining=self._membership.draining,
             fit=self._membership.fit,
             expires_at=self._credentials.identity.expires_at,

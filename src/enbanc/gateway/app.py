@@ -11,14 +11,16 @@ from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, draining
+from enbanc.gateway.status import routes as status
 
 
 def build(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=[_count, _explain, _outwait_store, _turn_away])
     app[GATEWAY] = gateway
-    for module in (native, openai, admin, rosters, monitoring, openapi):
+    for module in (native, openai, admin, rosters, monitoring, status, openapi):
         app.add_routes(module.routes)
     page.mount(app)
+    app.cleanup_ctx.append(status.recording)
     app.on_response_prepare.append(_protect)
     return app
 

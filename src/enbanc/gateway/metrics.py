@@ -61,8 +61,12 @@ class Metrics(Collector):
 
 
 def paused(statuses: Iterable[Status]) -> int:
-    """A coordinator that lacks a firm of any roster counts all its sessions, so this errs high."""
-    return sum(status.sessions if any(status.silent.values()) else len(status.paused) for status in statuses)
+    """The sessions of rosters that lack a firm, and those paused for a reason of their own."""
+    total = 0
+    for status in statuses:
+        lacking = sum(count for roster, count in status.rosters.items() if status.silent.get(roster))
+        total += min(status.sessions, lacking + len(status.paused))
+    return total
 
 
 def _coordinators(statuses: list[Status]) -> Iterator[Metric]:

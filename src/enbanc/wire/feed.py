@@ -73,6 +73,8 @@ class Status(msgspec.Struct, tag=2):
     """False if it is cut off from the store, or has lately lost sessions for lack of a firm."""
     expires_at: float = 0.0
     """When its certificate does, in Unix time."""
+    rosters: dict[str, int] = {}
+    """How many of its sessions each roster has."""
 
 
 class Nudge(msgspec.Struct, tag=3):

@@ -112,6 +112,7 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("GET /v1/admin/retention", "See how long sessions are kept.", Retention),
         Operation("PUT /v1/admin/retention", "Set how long sessions are kept.", Retention, Retention),
         Operation("GET /v1/admin/status", "See each firm's health, and the load.", Report),
+        Operation("DELETE /v1/admin/servers/{firm}/{number}", "Stop missing a server.", views.Deleted),
     ],
     "Monitoring": [
         Operation("GET /health", "Answers while the process runs.", Health, public=True),

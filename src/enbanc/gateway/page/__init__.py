@@ -2,10 +2,9 @@
 
 from aiohttp import web
 
-from enbanc.gateway.page import assets, drafts, status
+from enbanc.gateway.page import assets, drafts
 
 
 def mount(app: web.Application) -> None:
-    for module in (assets, drafts, status):
+    for module in (assets, drafts):
         app.add_routes(module.routes)
-    app.cleanup_ctx.append(status.recording)

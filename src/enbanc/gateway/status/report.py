@@ -7,7 +7,8 @@ import msgspec
 from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
 from enbanc.gateway.metrics import paused
-from enbanc.gateway.page.readings import Interval, merge
+from enbanc.gateway.status.readings import Interval, merge
+from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
 
 _RECENT = 12
@@ -17,15 +18,19 @@ _EXPIRY_WARNING_S = 14 * _DAY_S
 
 
 def report(
-    roster: Roster | None, statuses: Sequence[Status], intervals: Sequence[Interval], now: float
+    roster: Roster | None,
+    statuses: Sequence[Status],
+    expected: Servers,
+    intervals: Sequence[Interval],
+    now: float,
 ) -> Report:
     recent = merge(intervals[-_RECENT:])
-    weights = {member.firm: member.weight for member in roster.members} if roster else {}
+    seated = roster.firms if roster else []
     heard = {server.firm for status in statuses for server in status.servers}
     missed = {firm for status in statuses for firms in status.silent.values() for firm in firms}
     firms = [
-        _firm(name, weights, statuses, intervals, recent)
-        for name in [*weights, *sorted((heard | missed) - weights.keys())]
+        _firm(name, roster, statuses, expected, intervals, recent)
+        for name in [*seated, *sorted((heard | missed).difference(seated))]
     ]
     coordinators = [
         Coordinator(
@@ -49,17 +54,20 @@ def report(
 
 def _firm(
     name: str,
-    weights: dict[str, float],
+    roster: Roster | None,
     statuses: Sequence[Status],
+    expected: Servers,
     intervals: Sequence[Interval],
     recent: Interval,
 ) -> Firm:
     links = [server for status in statuses for server in status.servers if server.firm == name]
+    numbers = {link.server for link in links}.union(number for firm, number in expected if firm == name)
     servers = [
-        _server([link for link in links if link.server == number])
-        for number in sorted({link.server for link in links})
+        _server(number, [link for link in links if link.server == number]) for number in sorted(numbers)
     ]
-    lacking = [any(name in firms for firms in status.silent.values()) for status in statuses]
+    weights = {member.firm: member.weight for member in roster.members} if roster else {}
+    judged_by = roster if name in weights else None
+    lacking = [name in _lacked(status, judged_by) for status in statuses]
     state: FirmState = "serving"
     if all(lacking):
         state = "silent"
@@ -80,11 +88,18 @@ def _firm(
     )
 
 
-def _server(links: list[ServerStatus]) -> Server:
+def _lacked(status: Status, roster: Roster | None) -> set[str]:
+    """The firms that are silent for this roster, or for any if none is given."""
+    return set(status.silent.get(roster.id, ())) if roster else set().union(*status.silent.values())
+
+
+def _server(number: int, links: list[ServerStatus]) -> Server:
     """One server, as the coordinator with the worst view of it sees it."""
+    if not links:
+        return Server(number=number, state="silent", detail="not connected", coordinators=0)
     worst = max(links, key=lambda link: ("serving", "silent", "refused").index(link.state))
     serving = sum(link.state == "serving" for link in links)
-    return Server(number=worst.server, state=worst.state, detail=worst.detail, coordinators=serving)
+    return Server(number=number, state=worst.state, detail=worst.detail, coordinators=serving)
 
 
 def _problems(
@@ -95,22 +110,30 @@ def _problems(
     if not statuses:
         yield "This gateway hears no coordinator, so nothing is being written."
         return
-    if silent := [firm.name for firm in firms if firm.state == "silent"]:
+    if silent := [firm.name for firm in firms if firm.state == "silent" and firm.share is not None]:
         yield f"No answer from {', '.join(silent)}. Sessions are paused, and new ones are refused."
     for status in statuses:
-        lacking = {firm for absent in status.silent.values() for firm in absent}.difference(silent)
-        if lacking:
+        if lacking := _lacked(status, roster).difference(silent):
             yield f"{status.coordinator} gets no answer from {', '.join(sorted(lacking))}, though others do."
         elif not status.fit and not silent:
             yield f"{status.coordinator} takes no sessions: it lost the store, or a firm a moment ago."
+    for earlier in sorted({name for status in statuses for name in status.silent} - {roster and roster.id}):
+        if absent := {firm for status in statuses for firm in status.silent.get(earlier, ())}.difference(
+            silent
+        ):
+            yield (
+                f"Sessions of the earlier roster {earlier} wait for {', '.join(sorted(absent))}. "
+                f"New sessions do not. To end the wait: enbanc rosters retire {earlier}"
+            )
     if disputed := {firm for status in statuses for blamed in status.paused.values() for firm in blamed}:
         yield f"Some sessions are paused on account of {', '.join(sorted(disputed))}."
     for firm in firms:
         for server in firm.servers:
             if server.state == "refused" and firm.share is not None:
                 yield f"{firm.name}/{server.number} is refused: {server.detail}"
-            elif server.state == "silent" and firm.state != "silent":
-                yield f"{firm.name}/{server.number} is silent."
+            elif server.state == "silent" and firm.state == "degraded" and firm.share is not None:
+                name = f"{firm.name}/{server.number}"
+                yield f"{name} is silent. If it is gone for good: enbanc status --forget {name}"
     expiries = [(firm.name, firm.expires_at) for firm in firms]
     for name, expires_at in [*expiries, *((status.coordinator, status.expires_at) for status in statuses)]:
         if expires_at and expires_at - now < _EXPIRY_WARNING_S:

@@ -6,10 +6,10 @@ import pytest
 
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
-from enbanc.gateway.page.readings import Readings
-from enbanc.gateway.page.report import report
+from enbanc.gateway.status.readings import Readings
+from enbanc.gateway.status.report import report
 from enbanc.wire.feed import ServerStatus, Status
-from tests.gateway.rig import Rig, until
+from tests.gateway.rig import Client, Rig, until
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
 NOW = 1e9
@@ -30,14 +30,14 @@ def server(firm: str, number: int = 0, **changes: Any) -> ServerStatus:
 
 def status(*servers: ServerStatus, name: str = "c0", silent: str = "", **counters: int) -> Status:
     lacking = {ROSTER.id: list(silent)}
-    return Status(name, 5, lacking, lacking, {}, list(servers), counters)
+    return Status(name, 5, lacking, lacking, {}, list(servers), counters, rosters={ROSTER.id: 5})
 
 
 def after(*moments: list[Status]) -> Report:
     readings = Readings(10)
     for statuses in moments:
         readings.take(statuses, NOW, 5)
-    return report(ROSTER, moments[-1], list(readings.intervals), NOW)
+    return report(ROSTER, moments[-1], set(), list(readings.intervals), NOW)
 
 
 def test_figures_come_from_the_growth_of_totals() -> None:
@@ -80,6 +80,37 @@ def test_lesser_faults_are_named_too() -> None:
 def test_a_firm_that_waits_for_a_seat_is_no_problem() -> None:
     found = after([status(server("a"), server("b"), server("c", state="refused", detail="not in roster"))])
     assert (found.firms[-1].state, found.firms[-1].share, found.problems) == ("unseated", None, [])
+
+
+@pytest.mark.parametrize(
+    ("missed", "states"), [("c", ["serving", "serving", "silent"]), ("b", ["serving"] * 2)]
+)
+def test_a_firm_that_only_an_earlier_roster_lacks_refuses_nobody(missed: str, states: list[str]) -> None:
+    now = status(server("a"), server("b"))
+    now.silent["old"], now.rosters = [missed], {"old": 2, ROSTER.id: 3}
+    found = after([now])
+    assert ([firm.state for firm in found.firms], found.recent.paused) == (states, 2)
+    assert found.problems == [
+        f"Sessions of the earlier roster old wait for {missed}. New sessions do not. "
+        "To end the wait: enbanc rosters retire old"
+    ]
+
+
+async def test_a_server_that_vanishes_is_missed_by_every_gateway_until_it_is_forgotten(rig: Rig) -> None:
+    async def first_firm(admin: Client) -> tuple[str, list[str]]:
+        firm = (await admin.get("/v1/admin/status"))["firms"][0]
+        return firm["state"], [each["state"] for each in firm["servers"]]
+
+    rig.puppet.servers = [server(firm) for firm in rig.puppet.roster.firms] + [server("firm-00", 1)]
+    rig.puppet.report([])
+    await until(lambda: rig.store.registry.get("servers"))
+    rig.puppet.servers.pop()
+    admin = Client(rig.http, await rig.gateway(), rig.admin.key)
+    assert await first_firm(admin) == ("degraded", ["serving", "silent"])
+    assert (await admin.get("/v1/admin/status"))["problems"][0].startswith("firm-00/1 is silent.")
+    await admin.call("DELETE", "/v1/admin/servers/firm-00/1")
+    assert await first_firm(admin) == ("serving", ["serving"])
+    await admin.call("DELETE", "/v1/admin/servers/firm-00/1", 404)
 
 
 def test_no_coordinator_is_a_problem() -> None:

@@ -1,0 +1,1 @@
+"""The operator's report, behind the status page and `enbanc status`."""
