@@ -80,6 +80,23 @@ async def test_a_spreadsheet_is_imported_once_and_only_if_all_of_it_is_right(
     assert len((await enbanc(rig, "users", "import", str(sheet))).splitlines()) == 1
 
 
+async def test_an_import_tells_namesakes_from_spellings(rig: Rig, tmp_path: Path) -> None:
+    async def created(*lines: str) -> list[tuple[str, str]]:
+        (tmp_path / "a.csv").write_text("\n".join(["Name,Firm,E-mail", *lines]))
+        printed = await enbanc(rig, "users", "import", str(tmp_path / "a.csv"))
+        return [(row[0], row[-1]) for row in csv.reader(printed.splitlines()[1:])]
+
+    smiths = "John Smith,a,john@a.test", "John Smith,a,smith@a.test", "JOHN SMITH,a,John@A.test"
+    assert await created("Cy Tester,a", "CY TESTER,a", "Cy  Tester,a", *smiths) == [
+        ("Cy Tester", ""),
+        ("John Smith", "john@a.test"),
+        ("John Smith", "smith@a.test"),
+    ]
+    again = await created("cy tester,A,cy@a.test", "Jack Smith,a,john@a.test", "John Smith,a,third@a.test")
+    assert again == [("John Smith", "third@a.test")]
+    assert await enbanc(rig, "users", "revoke", "smith@a.test") == "Keys revoked: 1\n"
+
+
 async def test_a_roster_changes_only_to_models_that_are_offered(rig: Rig) -> None:
     async def seats() -> list[tuple]:
         return [(each.firm, each.weight, each.model) for each in (await rig.store.rosters.current()).members]

@@ -3,6 +3,8 @@
 import asyncio
 import csv
 import sys
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import quote
@@ -12,7 +14,7 @@ from typer import Argument, Option
 
 from enbanc.cli import remote
 from enbanc.cli.administration import as_admin, day, table
-from enbanc.cli.sheets import inert, read_people
+from enbanc.cli.sheets import Person, inert, read_people
 from enbanc.client import Client, ClientError
 from enbanc.gateway.admin import Account, Accounts, Issued, IssuedKeys, NewUser, NewUsers, Revoked
 from enbanc.store import open_store
@@ -34,7 +36,7 @@ def add(client: Client, name: str, firm: Annotated[str, Option(help="The user's 
 
 @app.command("key")
 @as_admin
-def key_(client: Client, who: Annotated[str, Argument(help="A user's name or id.")]) -> None:
+def key_(client: Client, who: Annotated[str, Argument(help="A user's name, email or id.")]) -> None:
     """Print another key for a user. It opens all of that user's sessions."""
     if (user := _find(client, who)) is None:
         raise ClientError("no user has this name or id; `enbanc users list` shows them")
@@ -44,18 +46,21 @@ def key_(client: Client, who: Annotated[str, Argument(help="A user's name or id.
 @app.command("import")
 @as_admin
 def import_(
-    client: Client, file: Annotated[Path, Argument(help="A CSV file with name and firm columns.")]
+    client: Client,
+    file: Annotated[Path, Argument(help="A CSV file with the columns name, firm and maybe email.")],
 ) -> None:
     """Create the users of a spreadsheet, and print their keys as CSV. Known users are left as they are."""
     people = read_people(file)
-    known = {(user.name, user.firm) for user in _accounts(client) if user.keys and not user.admin}
-    new = [NewUser(*person) for person in people if person not in known]
+    known = [Person(u.name, u.firm, u.email) for u in _accounts(client) if u.keys and not u.admin]
+    new = [NewUser(*person) for person in _unknown(people, known)]
     sys.stdout.reconfigure(encoding="utf-8" if sys.stdout.isatty() else "utf-8-sig")  # type: ignore[union-attr]
     sheet = csv.writer(sys.stdout)
-    sheet.writerow(["name", "firm", "id", "key"])
+    sheet.writerow(["name", "firm", "id", "key", "email"])
     for first in range(0, len(new), _BATCH):
-        issued = client.call("POST", f"{_USERS}/batch", IssuedKeys, NewUsers(new[first : first + _BATCH]))
-        sheet.writerows([inert(user.name), inert(user.firm), user.id, user.key] for user in issued.data)
+        batch = new[first : first + _BATCH]
+        issued = client.call("POST", f"{_USERS}/batch", IssuedKeys, NewUsers(batch))
+        for asked, user in zip(batch, issued.data, strict=True):
+            sheet.writerow([inert(user.name), inert(user.firm), user.id, user.key, inert(asked.email)])
         sys.stdout.flush()
     remote.note(f"created {len(new):,} users; {len(people) - len(new):,} existed already")
 
@@ -65,9 +70,17 @@ def import_(
 def list_(client: Client, firm: Annotated[str | None, Option(help="Only this firm's users.")] = None) -> None:
     """Show every key's id, owner and state."""
     table(
-        ["Name", "Firm", "User id", "Key id", "Created", "State"],
+        ["Name", "Firm", "User id", "Key id", "Created", "State", "Email"],
         (
-            [user.name, user.firm, user.id, key.id, day(key.created_at), _state(user, key.revoked_at)]
+            [
+                user.name,
+                user.firm,
+                user.id,
+                key.id,
+                day(key.created_at),
+                _state(user, key.revoked_at),
+                user.email,
+            ]
             for user in _accounts(client)
             if firm in (None, user.firm)
             for key in user.keys
@@ -78,7 +91,7 @@ def list_(client: Client, firm: Annotated[str | None, Option(help="Only this fir
 @app.command()
 @as_admin
 def revoke(
-    client: Client, who: Annotated[str, Argument(help="A user's name or id, or one key's id.")]
+    client: Client, who: Annotated[str, Argument(help="A user's name, email or id, or one key's id.")]
 ) -> None:
     """Revoke all of a user's keys, or one. The user's sessions stay."""
     user = _find(client, who)
@@ -109,10 +122,25 @@ def _accounts(client: Client) -> list[Account]:
     return client.call("GET", _USERS, Accounts).data
 
 
+def _unknown(people: list[Person], known: list[Person]) -> Iterator[Person]:
+    """A user with no email stands for the first row of her name that no email accounts for."""
+    emails, names = {user.by_email for user in known}, {user.by_name for user in known}
+    unclaimed = Counter(user.by_name for user in known if not user.email)
+    for person in people:
+        if person.by_email in emails if person.email else person.by_name in names:
+            continue
+        if unclaimed[person.by_name]:
+            unclaimed[person.by_name] -= 1
+            continue
+        if person.by_name in names:
+            remote.note(f"{person.name} <{person.email}> is a new user beside one of the same name")
+        yield person
+
+
 def _find(client: Client, who: str) -> Account | None:
-    users = [user for user in _accounts(client) if who in (user.id, user.name)]
+    users = [user for user in _accounts(client) if who in (user.id, user.name, user.email or None)]
     if len(users) > 1:
-        choices = ", ".join(f"{user.id} ({user.firm})" for user in users)
+        choices = ", ".join(f"{user.id} ({user.email or user.firm})" for user in users)
         raise ClientError(f"several users are called {who}; give one of these ids: {choices}")
     return next(iter(users), None)
 

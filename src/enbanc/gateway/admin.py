@@ -26,6 +26,7 @@ class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     name: Name
     firm: Name
+    email: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
 
 
 class NewUsers(msgspec.Struct, forbid_unknown_fields=True):
@@ -57,6 +58,7 @@ class Account(msgspec.Struct):
     name: str
     firm: str
     admin: bool
+    email: str
     keys: list[KeyView]
 
 
@@ -100,7 +102,7 @@ async def list_users(request: web.Request) -> web.Response:
     store = (await require_admin(request)).store
     keys = await store.accounts.keys()
     accounts = {
-        user.id: Account(user.id, user.name, user.firm, user.admin, [])
+        user.id: Account(user.id, user.name, user.firm, user.admin, user.email, [])
         for user in await store.accounts.users()
     }
     for key in keys:
@@ -155,7 +157,9 @@ async def set_retention(request: web.Request) -> web.Response:
 
 async def _enrol(store: Store, new: NewUser, patience_s: float) -> Issued:
     user_id = secrets.token_hex(10)  # Made first, so that a repeated write makes no second user.
-    user = await outwait(lambda: store.accounts.add_user(new.name, new.firm, user_id=user_id), patience_s)
+    user = await outwait(
+        lambda: store.accounts.add_user(new.name, new.firm, user_id=user_id, email=new.email), patience_s
+    )
     return await _issue(store, user, patience_s)
 
 

@@ -3,11 +3,18 @@
 import hashlib
 import secrets
 import time
+from typing import Literal
 
 import msgspec
 
 from enbanc.store.database import Batch, Database, Row
 from enbanc.store.lookups import Lookups
+
+Origin = Literal["operator", "user", "sign_in"]
+"""Who made a key: the operator, its user, or the gateway when she signed in through her firm."""
+
+_USER = "users.id, name, firm, admin, email, issuer"
+_KEYS = "keys JOIN users ON users.id = keys.user_id"
 
 
 class User(msgspec.Struct, frozen=True):
@@ -15,6 +22,10 @@ class User(msgspec.Struct, frozen=True):
     name: str
     firm: str
     admin: bool
+    email: str = ""
+    """It tells namesakes apart for the operator, and gives access to nothing."""
+    issuer: str | None = None
+    """The OpenID provider through which she signs in, if any."""
 
 
 class Key(msgspec.Struct, frozen=True):
@@ -24,6 +35,13 @@ class Key(msgspec.Struct, frozen=True):
     user: User
     created_at: float
     revoked_at: float | None
+    origin: Origin
+    label: str
+    expires_at: float | None
+
+    @property
+    def valid(self) -> bool:
+        return self.revoked_at is None and (self.expires_at is None or self.expires_at > time.time())
 
 
 def new_key() -> str:
@@ -41,39 +59,75 @@ class Accounts:
         self._holders = Lookups(self.holders)
 
     async def add_user(
-        self, name: str, firm: str, *, admin: bool = False, user_id: str | None = None
+        self, name: str, firm: str, *, admin: bool = False, user_id: str | None = None, email: str = ""
     ) -> User:
         """The user of this name, firm and kind, who is created if new. A `user_id` sets namesakes apart."""
-        user_id = user_id or hashlib.sha256(msgspec.msgpack.encode((name, firm, admin))).hexdigest()[:20]
+        user_id = user_id or _user_id(name, firm, admin)
         await self._database.write(
-            "INSERT INTO users (id, name, firm, admin) VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
-            *(user_id, name, firm, admin),
+            """INSERT INTO users (id, name, firm, admin, email) VALUES ($1, $2, $3, $4, $5)
+               ON CONFLICT DO NOTHING""",
+            *(user_id, name, firm, admin, email),
         )
-        return User(user_id, name, firm, admin)
+        return User(user_id, name, firm, admin, email)
 
-    async def add_key(self, user: str, key: str | None = None) -> str:
+    async def sign_in(self, issuer: str, subject: str, *, name: str, firm: str, email: str) -> User:
+        """The user of this issuer and subject, who is created if new. The rest only describes her."""
+        [row] = await self._database.write(
+            f"""INSERT INTO users (id, name, firm, admin, email, issuer) VALUES ($1, $2, $3, FALSE, $4, $5)
+                ON CONFLICT (id) DO UPDATE SET name = $2, firm = $3, email = $4 RETURNING {_USER}""",
+            *(_user_id(issuer, subject), name, firm, email, issuer),
+        )
+        user = _user(row)
+        await self._database.write(
+            "DELETE FROM keys WHERE user_id = $1 AND origin = 'sign_in' AND expires_at < $2",
+            user.id,
+            time.time(),
+        )
+        return user
+
+    async def add_key(
+        self,
+        user: str,
+        key: str | None = None,
+        *,
+        origin: Origin = "operator",
+        label: str = "",
+        expires_at: float | None = None,
+    ) -> str:
         """Gives a user one more key, a fresh one by default. A revoked key stays revoked."""
         key = key or new_key()
         await self._database.write(
-            "INSERT INTO keys (id, user_id, created_at) VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
-            *(key_id(key), user, time.time()),
+            """INSERT INTO keys (id, user_id, created_at, origin, label, expires_at)
+               VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING""",
+            *(key_id(key), user, time.time(), origin, label, expires_at),
         )
         return key
 
     async def authenticate(self, key: str) -> User | None:
         return await self._holders.get(key_id(key))
 
+    async def holders(self, keys: list[str]) -> dict[str, User]:
+        """The user of each of these key ids that is valid."""
+        rows = await self._database.read(
+            f"""SELECT keys.id, {_USER} FROM {_KEYS} WHERE keys.id IN (SELECT id FROM {{batch}})
+                AND revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)""",
+            time.time(),
+            batch=Batch("id TEXT", [(key,) for key in keys]),
+        )
+        return {row[0]: _user(row[1:]) for row in rows}
+
     async def users(self) -> list[User]:
-        rows = await self._database.read("SELECT id, name, firm, admin FROM users ORDER BY firm, name")
+        rows = await self._database.read(f"SELECT {_USER} FROM users ORDER BY firm, name")
         return [_user(row) for row in rows]
 
-    async def keys(self) -> list[Key]:
-        """Every key ever issued, revoked or not."""
+    async def keys(self, user: str | None = None) -> list[Key]:
+        """Every key ever issued, or one user's, valid or not. Only expired sign-ins are ever dropped."""
         rows = await self._database.read(
-            """SELECT users.id, name, firm, admin, keys.id, created_at, revoked_at
-               FROM keys JOIN users ON users.id = keys.user_id ORDER BY firm, name, created_at"""
+            f"""SELECT keys.id, created_at, revoked_at, origin, label, expires_at, {_USER} FROM {_KEYS}
+                {"WHERE user_id = $1" if user else ""} ORDER BY firm, name, created_at""",
+            *([user] if user else []),
         )
-        return [Key(row[4], _user(row), row[5], row[6]) for row in rows]
+        return [Key(row[0], _user(row[6:]), *row[1:6]) for row in rows]
 
     async def revoke(self, key_or_user_id: str) -> int:
         """Revokes one key, or all of a user's, and says how many keys the id names."""
@@ -83,15 +137,10 @@ class Accounts:
         )
         return len(rows)
 
-    async def holders(self, keys: list[str]) -> dict[str, User]:
-        """The user of each of these key ids that is valid."""
-        rows = await self._database.read(
-            """SELECT users.id, name, firm, admin, keys.id FROM keys JOIN users ON users.id = keys.user_id
-               WHERE keys.id IN (SELECT id FROM {batch}) AND revoked_at IS NULL""",
-            batch=Batch("id TEXT", [(key,) for key in keys]),
-        )
-        return {row[4]: _user(row) for row in rows}
+
+def _user_id(*traits: object) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(traits)).hexdigest()[:20]
 
 
 def _user(row: Row) -> User:
-    return User(row[0], row[1], row[2], bool(row[3]))
+    return User(row[0], row[1], row[2], bool(row[3]), row[4], row[5])

@@ -7,9 +7,10 @@ Backups, restores and moves carry the new columns and tables by themselves: see 
 from collections.abc import Sequence
 
 from enbanc.store.database import Migration
-from enbanc.store.migrations import initial
+from enbanc.store.migrations import initial, sign_in
 
 MIGRATIONS: Sequence[Migration] = (
     initial.STEPS,
+    sign_in.STEPS,
     # The next one goes above this line.
 )
