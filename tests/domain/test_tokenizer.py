@@ -12,7 +12,7 @@ MAKERS = sentencepiece.SentencePieceProcessor(model_proto=TOKENIZER.to_bytes())
 
 def test_the_vocabulary_is_32000_pieces_with_unk_and_bos_banned():
     vocabulary = TOKENIZER.vocabulary
-    assert (vocabulary.size, vocabulary.eos, vocabulary.banned, TOKENIZER.bos) == (32000, 2, (0, 1), 1)
+    assert (vocabulary.size, vocabulary.eos, vocabulary.banned, TOKENIZER.opening) == (32000, 2, (0, 1), [1])
 
 
 @given(st.text(st.characters(codec="utf-8", exclude_characters="\u2581")))

@@ -5,7 +5,8 @@ import tokenizers
 from hypothesis import given
 from hypothesis import strategies as st
 
-from enbanc.domain.tokenizer import Tokenizer, TokenizersJson
+from enbanc.domain.hub_tokenizer import pack
+from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.card import ModelError, load_tokenizer
 from tests.models.tiny import byte_level_tokenizer
 
@@ -22,7 +23,7 @@ def byte_fallback_tokenizer():
 
 @pytest.fixture(scope="module", params=[byte_level_tokenizer, byte_fallback_tokenizer])
 def tokenizer(request):
-    return Tokenizer.from_bytes(TokenizersJson.pack(request.param().encode(), 0, 0))
+    return Tokenizer.from_bytes(pack(request.param().encode(), [0], "", {}))
 
 
 @given(st.text(st.characters(codec="utf-8", exclude_characters="▁")))
@@ -31,8 +32,8 @@ def test_text_round_trips(tokenizer, text):
 
 
 def test_a_users_text_never_becomes_a_control_token(tokenizer):
-    bos, *rest = tokenizer.encode("<role>a<end>")
-    assert (bos, tokenizer.vocabulary.eos, tokenizer.vocabulary.banned) == (0, 0, (1,))
+    rest = tokenizer.encode("<role>a<end>")
+    assert (tokenizer.vocabulary.eos, tokenizer.vocabulary.banned) == (0, (1,))
     assert min(rest) > 1
     assert tokenizer.decode(rest) == "<role>a<end>"
 
@@ -42,7 +43,7 @@ def test_how_the_file_was_saved_does_not_change_the_fingerprint():
     truncating = tokenizers.Tokenizer.from_str(saved)
     truncating.enable_truncation(5)
     resaved = json.dumps(json.loads(truncating.to_str()), indent=3)
-    assert TokenizersJson.pack(resaved.encode(), 0, 0) == TokenizersJson.pack(saved.encode(), 0, 0)
+    assert pack(resaved.encode(), [0], "", {}) == pack(saved.encode(), [0], "", {})
 
 
 @pytest.mark.parametrize(

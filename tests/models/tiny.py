@@ -1,16 +1,40 @@
 """Small Transformers folders with random weights."""
 
+import functools
+import json
+
 import tokenizers
 
 from enbanc.models.standins import held_out_documents
 
+TEMPLATE = (
+    "{% for message in messages %}<role>{{ message.role }}\n{{ message.content }}{{ eos_token }}\n"
+    "{% endfor %}{% if add_generation_prompt %}<role>assistant\n{% endif %}"
+)
 
+
+@functools.cache
 def byte_level_tokenizer(size=600):
     tokenizer = tokenizers.ByteLevelBPETokenizer()
     tokenizer.train_from_iterator(
         held_out_documents()[:9], size, special_tokens=["<end>", "<role>"], show_progress=False
     )
     return tokenizer.to_str()
+
+
+def add_conventions(folder, template=TEMPLATE, ends=(0, 1)):
+    """Make the folder an instruction-tuned one's: a chat template, and several tokens that end a text."""
+    (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": ends}))
+    (folder / "tokenizer_config.json").write_text(
+        json.dumps({"chat_template": template, "eos_token": "<end>"})
+    )
+
+
+def save_tokenizer(folder, content=None):
+    folder.mkdir(exist_ok=True)
+    (folder / "config.json").write_text('{"bos_token_id": 0, "eos_token_id": 0}')
+    (folder / "tokenizer.json").write_text(content or byte_level_tokenizer(), encoding="utf-8")
+    return folder
 
 
 def save_tiny(folder, architecture="llama", seed=0, **changes):

@@ -69,7 +69,7 @@ def empty_store() -> Store:
 class Letters(Tokenizer):
     """After three control tokens, each token is one letter."""
 
-    bos, leading_space = 1, False
+    opening, leading_space = (1,), False
 
     def __init__(self, model: Model) -> None:
         super().__init__(b"letters")

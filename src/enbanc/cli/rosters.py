@@ -33,10 +33,10 @@ class _Edit:
             raise ClientError(f"{firm} is not in the current roster; `enbanc rosters show` lists its firms")
         return self.seats[firm]
 
-    def adopt(self) -> None:
+    def adopt(self, tokenizer: str | None = None) -> None:
         before = self._current.id if self._current else None
         record = self._client.call(
-            "POST", _ROSTERS, RosterRecord, NewRoster(list(self.seats.values()), before)
+            "POST", _ROSTERS, RosterRecord, NewRoster(list(self.seats.values()), before, tokenizer)
         )
         typer.echo(f"New sessions get roster {record.id}. Running sessions keep theirs.")
 
@@ -159,12 +159,21 @@ def retire(client: Client, roster: str) -> None:
 @app.command()
 @as_admin
 def tokenizer(
-    client: Client, source: Annotated[Path, Argument(help="A model's folder, or its `tokenizer` file.")]
+    client: Client,
+    source: Annotated[Path, Argument(help="A model's folder, or its `tokenizer` file.")],
+    adopt: Annotated[
+        bool, Option("--adopt", help="Give new sessions its BOS, EOS and chat template.")
+    ] = False,
 ) -> None:
     """Store the tokenizer that the firms' models share. A new installation needs this once."""
     content = load_tokenizer(source).to_bytes() if source.is_dir() else source.read_bytes()
     stored = client.call("POST", "/v1/admin/tokenizers", StoredTokenizer, NewTokenizer(content))
     typer.echo(f"Stored tokenizer {stored.fingerprint}, of {stored.size:,} tokens.")
+    if adopt:
+        edit = _Edit(client)
+        if not edit.seats:
+            raise ClientError("there is no roster yet; `enbanc rosters add` makes the first")
+        edit.adopt(stored.fingerprint)
 
 
 def _state(record: RosterRecord) -> str:

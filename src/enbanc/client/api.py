@@ -10,7 +10,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from enbanc.client.errors import ClientError, Unreachable
-from enbanc.client.shapes import Options, Session, Span, Summary
+from enbanc.client.shapes import Options, Prompt, Session, Span, Summary
 from enbanc.client.transport import Patience, Transport
 from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
 
@@ -53,7 +53,7 @@ class Client:
         self._patience_s = patience_s
         self._on_retry = on_retry
 
-    def generate(self, prompt: str, **options: Unpack[Options]) -> Session:
+    def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
         """Start a session and wait for its end. `finish_reason` says how it ended."""
         session = self.start(prompt, **options)
         for _ in self.stream(session.id):
@@ -61,14 +61,15 @@ class Client:
         return self.get(session.id)
 
     def start(
-        self, prompt: str, *, idempotency_key: str | None = None, **options: Unpack[Options]
+        self, prompt: Prompt, *, idempotency_key: str | None = None, **options: Unpack[Options]
     ) -> Session:
         """Start a session. However often the request is retried, it makes only one."""
         for name, value in options.items():
             if isinstance(value, float) and not math.isfinite(value):  # As null, it would mean the default.
                 raise ClientError(f"{name} must be a finite number")
+        field = "messages" if prompt and not isinstance(prompt[0], str | int) else "prompt"
         try:
-            body = msgspec.json.encode({"prompt": prompt, **options})
+            body = msgspec.json.encode({field: prompt, **options})
         except UnicodeEncodeError:
             raise ClientError("the request holds bytes that are not valid Unicode text") from None
         once = {"Idempotency-Key": idempotency_key or secrets.token_hex(16)}

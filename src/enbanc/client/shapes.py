@@ -1,11 +1,15 @@
 """What the native routes take and give. Fields that a newer gateway adds are ignored."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TypedDict
 
 import msgspec
 
 from enbanc.domain.session import FinishReason, State
+from enbanc.domain.turn import Turn
+
+Prompt = str | Sequence[int] | Sequence[Turn | Mapping[str, str]]
+"""Text to continue, its token ids, or messages for a roster with a chat template."""
 
 
 class Options(TypedDict, total=False):
@@ -52,6 +56,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
 
 class Session(_Overview, frozen=True, kw_only=True):
     prompt: str
+    messages: list[Turn]
     prompt_token_ids: list[int]
     tokens: list[int]
     text: str

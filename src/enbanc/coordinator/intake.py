@@ -96,7 +96,7 @@ class Intake:
             self._unusable.add(roster.id)
             return None
         drafter = self._drafter
-        if drafter and drafter.vocabulary != roster.vocabulary:
+        if drafter and not tokenizer.suits(drafter.vocabulary):
             _log.warning("the drafter has another tokenizer, so it is not used", roster=roster.id)
             drafter = None
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))

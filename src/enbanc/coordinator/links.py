@@ -19,7 +19,18 @@ from enbanc.wire.credentials import Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.feed import SILENCE_S, ServerStatus
 from enbanc.wire.frames import LANES
-from enbanc.wire.link import Certificate, Echo, Enrol, FromWorker, Hello, Notice, Release, Report, Serve
+from enbanc.wire.link import (
+    Certificate,
+    Echo,
+    Enrol,
+    FromWorker,
+    Hello,
+    Notice,
+    Offer,
+    Release,
+    Report,
+    Serve,
+)
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
@@ -141,7 +152,7 @@ class Downlink(Channel[FromWorker]):
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
                     return
-                self._sit(panel, hello, offer.model)
+                self._sit(panel, hello, offer)
         self._object("; ".join(objections), hello)
         links.on_change()
 
@@ -184,12 +195,13 @@ class Downlink(Channel[FromWorker]):
         self._renew()
         self.review()
 
-    def _sit(self, panel: Panel, hello: Hello, model: str) -> None:
+    def _sit(self, panel: Panel, hello: Hello, offer: Offer) -> None:
         lane, seat = self._next_lane, next(self._links.ids)
         self._next_lane += 1
         self._lanes[lane] = panel, seat
         self.frames.max_payload = link.MAX_ANSWER
-        self.send(Serve(lane, model))
+        banned = panel.roster.vocabulary.banned
+        self.send(Serve(lane, offer.model, None if banned == offer.vocabulary.banned else banned))
         panel.seat(seat, self, lane, hello)
 
     def _object(self, objection: str, hello: Hello) -> None:

@@ -15,15 +15,19 @@ from msgspec import Meta
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
+from enbanc.domain.turn import Turn
 
 MAX_SEED = 2**53 - 1
 """The largest integer that survives JavaScript's numbers."""
 MAX_STOPS = 16
 MAX_STOP_LENGTH = 256
+MAX_MESSAGES = 1000
 
 Body = TypeVar("Body", bound=msgspec.Struct)
 Encode = Callable[[str], Sequence[int]]
 """`Tokenizer.encode`."""
+EncodeMessages = Callable[[Sequence[Turn]], list[int]]
+"""`Tokenizer.encode_messages`."""
 Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_LENGTH)]
 Id = Annotated[str, Meta(max_length=64, pattern=r"^[0-9A-Za-z_-]+$")]
 ONE_LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
@@ -66,11 +70,27 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 class SessionRequest(Sampling, frozen=True, kw_only=True):
     """What to write. A field that is absent or null takes its default."""
 
-    prompt: Annotated[str, Meta(min_length=1)] | Annotated[list[int], Meta(min_length=1)]
+    prompt: Annotated[str, Meta(min_length=1)] | Annotated[list[int], Meta(min_length=1)] = msgspec.field(
+        default_factory=str
+    )
+    messages: Annotated[tuple[Turn, ...], Meta(max_length=MAX_MESSAGES)] = ()
+    """In place of `prompt`, on a roster with a chat template."""
     roster: Id | None = None
     parent: Id | None = None
     clause_start: Annotated[int, Meta(ge=0)] = 0
     """How many characters of the prompt are pasted precedent, and no part of the clause."""
+
+    @property
+    def length(self) -> int:
+        """Characters, or tokens if they are given."""
+        return len(self.prompt) + sum(len(message.content) for message in self.messages)
+
+    @property
+    def open_text(self) -> str:
+        """The text that the output continues: the prompt, or a last message of the assistant's."""
+        if self.messages:
+            return self.messages[-1].content if self.messages[-1].role == "assistant" else ""
+        return self.prompt if isinstance(self.prompt, str) else ""
 
 
 def parse_request(body: bytes) -> SessionRequest:
@@ -80,6 +100,13 @@ def parse_request(body: bytes) -> SessionRequest:
 
 def tidied(request: SessionRequest) -> SessionRequest:
     """The request with its text tidied, and `clause_start` moved with it. Token ids are never altered."""
+    if request.messages:
+        if request.prompt or request.clause_start:
+            raise RequestError("messages cannot be sent with prompt or clause_start", "messages")
+        messages = tuple(Turn(message.role, tidy(message.content)) for message in request.messages)
+        return msgspec.structs.replace(request, messages=messages)
+    if not request.prompt:
+        raise RequestError("prompt is required", "prompt", "missing_parameter")
     if not isinstance(request.prompt, str):
         return request
     if request.clause_start > len(request.prompt):
@@ -90,7 +117,12 @@ def tidied(request: SessionRequest) -> SessionRequest:
 
 
 def resolve(
-    request: SessionRequest, roster: Roster, encode: Encode, limits: Limits | None = None
+    request: SessionRequest,
+    roster: Roster,
+    encode: Encode,
+    limits: Limits | None = None,
+    *,
+    chat: EncodeMessages | None = None,
 ) -> tuple[list[int], Settings]:
     """The tidied prompt's tokens, and the settings with every default filled in.
 
@@ -100,11 +132,20 @@ def resolve(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
     request = tidied(request)
-    prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
+    field = "messages" if request.messages else "prompt"
+    try:
+        if request.messages:
+            prompt = _message_tokens(request, chat)
+        else:
+            prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
+    except ValueError as error:
+        raise RequestError(str(error), field) from None
+    if not prompt:
+        raise RequestError(f"{field} has no tokens", field)
     longest = min(limits.prompt_tokens, roster.context - 1)
     if len(prompt) > longest:
         message = f"prompt has {len(prompt):,} tokens; the limit is {longest:,}"
-        raise RequestError(message, "prompt", "context_length_exceeded")
+        raise RequestError(message, field, "context_length_exceeded")
     room = min(limits.output_tokens, roster.context - len(prompt))
     widest = min(limits.k, roster.vocabulary.size)
     return prompt, Settings(
@@ -116,7 +157,7 @@ def resolve(
         reconstruction=request.reconstruction,
         stop=(request.stop,) if isinstance(request.stop, str) else request.stop,
         ignore_eos=request.ignore_eos,
-        space_in_prompt=isinstance(request.prompt, str) and for_models(request.prompt) != request.prompt,
+        space_in_prompt=for_models(request.open_text) != request.open_text,
     )
 
 
@@ -176,15 +217,21 @@ def _is_text(value: object) -> bool:
     return True
 
 
+def _message_tokens(request: SessionRequest, chat: EncodeMessages | None) -> list[int]:
+    if chat is None:
+        raise ValueError("messages are not supported here")
+    *earlier, last = request.messages
+    return chat([*earlier, Turn(last.role, for_models(request.open_text) or last.content)])
+
+
 def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Encode) -> list[int]:
     if isinstance(prompt, str):
         return list(encode(for_models(prompt)))
     opening = list(encode(""))
     body = prompt[len(opening) :] if prompt[: len(opening)] == opening else prompt
-    control = {vocabulary.eos, *vocabulary.banned}
+    control = {*vocabulary.ends, *vocabulary.banned}
     if not body or any(not 0 <= token < vocabulary.size or token in control for token in body):
-        message = f"prompt must hold token ids from 0 to {vocabulary.size - 1}, and no control tokens"
-        raise RequestError(message, "prompt")
+        raise ValueError(f"prompt must hold token ids from 0 to {vocabulary.size - 1}, and no control tokens")
     return opening + body
 
 

@@ -10,8 +10,11 @@ WEIGHT_UNITS = 1 << 22
 MAX_FIRMS = 1024
 
 
-class Vocabulary(msgspec.Struct, frozen=True):
-    """What every model of a roster must agree on about tokens."""
+class Vocabulary(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A tokenizer in brief. A session goes by its roster's, and a model reports its own folder's.
+
+    Roster ids and model checksums hash this, and omit fields at their defaults so that old ones hold.
+    """
 
     tokenizer: str
     """The tokenizer's fingerprint."""
@@ -19,6 +22,22 @@ class Vocabulary(msgspec.Struct, frozen=True):
     eos: int
     banned: tuple[int, ...]
     """Control tokens that are never written."""
+    more_eos: tuple[int, ...] = ()
+    """Other tokens that end a text."""
+    splitter: str = ""
+    """The fingerprint of the tokenizer without its conventions, if it is not `tokenizer` itself."""
+    chat: bool = False
+    """Whether the tokenizer has a chat template."""
+
+    @property
+    def ends(self) -> tuple[int, ...]:
+        return (self.eos, *self.more_eos)
+
+    def shares_tokens(self, other: "Vocabulary") -> bool:
+        """Whether models with the two vocabularies mean the same by each token, and so can blend."""
+        return self.size == other.size and (self.splitter or self.tokenizer) == (
+            other.splitter or other.tokenizer
+        )
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -52,7 +71,7 @@ class Roster(msgspec.Struct, frozen=True):
     @property
     def id(self) -> str:
         seats = [(member.firm, float(member.weight), member.model) for member in self.members]
-        vocabulary = msgspec.structs.astuple(self.vocabulary)
+        vocabulary = list(msgspec.to_builtins(self.vocabulary).values())
         content = msgspec.msgpack.encode((seats, vocabulary, self.context, self.edition))
         return hashlib.sha256(content).hexdigest()[:16]
 

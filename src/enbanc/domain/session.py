@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from enbanc.domain.settings import Settings
+from enbanc.domain.turn import Turn
 
 FinishReason = Literal["stop", "length", "cancelled", "roster_retired", "failed"]
 State = Literal["queued", "running", "paused", "finished", "cancelled", "failed"]
@@ -19,6 +20,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     prompt: list[int]
     settings: Settings
     prompt_text: str = ""
+    messages: tuple[Turn, ...] = ()
+    """The conversation that the roster's chat template made the prompt from, if any."""
     matter: str = ""
     """The user's own label."""
     parent: str | None = None

@@ -35,7 +35,7 @@ class TextStream:
         """The output tokens taken so far."""
         self.finish_reason: Finish | None = None
         self._pieces = pieces = tokenizer.pieces
-        self._eos = None if settings.ignore_eos else tokenizer.vocabulary.eos
+        self._ends = () if settings.ignore_eos else tokenizer.vocabulary.ends
         self._max_tokens = settings.max_tokens
         self._stops = [stop for stop in settings.stop if stop]
         self._doubtful = ""
@@ -55,11 +55,12 @@ class TextStream:
         if self.finish_reason is not None:
             return Fed(0, "")
         tokens = tokens[: self._max_tokens - self.count]
-        if self._eos is not None and self._eos in tokens:
-            tokens = tokens[: tokens.index(self._eos) + 1]
+        for end in self._ends:
+            if end in tokens:
+                tokens = tokens[: tokens.index(end) + 1]
         fed = self._until_stop(tokens) if self._stops else Fed(len(tokens), self._decode(tokens))
         self.count += fed.taken
-        if fed.taken and tokens[fed.taken - 1] == self._eos:
+        if fed.taken and tokens[fed.taken - 1] in self._ends:
             self.finish_reason = "stop"
         if self.finish_reason is None and self.count == self._max_tokens:
             self.finish_reason = "length"

@@ -42,18 +42,24 @@ class Catalog:
     async def text_stream(self, session: Session) -> TextStream:
         return TextStream((await self.get(session.roster)).tokenizer, session.prompt, session.settings)
 
+    async def tokenizer(self, fingerprint: str) -> Tokenizer | None:
+        """None if the store lacks it."""
+        if fingerprint not in self._tokenizers:
+            blob = await self._store.rosters.tokenizer(fingerprint)
+            if blob is None:
+                return None
+            try:
+                self._tokenizers[fingerprint] = await asyncio.to_thread(Tokenizer.from_bytes, blob)
+            except ValueError as error:
+                message = f"this gateway cannot load the tokenizer {fingerprint}: {error}"
+                raise ApiError(503, "tokenizer_unusable", message, retry_after=30) from None
+        return self._tokenizers[fingerprint]
+
     async def _load(self, roster_id: str) -> Entry:
         roster = await self._store.rosters.get(roster_id)
         if roster is None:
             raise StoreError(f"roster {roster_id} is not in the store")
-        fingerprint = roster.vocabulary.tokenizer
-        if fingerprint not in self._tokenizers:
-            blob = await self._store.rosters.tokenizer(fingerprint)
-            if blob is None:
-                raise StoreError(f"tokenizer {fingerprint} is not in the store")
-            try:
-                self._tokenizers[fingerprint] = await asyncio.to_thread(Tokenizer.from_bytes, blob)
-            except ValueError as error:
-                message = f"this gateway cannot load the tokenizer of roster {roster_id}: {error}"
-                raise ApiError(503, "tokenizer_unusable", message, retry_after=30) from None
-        return Entry(roster_id, roster, self._tokenizers[fingerprint])
+        tokenizer = await self.tokenizer(roster.vocabulary.tokenizer)
+        if tokenizer is None:
+            raise StoreError(f"tokenizer {roster.vocabulary.tokenizer} is not in the store")
+        return Entry(roster_id, roster, tokenizer)

@@ -96,13 +96,20 @@ class Intake:
             if parent is None or parent.user != user.id:
                 raise RequestError("parent must be the id of one of your sessions", "parent")
         tokenize = partial(self._tokenize, user, request, entry)
-        return await self._tokenizing.run(user.id, len(request.prompt), tokenize)
+        return await self._tokenizing.run(user.id, request.length, tokenize)
 
     def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
         request = tidied(request)
-        prompt, settings = resolve(request, entry.roster, entry.tokenizer.encode, self.limits)
-        text = request.prompt if isinstance(request.prompt, str) else entry.tokenizer.decode(prompt)
-        if request.clause_start > len(text):
+        tokenizer, clause_start = entry.tokenizer, request.clause_start
+        prompt, settings = resolve(
+            request, entry.roster, tokenizer.encode_whole, self.limits, chat=tokenizer.encode_messages
+        )
+        if request.messages:
+            text = tokenizer.decode(prompt) + " " * settings.space_in_prompt
+            clause_start = max(len(text) - len(request.open_text), 0)
+        else:
+            text = request.open_text or tokenizer.decode(prompt)
+        if clause_start > len(text):
             raise RequestError("clause_start lies past the end of the prompt", "clause_start")
         return NewSession(
             user=user.id,
@@ -110,9 +117,10 @@ class Intake:
             prompt=prompt,
             settings=settings,
             prompt_text=text,
+            messages=request.messages,
             matter=request.matter.strip(),
             parent=request.parent,
-            clause_start=request.clause_start,
+            clause_start=clause_start,
         )
 
     async def _outdated(self, new: NewSession) -> bool:

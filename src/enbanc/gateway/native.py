@@ -99,7 +99,11 @@ async def matters(request: web.Request) -> web.Response:
 async def me(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     roster = await gateway.store.rosters.current()
-    panel = None if roster is None else views.Panel(roster.id, roster.firms, roster.context)
+    panel = (
+        None
+        if roster is None
+        else views.Panel(roster.id, roster.firms, roster.context, roster.vocabulary.chat)
+    )
     days = (await retention.load(gateway.store)).days
     return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, gateway.intake.limits))
 

@@ -12,7 +12,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from enbanc.domain.request import Id, RequestError
-from enbanc.domain.roster import MAX_FIRMS, Member, Roster
+from enbanc.domain.roster import MAX_FIRMS, Member, Roster, Vocabulary
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.admin import Name
 from enbanc.gateway.context import ID, Gateway, body, require_admin
@@ -35,10 +35,15 @@ class Seat(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class NewRoster(msgspec.Struct, forbid_unknown_fields=True):
-    """With `replaces`, the change is refused if another roster has become current meanwhile."""
+    """With `replaces`, the change is refused if another roster has become current meanwhile.
+
+    `tokenizer` names the stored tokenizer whose BOS, EOS and chat template the roster is to have.
+    By default it keeps the current roster's, or else takes the first that a member has.
+    """
 
     members: Annotated[list[Seat], Meta(min_length=1, max_length=MAX_FIRMS)]
     replaces: Id | None = None
+    tokenizer: Id | None = None
 
 
 class RosterList(msgspec.Struct):
@@ -71,17 +76,12 @@ async def adopt(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
     new, rosters = await body(request, NewRoster), gateway.store.rosters
     current = await rosters.current()
-    roster = _compose(new.members, current, _offers(gateway))
+    roster = await _compose(gateway, new, current)
     retired = {record.id for record in await rosters.all() if record.retired_at is not None}
     while roster.id in retired:
         roster = msgspec.structs.replace(roster, edition=roster.edition + 1)
     if new.replaces and current and current.id not in (new.replaces, roster.id):
         raise ApiError(409, "roster_changed", f"the current roster is now {current.id}", "replaces")
-    if await rosters.tokenizer(roster.vocabulary.tokenizer) is None:
-        message = f"the store lacks these models' tokenizer, {roster.vocabulary.tokenizer}"
-        raise ApiError(
-            409, "tokenizer_missing", f"{message}; add it with `enbanc rosters tokenizer`", "members"
-        )
     try:
         await rosters.add(roster)
     except RosterRetired:
@@ -105,6 +105,7 @@ async def add_tokenizer(request: web.Request) -> web.Response:
     blob = (await body(request, NewTokenizer, _MAX_TOKENIZER)).content
     try:
         tokenizer = await asyncio.to_thread(Tokenizer.from_bytes, blob)
+        tokenizer.require_lossless()
     except ValueError as error:
         raise RequestError(f"content must be a model folder's tokenizer file: {error}", "content") from None
     await gateway.store.rosters.add_tokenizer(tokenizer.fingerprint, blob)
@@ -126,7 +127,8 @@ def _offers(gateway: Gateway) -> _Offers:
     return dict(offers)
 
 
-def _compose(seats: list[Seat], current: Roster | None, offers: _Offers) -> Roster:
+async def _compose(gateway: Gateway, new: NewRoster, current: Roster | None) -> Roster:
+    seats, offers = new.members, _offers(gateway)
     # A firm that is away keeps its seat, or two absent firms could not be removed one after the other.
     sitting = (
         {
@@ -137,17 +139,42 @@ def _compose(seats: list[Seat], current: Roster | None, offers: _Offers) -> Rost
         else {}
     )
     chosen = [_choose(seat, sitting.get(seat.firm), offers.get(seat.firm, {})) for seat in seats]
-    for seat, offer in zip(seats, chosen, strict=True):
-        if offer.vocabulary != chosen[0].vocabulary:
-            message = f"the models of {seats[0].firm} and {seat.firm} have different tokenizers"
-            raise ApiError(409, "tokenizers_differ", message, "members")
+    vocabulary = await _vocabulary(gateway, new, current, [offer.vocabulary for offer in chosen])
     members = tuple(
         Member(seat.firm, seat.weight, offer.model) for seat, offer in zip(seats, chosen, strict=True)
     )
     try:
-        return Roster(members, chosen[0].vocabulary, min(offer.context for offer in chosen))
+        return Roster(members, vocabulary, min(offer.context for offer in chosen))
     except ValueError as error:
         raise RequestError(f"members: {error}", "members") from None
+
+
+async def _vocabulary(
+    gateway: Gateway, new: NewRoster, current: Roster | None, held: list[Vocabulary]
+) -> Vocabulary:
+    """The new roster's, given those of its models."""
+    if current:
+        if new.tokenizer is None and set(held) == {current.vocabulary}:
+            return current.vocabulary  # without loading it, so that a firm can always be removed
+        if own := await gateway.catalog.tokenizer(current.vocabulary.tokenizer):
+            if new.tokenizer is None and all(map(own.suits, held)):
+                return current.vocabulary
+            # Absent firms are known by the roster's vocabulary, and one in format 1 names no splitter.
+            named = msgspec.structs.replace(current.vocabulary, splitter=own.splitter)
+            held = [named if vocabulary == current.vocabulary else vocabulary for vocabulary in held]
+    for seat, vocabulary in zip(new.members, held, strict=True):
+        if not vocabulary.shares_tokens(held[0]):
+            message = f"the models of {new.members[0].firm} and {seat.firm} have different tokenizers"
+            raise ApiError(409, "tokenizers_differ", message, "members")
+    names = [new.tokenizer] if new.tokenizer else [vocabulary.tokenizer for vocabulary in held]
+    for name in dict.fromkeys(names):
+        if tokenizer := await gateway.catalog.tokenizer(name):
+            if not tokenizer.suits(held[0]):
+                message = f"tokenizer {name} splits text in another way than the models' does"
+                raise ApiError(409, "tokenizers_differ", message, "tokenizer")
+            return tokenizer.vocabulary
+    message = f"the store lacks these models' tokenizer, {names[0]}; add it with `enbanc rosters tokenizer`"
+    raise ApiError(409, "tokenizer_missing", message, "members")
 
 
 def _choose(seat: Seat, sitting: Offer | None, offered: dict[str, Offer]) -> Offer:

@@ -9,6 +9,7 @@ from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import FinishReason, Session, Span, State
 from enbanc.domain.settings import Reconstruction
+from enbanc.domain.turn import Turn
 
 _PREVIEW = 200
 
@@ -42,13 +43,14 @@ class SessionView(Overview, kw_only=True):
     """A session with its committed output and every setting that it uses."""
 
     prompt: str
+    messages: tuple[Turn, ...]
     prompt_token_ids: list[int]
     tokens: list[int]
     text: str
 
 
 class Summary(Overview, kw_only=True):
-    """A session in a list. `preview` is its prompt from `clause_start` on, cut short."""
+    """A session in a list. `preview` is its prompt from `clause_start` on, or its last instruction."""
 
     preview: str
 
@@ -75,6 +77,8 @@ class Panel(msgspec.Struct):
     id: str
     firms: list[str]
     context: int
+    chat: bool
+    """Whether it has a chat template, and so takes `messages`."""
 
 
 class Me(msgspec.Struct):
@@ -110,6 +114,7 @@ def session_view(session: Session, waiting_for: list[str], tokens: list[int], te
     return SessionView(
         **_overview(session, waiting_for),
         prompt=session.prompt_text,
+        messages=session.messages,
         prompt_token_ids=session.prompt,
         tokens=tokens,
         text=text,
@@ -117,9 +122,9 @@ def session_view(session: Session, waiting_for: list[str], tokens: list[int], te
 
 
 def summary(session: Session, waiting_for: list[str]) -> Summary:
-    return Summary(
-        **_overview(session, waiting_for), preview=session.prompt_text[session.clause_start :][:_PREVIEW]
-    )
+    instructions = [message.content for message in session.messages if message.role == "user"]
+    text = instructions[-1] if instructions else session.prompt_text[session.clause_start :]
+    return Summary(**_overview(session, waiting_for), preview=text[:_PREVIEW])
 
 
 def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:

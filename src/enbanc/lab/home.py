@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from enbanc.domain.roster import Member, Roster
+from enbanc.domain.tokenizer import Tokenizer
 from enbanc.files import write_private
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import Conditions, Firm, firm_name, plain
@@ -134,11 +135,21 @@ class Home:
                 _copy_folder(standins.firms[index], self.model(index))
             _copy_folder(standins.drafter, self.drafter)
         if new:
-            tokenizer = load_tokenizer(self.model(0))
+            tokenizer = self._first_tokenizer(max(len(own), 1))
             write_private(self.tokenizer, tokenizer.to_bytes())
             with contextlib.suppress(ModelError):  # without the stand-ins' packages there is no drafter
                 if not self.drafter.exists() and tokenizer.fingerprint == standin_tokenizer().fingerprint:
                     _copy_folder(build_standins(firms, progress).drafter, self.drafter)
+
+    def _first_tokenizer(self, firms: int) -> Tokenizer:
+        """The roster gets the conventions of the first model with a chat template, or else the first's."""
+        tokenizers = [load_tokenizer(self.model(index)) for index in range(firms)]
+        chosen = next((tokenizer for tokenizer in tokenizers if tokenizer.template), tokenizers[0])
+        try:
+            chosen.require_lossless()
+        except ValueError as error:
+            raise ClusterError(f"the tokenizer of {self.model(0).resolve()} will not do: {error}") from None
+        return chosen
 
     def roster(self, weights: Sequence[float]) -> Roster:
         """The cluster's roster at these weights. Its models are those of the first start."""
@@ -152,14 +163,18 @@ class Home:
             members.append(Member(firm_name(index), weight, model.fingerprint))
             vocabularies.append(model.vocabulary)
             contexts.append(model.context)
-            if model.vocabulary != vocabularies[0]:
+            if not model.vocabulary.shares_tokens(vocabularies[0]):
                 first, other = self.model(0).resolve(), self.model(index).resolve()
                 raise ClusterError(f"{other} and {first} have different tokenizers, so they cannot blend")
-        return Roster(tuple(members), vocabularies[0], min(contexts))
+        vocabulary = Tokenizer.from_bytes(self.tokenizer.read_bytes()).vocabulary
+        return Roster(tuple(members), vocabulary, min(contexts))
 
     def current_roster(self) -> Roster:
         """The store's current roster, as last mirrored."""
         return msgspec.json.decode((self.root / "rosters" / "current.json").read_bytes(), type=Roster)
+
+    def write_tokenizer(self, fingerprint: str, content: bytes) -> None:
+        write_private(self.root / "rosters" / f"{fingerprint}.tokenizer", content)
 
     def write_roster(self, roster: Roster, *, current: bool) -> None:
         for name in [roster.id, "current"] if current else [roster.id]:

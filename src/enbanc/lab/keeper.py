@@ -73,6 +73,9 @@ class Keeper:
         while True:
             for record in await store.rosters.all():
                 if written.get(record.id) != record.current:
+                    name = record.roster.vocabulary.tokenizer
+                    if record.id not in written and (content := await store.rosters.tokenizer(name)):
+                        self._home.write_tokenizer(name, content)
                     self._home.write_roster(record.roster, current=record.current)
                     written[record.id] = record.current
             await asyncio.sleep(_POLL_S)

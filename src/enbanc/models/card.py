@@ -1,16 +1,20 @@
 """What every model folder tells about itself: which back end reads it, and its tokenizer."""
 
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
-from enbanc.domain.tokenizer import Tokenizer, TokenizersJson
+from enbanc.domain.hub_tokenizer import pack, pack_format_1
+from enbanc.domain.tokenizer import Tokenizer
 from enbanc.errors import Explained
 
 CARD = "enbanc.json"
 TOKENIZER = "tokenizer"
 _HUB_CONFIG, _HUB_TOKENIZER = "config.json", "tokenizer.json"
+_GENERATION_CONFIG, _TOKENIZER_CONFIG = "generation_config.json", "tokenizer_config.json"
+_TEMPLATE = "chat_template.jinja"
 
 _Content = TypeVar("_Content")
 
@@ -26,8 +30,21 @@ class Card(msgspec.Struct, frozen=True):
 
 
 class _ControlTokens(msgspec.Struct):
-    eos_token_id: int | list[int]
+    eos_token_id: int | list[int] | None = None
     bos_token_id: int | None = None
+
+    @property
+    def ends(self) -> list[int]:
+        return [self.eos_token_id] if isinstance(self.eos_token_id, int) else self.eos_token_id or []
+
+
+class _NamedTemplate(msgspec.Struct):
+    name: str
+    template: str
+
+
+class _Templates(msgspec.Struct):
+    chat_template: str | list[_NamedTemplate] | None = None
 
 
 def read_json(path: Path, kind: type[_Content]) -> _Content:
@@ -54,17 +71,67 @@ def backend_of(folder: Path) -> str:
 
 def load_tokenizer(folder: Path) -> Tokenizer:
     """The tokenizer of the model in `folder`: its file `tokenizer`, or else Hugging Face's."""
-    if (folder / _HUB_CONFIG).exists() and not (folder / TOKENIZER).is_file():
-        path, control = folder / _HUB_TOKENIZER, read_json(folder / _HUB_CONFIG, _ControlTokens)
-    else:
-        path, control = folder / TOKENIZER, None
+    if not _has_hub_tokenizer(folder):
+        return _load(folder / TOKENIZER, bytes)
+    configs = [folder / name for name in (_HUB_CONFIG, _GENERATION_CONFIG) if (folder / name).exists()]
+    ends = list(dict.fromkeys(end for path in configs for end in read_json(path, _ControlTokens).ends))
+    if not ends:
+        raise ModelError(f"{folder / _HUB_CONFIG} or {_GENERATION_CONFIG} must give eos_token_id")
+    template = _template(folder)
+    names = _token_names(folder) if template else {}
+    return _load(folder / _HUB_TOKENIZER, lambda content: pack(content, ends, template, names))
+
+
+def format_1_tokenizer(folder: Path) -> Tokenizer:
+    """The folder's tokenizer as rosters of enbanc 0.1 have it: BOS before every prompt, and one EOS."""
+    control = read_json(folder / _HUB_CONFIG, _ControlTokens) if _has_hub_tokenizer(folder) else None
+    if not (control and control.ends):
+        return load_tokenizer(folder)
+    eos = control.ends[0]
+    bos = eos if control.bos_token_id is None else control.bos_token_id
+    return _load(folder / _HUB_TOKENIZER, lambda content: pack_format_1(content, bos, eos))
+
+
+def roster_tokenizer(fingerprint: str, rosters: Path, models: Sequence[Path]) -> Tokenizer:
+    """A roster's tokenizer without the store: the copy in the folder `rosters`, or a model folder's."""
+    if (copy := rosters / f"{fingerprint}.tokenizer").exists():
+        return _load(copy, bytes)
+    for folder in models:
+        for load in (load_tokenizer, format_1_tokenizer):
+            if (tokenizer := load(folder)).fingerprint == fingerprint:
+                return tokenizer
+    raise ModelError(f"neither {rosters} nor the models' folders hold the tokenizer {fingerprint}")
+
+
+def _has_hub_tokenizer(folder: Path) -> bool:
+    return (folder / _HUB_CONFIG).exists() and not (folder / TOKENIZER).is_file()
+
+
+def _load(path: Path, as_stored: Callable[[bytes], bytes]) -> Tokenizer:
     try:
-        blob = path.read_bytes()
-        if control is not None:
-            eos = control.eos_token_id if isinstance(control.eos_token_id, int) else control.eos_token_id[0]
-            blob = TokenizersJson.pack(
-                blob, eos if control.bos_token_id is None else control.bos_token_id, eos
-            )
-        return Tokenizer.from_bytes(blob)
+        return Tokenizer.from_bytes(as_stored(path.read_bytes()))
     except (OSError, ValueError) as error:
         raise ModelError(f"cannot load the tokenizer {path}: {error}") from None
+
+
+def _template(folder: Path) -> str:
+    """The chat template that Transformers would use, or none."""
+    if (folder / _TEMPLATE).exists():
+        try:
+            return (folder / _TEMPLATE).read_text(encoding="utf-8-sig")
+        except (OSError, UnicodeError) as error:
+            raise ModelError(f"cannot read {folder / _TEMPLATE}: {error}") from None
+    if not (folder / _TOKENIZER_CONFIG).exists():
+        return ""
+    found = read_json(folder / _TOKENIZER_CONFIG, _Templates).chat_template or ""
+    if isinstance(found, str):
+        return found
+    return next((each.template for each in found if each.name == "default"), "")
+
+
+def _token_names(folder: Path) -> dict[str, str]:
+    """The variables by which a template names control tokens. Older files give each as an object."""
+    path = folder / _TOKENIZER_CONFIG
+    config = read_json(path, dict[str, Any]) if path.exists() else {}
+    names = {key: value.get("content") if isinstance(value, dict) else value for key, value in config.items()}
+    return {key: name for key, name in names.items() if key.endswith("_token") and isinstance(name, str)}

@@ -5,6 +5,7 @@ import hashlib
 import numpy as np
 
 from enbanc.decoding.arrays import ASK, Batch
+from enbanc.models.bans import with_bans
 from enbanc.models.base import Model
 
 _LENGTHS = (1, 2, 3, 5, 13, 24)
@@ -23,7 +24,9 @@ def probe(model: Model) -> str:
     asks["branch_size"] = np.minimum(_LENGTHS, model.context) - 1
     asks["k"] = min(_ENTRIES, vocabulary.size)
     asks["top_p"] = 1 << 16
-    lists = model.score(Batch(tokens.astype(np.int32), asks))
+    # A digest is pinned to the fingerprint for life, so it must not depend on which tokens may end a text.
+    banned = tuple(sorted(vocabulary.banned + vocabulary.more_eos))
+    lists = with_bans(model, banned).score(Batch(tokens.astype(np.int32), asks))
     model.forget(_HANDLE)
     digest = hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes())
     return digest.hexdigest()[:32]

@@ -56,6 +56,8 @@ class Serve(msgspec.Struct, tag=3):
 
     lane: _Lane
     model: _Name
+    banned: tuple[_Count, ...] | None = None
+    """The roster's bans, if they are not those that the model's offer gave."""
 
 
 class Release(msgspec.Struct, tag=4):

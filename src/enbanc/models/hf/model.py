@@ -11,7 +11,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import ASK, F32, I32, Batch
 from enbanc.models.base import Model
-from enbanc.models.card import ModelError, load_tokenizer
+from enbanc.models.card import ModelError, format_1_tokenizer, load_tokenizer
 from enbanc.models.hf.cache import Cache
 from enbanc.models.hf.maths import softmax
 from enbanc.models.hf.network import Network
@@ -45,7 +45,9 @@ class TransformersModel(Model):
             ) from None
         except (AttributeError, RuntimeError, TypeError) as error:
             raise ModelError(f"this back end cannot run the architecture in {folder}: {error}") from error
-        identity = (ARITHMETIC, self.vocabulary, self.context, self._network.digest, profile)
+        # Conventions are the roster's and change no probability. Rosters know models by this form.
+        vocabulary = format_1_tokenizer(folder).vocabulary
+        identity = (ARITHMETIC, vocabulary, self.context, self._network.digest, profile)
         self.fingerprint = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:16]
 
     def probabilities(self, handle: int, prefix: I32) -> F32:

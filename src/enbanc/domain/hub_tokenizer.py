@@ -1,0 +1,176 @@
+"""A Hugging Face tokenizer.json, byte-level or with byte fallback, packed with a roster's conventions."""
+
+import itertools
+import re
+import secrets
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from enbanc.domain.tokenizer import SAMPLE, Tokenizer, fallback_piece, fingerprint_of
+from enbanc.domain.turn import Turn
+
+# A byte-level vocabulary writes a printable Latin-1 byte as itself, and the others as U+0100 and on.
+_UNPRINTABLE = [*range(33), *range(127, 161), 173]
+_TO_LATIN_1 = dict(enumerate(_UNPRINTABLE, 256))
+_PRIVATE_USE = range(0xF0000, 0x10FFFE)
+
+
+class _Packed(msgspec.Struct, omit_defaults=True):
+    """The stored form. Format 1 has only `bos`, which opens every prompt, and `eos`."""
+
+    tokenizer: dict[str, Any]
+    eos: int
+    bos: int | None = None
+    opening: tuple[int, ...] = ()
+    more_eos: tuple[int, ...] = ()
+    template: str = ""
+    names: dict[str, str] = {}
+
+
+def pack(tokenizer_json: bytes, ends: Sequence[int], template: str, names: Mapping[str, str]) -> bytes:
+    """The bytes of a tokenizer that opens prompts as the file says. `names` are the template's variables."""
+    model = _parse(tokenizer_json)
+    model.no_padding()
+    model.no_truncation()
+    encoding = model.encode("a", add_special_tokens=True)
+    added = itertools.takewhile(
+        lambda pair: pair[1], zip(encoding.ids, encoding.special_tokens_mask, strict=True)
+    )
+    opening = tuple(token for token, _ in added)
+    packed = _Packed(_splitter(model), ends[0], None, opening, tuple(ends[1:]), template, dict(names))
+    return msgspec.json.encode(packed, order="sorted")
+
+
+def pack_format_1(tokenizer_json: bytes, bos: int, eos: int) -> bytes:
+    """The bytes by which rosters of enbanc 0.1 name this file."""
+    return msgspec.json.encode(_Packed(_splitter(_parse(tokenizer_json)), eos, bos), order="sorted")
+
+
+def _splitter(model: Any) -> dict[str, Any]:
+    """Only what decides the tokens, so that the same tokenizer saved twice has one fingerprint."""
+    content: dict[str, Any] = msgspec.json.decode(model.to_str())
+    return content | {"padding": None, "truncation": None, "post_processor": None}
+
+
+class HubTokenizer(Tokenizer):
+    def __init__(self, blob: bytes) -> None:
+        super().__init__(blob)
+        try:
+            packed = msgspec.json.decode(blob, type=_Packed)
+        except RecursionError:
+            raise ValueError("it is nested too deeply") from None
+        splitter = msgspec.json.encode(packed.tokenizer, order="sorted")
+        self.splitter = fingerprint_of(splitter)
+        self._model = _parse(splitter)
+        self._model.encode_special_tokens = True  # which means: read their names as plain text
+        self.opening = packed.opening if packed.bos is None else (packed.bos,)
+        ends = (packed.eos, *packed.more_eos)
+        byte_level = b'"ByteLevel"' in msgspec.json.encode(packed.tokenizer.get("decoder"))
+        self.pieces = _pieces(self._model, byte_level, (*self.opening, *ends))
+        self.vocabulary = self._vocabulary(ends)
+        if packed.bos is None:
+            self.vocabulary = msgspec.structs.replace(
+                self.vocabulary, splitter=self.splitter, chat=bool(packed.template)
+            )
+        try:
+            self.leading_space = self._spell(self._split(SAMPLE)).startswith(" ")
+        except Exception as error:  # the library raises nothing narrower
+            raise ValueError(f"it cannot encode ordinary text: {error}") from None
+        self.require_lossless()
+        self.template = packed.template
+        self._chat = _Chat(self._model, self.pieces, packed) if packed.template else None
+
+    def _split(self, text: str) -> list[int]:
+        return [token for token in _ids(self._model, text) if self.pieces[token]]
+
+    def encode_messages(self, messages: Sequence[Turn]) -> list[int]:
+        if self._chat is None:
+            return super().encode_messages(messages)
+        text, tokens = self._chat.encode(messages)
+        self.require_spelled(text, tokens)
+        return tokens
+
+
+class _Chat:
+    """Encodes a rendered template so that only the template's own text can name a control token.
+
+    While the template runs, the characters that begin or end a control token's name are masked in the
+    messages. So every name in the result is the template's. Each is swapped for a secret alias that the
+    tokenizer knows, and the whole is encoded in one call, with the spacing that Transformers gives.
+    """
+
+    def __init__(self, model: Any, pieces: Sequence[bytes], packed: _Packed) -> None:
+        from enbanc.domain.template import Template  # most nodes never need Jinja
+
+        self._model, self._pieces = model, pieces
+        self._template = Template(packed.template, packed.names)
+        self._own_characters = set(packed.template).union(*packed.names.values())
+        added = model.get_added_tokens_decoder()
+        controls = {token: added[token] for token in added if not pieces[token]}
+        secret = secrets.token_hex(16)
+        self._aliases = {control.content: f"<{secret}:{token}>" for token, control in controls.items()}
+        model.add_tokens([_renamed(control, self._aliases[control.content]) for control in controls.values()])
+        self._controls = {model.token_to_id(f"<{secret}:{token}>"): token for token in controls}
+        longest_first = sorted(self._aliases, key=len, reverse=True)
+        self._names = re.compile("|".join(map(re.escape, longest_first)) or "(?!)")
+        self._edges = sorted({ord(name[at]) for name in self._aliases for at in (0, -1)})
+
+    def encode(self, messages: Sequence[Turn]) -> tuple[str, list[int]]:
+        """The rendered text without its control tokens, and all of its tokens."""
+        used = self._own_characters.union(*(message.content for message in messages))
+        masks = dict(zip(self._edges, (code for code in _PRIVATE_USE if chr(code) not in used), strict=False))
+        if len(masks) < len(self._edges):
+            raise ValueError("the messages hold too many private-use characters")
+        rendered = self._template.render(
+            [Turn(each.role, each.content.translate(masks)) for each in messages]
+        )
+        unmask = {mask: edge for edge, mask in masks.items()}
+        aliased = self._names.sub(lambda name: self._aliases[name[0]], rendered).translate(unmask)
+        ids = _ids(self._model, aliased)
+        tokens = [
+            self._controls.get(token, token)
+            for token in ids
+            if token in self._controls or self._pieces[token]
+        ]
+        return self._names.sub("", rendered).translate(unmask), tokens
+
+
+def _renamed(control: Any, name: str) -> Any:
+    flags = {flag: getattr(control, flag) for flag in ("single_word", "lstrip", "rstrip", "normalized")}
+    return type(control)(name, **flags)
+
+
+def _ids(model: Any, text: str) -> list[int]:
+    # Only the batch call lets other threads run meanwhile.
+    [encoding] = model.encode_batch_fast([text], add_special_tokens=False)
+    ids: list[int] = encoding.ids
+    return ids
+
+
+def _pieces(model: Any, byte_level: bool, controls: Sequence[int]) -> list[bytes]:
+    names = {token: name for name, token in model.get_vocab().items()}
+    spell = _byte_level_piece if byte_level else fallback_piece
+    pieces = {token: spell(name) for token, name in names.items()}
+    for token, added in model.get_added_tokens_decoder().items():
+        pieces[token] = b"" if added.special else added.content.replace("\u2581", " ").encode()
+    for token in controls:
+        if token not in names:
+            raise ValueError(f"it has no token {token}, which is to be BOS or EOS")
+        pieces[token] = b""
+    if max(names) >= 2 * len(names):
+        raise ValueError(f"its {len(names)} tokens have ids of up to {max(names)}")
+    return [pieces.get(token, b"") for token in range(max(names) + 1)]
+
+
+def _byte_level_piece(name: str) -> bytes:
+    return name.translate(_TO_LATIN_1).encode("latin-1", errors="ignore")
+
+
+def _parse(tokenizer_json: bytes) -> Any:
+    try:
+        import tokenizers
+    except ModuleNotFoundError:
+        raise ValueError("a Hugging Face tokenizer needs the package `tokenizers`: install it") from None
+    return tokenizers.Tokenizer.from_buffer(tokenizer_json)
