@@ -18,6 +18,8 @@ def _help(text: str, **limits: Any) -> Meta:
     return Meta(description=text, **limits)
 
 
+DEFAULT_MAX_ENTRIES = 128
+
 _ADDRESS = {"kind": "address"}
 _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
@@ -79,10 +81,10 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     coordinators: Annotated[
         list[str], _help("A list with every coordinator's host:port.", min_length=1, extra=_ADDRESS)
     ]
-    max_entries: Annotated[int, _help("The most entries to disclose for one position.", ge=1, lt=2**31)] = (
-        1 << 24
-    )
-    audits: Annotated[bool, _help("Whether audits may ask for full lists: true or false.")] = True
+    max_entries: Annotated[
+        int, _help("The most distinct tokens to disclose for one session and position.", ge=1, lt=2**31)
+    ] = DEFAULT_MAX_ENTRIES
+    audits: Annotated[bool, _help("Whether to answer audits: true or false.")] = True
     record: Annotated[str | None, _help("A file to note what was disclosed in.", extra=_PATH)] = None
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0

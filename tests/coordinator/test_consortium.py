@@ -36,8 +36,7 @@ async def test_audits_limits_a_new_model_and_revocation(tmp_path: Path) -> None:
         await consortium.restart_worker(MULLER, "--no-audits", "--max-entries", 8)
         assert f"{MULLER} does not answer audits" in await consortium.run("audit", honest.id, expect=4)
         [greedy] = await ada.write([request(3, reconstruction="renormalize", k=9)])
-        assert greedy.tokens == []
-        assert f"{MULLER} discloses too few" in json.dumps(await ada.session(greedy), ensure_ascii=False)
+        consortium.assert_right(greedy)
 
         old, new = (f"--models={consortium.standins.firms[index]}" for index in (1, 2))
         await consortium.restart_worker(MULLER, old, new, *SLOW)
@@ -68,7 +67,8 @@ async def test_audits_limits_a_new_model_and_revocation(tmp_path: Path) -> None:
         assert {frozenset(line) for line in lines} == {
             frozenset(["from", "until", "to", "model", "positions", "entries", "bytes"])
         }
-        assert sum(line["entries"] for line in lines) > 2 * 60 * 30_000
+        assert all(0 <= line["entries"] <= 128 * line["positions"] for line in lines)
+        assert sum(line["positions"] for line in lines) > 4 * 60
         assert not any("is governed" in consortium.log(name) for name in (*FIRMS, *COORDINATORS, "gateway"))
 
 

@@ -62,12 +62,18 @@ class Rig:
         for link in range(len(self.scorers)):
             self.connect(link)
 
-    def connect(self, link, model=None):
+    def restart(self, link, max_entries, audits=True):
+        """The server comes back as a new process, with those settings."""
+        self.engine.detach(link)
+        self.scorers[link] = Scorer(max_entries=max_entries, audits=audits)
+        self.connect(link, max_entries=max_entries, audits=audits)
+
+    def connect(self, link, model=None, *, max_entries=None, audits=True):
         firm, server = divmod(link, self.servers)
         self.down[link].clear(), self.up[link].clear()
         self.scorers[link].detach(0)
         self.scorers[link].attach(0, model or self.models[firm])
-        self.engine.attach(link, firm, server, max_entries=self.max_entries, audits=True)
+        self.engine.attach(link, firm, server, max_entries=max_entries or self.max_entries, audits=audits)
         self.engine.expect(link, self.answer_s)
 
     def step(self):

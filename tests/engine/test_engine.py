@@ -64,13 +64,6 @@ def test_a_second_server_that_disagrees_halts_the_session():
     assert (rig.halted, rig.decided) == ([("s", 0, "contradiction")], [])
 
 
-def test_a_cap_below_k_halts_the_session():
-    rig = Rig(max_entries=4)
-    rig.engine.open("s", PROMPT, 0, PLAIN, 0)
-    rig.run()
-    assert ([halt.reason for halt in rig.halted], rig.decided) == (["disclosure_cap"], [])
-
-
 @pytest.mark.parametrize(
     "damage",
     [

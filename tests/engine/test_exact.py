@@ -8,9 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from enbanc.domain.roster import Vocabulary
-from enbanc.domain.settings import Settings
+from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.models.base import Model
-from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT = [1, 7]
@@ -38,6 +37,15 @@ class Hostile(Model):
             "banned only": lambda: ids == 0,
         }[self.shape]()
         return (row / row.sum()).astype(np.float32)
+
+
+class Fixed(Hostile):
+    def __init__(self, row):
+        super().__init__(zlib.crc32(row.tobytes()), "fixed", len(row))
+        self.row = (row / row.sum()).astype(np.float32)
+
+    def probabilities(self, handle, prefix):
+        return self.row
 
 
 @settings(max_examples=150, deadline=None, derandomize=True)
@@ -99,22 +107,73 @@ def test_many_sessions_that_need_full_lists_all_end():
     assert list(rig.written.values()) == [[2, 2]] * 40
 
 
-def test_an_audit_takes_full_lists_and_no_drafts():
-    rig, request = Rig(drafter=MadeUp(9)), Settings(seed=3, max_tokens=10)
+def test_an_audit_takes_short_lists_and_no_drafts():
+    rig, request = Rig(drafter=MadeUp(9), max_entries=16), Settings(seed=3, max_tokens=10)
     rig.engine.open("s", PROMPT, 0, request, 0, audit=True)
     rig.run()
     assert rig.written["s"] == rig.expected(PROMPT, request)
-    assert rig.engine.counters["entries"] == pytest.approx(10 * 3 * 58, abs=3)
+    assert rig.engine.counters["nodes"] == 10
 
 
-def test_a_session_does_not_hang_when_the_more_generous_twin_dies():
-    rig, settings = Rig(weights=(1, 1), servers=2), Settings(seed=1, max_tokens=40, temperature=1.0)
-    rig.scorers[0], rig.max_entries = Scorer(max_entries=2, audits=True), 2
-    rig.connect(0)
-    rig.engine.open("s", [3, 4], 0, settings, 0)
-    rig.run(links=[0, 2, 3], steps=50)
+def close_call():
+    """Token 3 leads on the second firm's list. Token 4 wins by what the first firm ranks last of all."""
+    first, second = np.zeros((2, 300))
+    first[4], first[5:], second[3], second[4] = 0.9, 1, 0.501, 0.499
+    return [Fixed(first), Fixed(second)]
+
+
+def test_one_follow_up_names_a_rival_that_no_longer_list_would_reach():
+    rig = Rig((1, 1), models=close_call(), max_entries=8)
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=1), 0)
+    rig.run()
+    assert (rig.written["s"], rig.engine.counters["follow_ups"]) == ([4], 1)
+    assert rig.engine.counters["lists"] <= 2 * 2
+
+
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(
+    reconstruction=st.sampled_from([Reconstruction.RENORMALIZE, Reconstruction.UNIFORM]),
+    shapes=st.lists(
+        st.sampled_from(["tied", "steep", "disjoint", "one-hot", "banned only"]), min_size=1, max_size=3
+    ),
+    k=st.sampled_from([129, 200, 299, 300]),
+    temperature=st.sampled_from([0.5, 1, 2]),
+    top_p=st.sampled_from([1, 1, 0.9]),
+    seed=st.integers(0, 2**53 - 1),
+)
+def test_a_plain_k_above_the_cap_gives_the_same_text_and_dropped_mass(reconstruction, shapes, **request):
+    models = [Hostile(firm, shape) for firm, shape in enumerate(["tied", *shapes])]
+    request, dropped = Settings(max_tokens=8, reconstruction=reconstruction, **request), []
+    for cap in 128, 300:
+        rig = Rig(range(1, len(models) + 1), models=models, drafter=models[0], max_entries=cap)
+        rig.engine.open("s", PROMPT, 0, request, 0)
+        rig.run()
+        assert rig.written["s"] == rig.expected(PROMPT, request)
+        dropped.append([mass for run in rig.decided for mass in run.dropped])
+    assert dropped[0] == dropped[1]
+
+
+@pytest.mark.parametrize("steps", range(1, 12))
+def test_a_twin_with_a_low_cap_answers_for_the_firm_once_the_generous_one_is_lost(steps):
+    """Every token needs a follow-up, so the generous twin is lost at each stage of one."""
+    rig = Rig((1, 1), models=close_call(), servers=2)
+    rig.restart(0, 8)
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=50), 0)
+    rig.run(steps=steps, links=[1, 0, 2])
+    assert not rig.halted
     rig.engine.detach(1)
-    rig.run(links=[0, 2, 3], steps=2000)
-    assert rig.engine.sessions == 0
-    assert rig.written["s"] == rig.expected([3, 4], settings)[: len(rig.written["s"])]
-    assert len(rig.written["s"]) == 40 or [halt.reason for halt in rig.halted] == ["disclosure_cap"]
+    rig.run(links=[0, 2], steps=1000)
+    assert rig.written["s"] == [4] * 50
+
+
+def test_a_low_cap_fails_no_session_while_a_generous_twin_is_connected():
+    rig = Rig((1,), models=[Hostile(0, "flat")], servers=2)
+    rig.restart(0, 2)
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=50), 0)
+    rig.run(links=[0], steps=100)
+    assert (rig.halted, rig.decided) == ([], [])
+    rig.run(links=[1], steps=20)
+    assert set(rig.written["s"]) == {2}
+    rig.engine.detach(1)
+    rig.run(links=[0], steps=100)
+    assert rig.halted == [("s", 0, "disclosure_cap")]

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from enbanc.coordinator.engine.pace import Pace
-from enbanc.coordinator.engine.trees import PLAN
+from enbanc.coordinator.trees import PLAN
 from enbanc.wire.forest import SLOT
 
 RATE = 20

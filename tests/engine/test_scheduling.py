@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from enbanc.coordinator.engine.answers import Source
 from enbanc.coordinator.engine.budget import LOAD_POWER, Budget
 from enbanc.coordinator.engine.clock import Clock
 from enbanc.coordinator.engine.drafting import MAX_AHEAD
 from enbanc.coordinator.engine.odds import discount
-from enbanc.coordinator.engine.trees import PLAN
+from enbanc.coordinator.engine.sources import Source
+from enbanc.coordinator.trees import PLAN
 from enbanc.decoding.blend import new_blend
 from enbanc.domain.settings import Settings
 from enbanc.wire.forest import SLOT
@@ -189,7 +189,7 @@ def test_coordinators_that_ask_for_turns_form_two_groups():
 
 @pytest.mark.parametrize(("round_s", "load", "turns"), [(0.1, 0.5, False), (0.25, 0.8, True)])
 def test_heavy_rounds_ask_for_turns(round_s, load, turns):
-    clock, source = Clock([1]), Source(0, 0, np.array([1, 1]), mirror=0, quickest_s=0.05)
+    clock, source = Clock([1]), Source(0, 0, (1, 1), quickest_s=0.05)
     for serial in range(40):
         source.serial = serial
         clock.read([source], serial * round_s)

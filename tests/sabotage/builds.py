@@ -85,15 +85,15 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
 
     The true list would then contradict it and pause the session, so that second guard goes too.
     """
-    from enbanc.coordinator.engine import answers
+    from enbanc.coordinator.verify import answers
     from enbanc.wire.scores import DIGEST_MASK
 
     take, decode, tables = answers.Answers.take, answers.decode, []
 
     def taking(self: answers.Answers, *arguments: Any) -> Any:
         tables[:] = [self._editor]
-        contradicted, withheld = take(self, *arguments)
-        return contradicted[:0], withheld
+        head, contradicted = take(self, *arguments)
+        return head, contradicted[:0]
 
     def renewing(payload: bytes) -> Any:
         (head, scores), (editor,) = decode(payload), tables

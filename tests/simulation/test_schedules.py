@@ -8,7 +8,7 @@ from collections.abc import Collection
 import pytest
 
 from enbanc.coordinator.engine import duties
-from enbanc.coordinator.engine.answers import Source
+from enbanc.coordinator.engine.sources import Source
 from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
 

@@ -12,7 +12,7 @@ from enbanc.wire.errors import ProtocolError
 
 HEAD = scores.Head(5, 6, b"a model!", 7)
 NUMBERS = st.integers(0, 3) | st.integers(0, 2**31 - 1)
-LISTS = st.dictionaries(st.integers(0, 200_000), st.integers(1, MAX_CODE - 6000), max_size=40)
+LISTS = st.dictionaries(st.integers(0, 200_000), st.integers(0, MAX_CODE - 6000), max_size=40)
 
 
 def answer(lists):
@@ -21,7 +21,8 @@ def answer(lists):
     entries = [[token << 16 | code for token, code in sorted(codes.items())] for codes in lists.values()]
     flat = np.array([entry for listed in entries for entry in listed], np.int64)
     body = Lists(np.cumsum([0, *map(len, entries)]), flat, nodes % 9 * 1024.0)
-    columns = scores.Columns(nodes, nodes * 77, nodes % 4 + 1, body)
+    remarks = np.array([(node % 3, node % 2 << 39) for node in lists], scores.REMARK)
+    columns = scores.Columns(nodes, nodes * 77, nodes % 4 + 1, body, remarks)
     return scores.encode(HEAD, columns), by_node(columns)
 
 
@@ -32,6 +33,7 @@ def by_node(columns):
             columns.digests[at],
             columns.levels[at],
             cutoffs[at],
+            columns.remarks[at].item(),
             entries[ends[at] : ends[at + 1]].tolist(),
         )
         for at, node in enumerate(columns.nodes.tolist())

@@ -26,6 +26,7 @@ _POLL_S = 0.1
 _REFUSALS = {
     "audit_refused": "{firm} does not answer audits",
     "disclosure_cap": "{firm} discloses too few scores for an audit of this session",
+    "model_failed": "the model of {firm} cannot score this session's text",
     "contradiction": "{firm} gave two different answers for one position",
 }
 

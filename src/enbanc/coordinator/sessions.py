@@ -26,7 +26,7 @@ LINGER_TICKS = 4
 _COUNTERS = ("opened", "finished", "committed", "dropped_ppm", "commits", "refused", "halted")
 _FAILURES = {
     "disclosure_cap": "{firm} discloses too few scores for this session's settings",
-    "audit_refused": "{firm} does not answer audits",
+    "model_failed": "the model of {firm} cannot score this text",
 }
 
 

@@ -52,6 +52,29 @@ def new_blend(roster: Roster) -> tuple[Blend, Sweep]:
 
 
 @lean_kernel
+def missing_mass(listed: I64) -> int:
+    kept = 0
+    for entry in listed:
+        kept += entry_mass(entry)
+    return max(WHOLE - kept, 0)
+
+
+@lean_kernel
+def rebuilding(mode: int, missing: int, unlisted: int) -> tuple[float, int]:
+    """A plain reconstruction: the factor for the masses in the top K, and the mass of each other token."""
+    if mode == RENORMALIZE:
+        return WHOLE / (WHOLE - missing), 0
+    return 1.0, missing // max(unlisted, 1)
+
+
+@lean_kernel
+def rebuilt_mass(entry: int, scale: float, fill: int) -> int:
+    """An entry with code 0 stands for a token outside the top K."""
+    mass = entry_mass(entry)
+    return int(mass * scale) if mass else fill
+
+
+@lean_kernel
 def tally(
     blend: Blend, entries: I64, spans: Records, mode: int, key: int, heat: int
 ) -> tuple[int, int, float]:
@@ -71,15 +94,9 @@ def tally(
         start, end = span["start"], span["start"] + span["count"]
         scale, fill = 1.0, 0
         if span["cutoff"] > 0 and mode != EXACT:
-            kept = 0
-            for at in range(start, end):
-                kept += entry_mass(entries[at])
-            missing = max(WHOLE - kept, 0)
+            missing = missing_mass(entries[start:end])
             dropped += units[firm] * missing
-            if mode == RENORMALIZE:
-                scale = (kept + missing) / kept
-            else:
-                fill = missing // (len(seat) - len(banned) - span["count"])
+            scale, fill = rebuilding(mode, missing, len(seat) - len(banned) - span["count"])
         shared += units[firm] * fill
         unit = units[firm]
         for entry in entries[start:end]:  # Read as unsigned, a seat of -1 is beyond every place.
@@ -87,8 +104,7 @@ def tally(
             tokens[free], sums[free], loudest[free] = token, 0, 0
             seat[token] = place = min(np.uint32(seat[token]), free)
             count += place == free
-            mass = entry_mass(entry)
-            part = unit * (mass if mode == EXACT else int(mass * scale) - fill)
+            part = unit * (entry_mass(entry) if mode == EXACT else rebuilt_mass(entry, scale, fill) - fill)
             sums[place], loudest[place] = sums[place] + part, max(loudest[place], part)
     for at in range(count):
         seat[tokens[at]] = -1

@@ -3,14 +3,17 @@
 A firm's cut-off bounds the score of every token that it left out. So a token's true score is at
 least what the lists give it, and at most that plus the weighted cut-offs of the firms that did not
 list it. The leader is proven once no other token's upper bound reaches its lower bound.
+
+The same argument proves a plain session's token if each firm first rebuilds its own row from its top K.
+`terms` below is a record of a session's terms, and the spans then also hold each firm's `missing` mass.
 """
 
 import numpy as np
 
-from enbanc.decoding.arrays import I64, Records
-from enbanc.decoding.blend import EXACT, Blend, first_allowed, leader, tally
-from enbanc.decoding.codes import entry_mass, entry_token
-from enbanc.decoding.noise import boost
+from enbanc.decoding.arrays import I32, I64, Lists, Records
+from enbanc.decoding.blend import EXACT, Blend, first_allowed, leader, rebuilding, rebuilt_mass, tally
+from enbanc.decoding.codes import MAX_CODE, WHOLE, entry_mass, entry_token
+from enbanc.decoding.noise import boost, mix
 from enbanc.jit import kernel, lean_kernel
 
 UNPROVEN = -1
@@ -20,22 +23,45 @@ _MARGIN = 2.0**-32
 
 
 @lean_kernel
+def _entry_for(entries: I64, span: np.void, token: int) -> int:
+    """A firm's entry for `token`, or -1 if it did not list it."""
+    listed = entries[span["start"] : span["start"] + span["count"]]
+    at = np.searchsorted(listed, token << 16)
+    return int(listed[at]) if at < len(listed) and entry_token(listed[at]) == token else -1
+
+
+@lean_kernel
 def _unheard(units: I64, entries: I64, spans: Records, token: int) -> float:
     """The most that the firms which did not list `token` could add to its score."""
     bound = 0.0
     for firm in range(len(spans)):
-        span = spans[firm]
-        listed = entries[span["start"] : span["start"] + span["count"]]
-        at = np.searchsorted(listed, token << 16)
-        if at == len(listed) or entry_token(listed[at]) != token:
-            bound += units[firm] * np.float64(span["cutoff"])
+        if _entry_for(entries, spans[firm], token) < 0:
+            bound += units[firm] * np.float64(spans[firm]["cutoff"])
     return bound
 
 
 @lean_kernel
-def prove(blend: Blend, entries: I64, spans: Records, position_key: int, heat: int) -> int:
-    """The token that the full blend defines, or UNPROVEN. Every firm must have given a list."""
-    count, _, _ = tally(blend, entries, spans, EXACT, position_key, heat)
+def _lower_bounds(blend: Blend, entries: I64, spans: Records, terms: np.void, position: int) -> int:
+    """Put every listed token, and the score that the lists give it, into `blend`. Returns their number."""
+    key, heat = mix(terms["key"], position), terms["heat"]
+    count, _, _ = tally(blend, entries, spans, EXACT, key, heat)
+    if terms["rebuild"] != EXACT:
+        unlisted = len(blend.seat) - len(blend.banned) - terms["top_k"]
+        for at in range(count):
+            total = 0
+            for firm in range(len(spans)):
+                entry = _entry_for(entries, spans[firm], blend.tokens[at])
+                if entry >= 0:
+                    scale, fill = rebuilding(terms["rebuild"], spans[firm]["missing"], unlisted)
+                    total += blend.units[firm] * rebuilt_mass(entry, scale, fill)
+            blend.scores[at] = total * boost(key, blend.tokens[at], heat)
+    return count
+
+
+@lean_kernel
+def prove(blend: Blend, entries: I64, spans: Records, terms: np.void, position: int) -> int:
+    """The token that the whole rows define, or UNPROVEN. Every firm must have given a list."""
+    count = _lower_bounds(blend, entries, spans, terms, position)
     units, tokens, scores, unlisted = blend.units, blend.tokens, blend.scores, 0.0
     for firm in range(len(spans)):
         unlisted += units[firm] * np.float64(spans[firm]["cutoff"])
@@ -52,6 +78,40 @@ def prove(blend: Blend, entries: I64, spans: Records, position_key: int, heat: i
             if unheard and scores[at] + unheard >= to_beat:
                 return UNPROVEN
     return int(tokens[best])
+
+
+@lean_kernel
+def contenders(blend: Blend, entries: I64, spans: Records, terms: np.void, position: int, found: I64) -> None:
+    """Start `found` with the listed tokens that could win and that a firm left out, best bound first."""
+    count = _lower_bounds(blend, entries, spans, terms, position)
+    tokens, bounds, to_beat = blend.tokens, blend.scores, 0.0
+    for at in range(count):
+        unheard = _unheard(blend.units, entries, spans, tokens[at])
+        to_beat = max(to_beat, bounds[at])
+        bounds[at] = bounds[at] + unheard if unheard else -1
+    for rank in range(min(len(found), count)):
+        best = leader(tokens, bounds, count)
+        if bounds[best] < to_beat * (1 - 2 * _MARGIN):
+            break
+        found[rank], bounds[best] = tokens[best], -1
+
+
+@lean_kernel
+def well_formed(lists: Lists, size: int, banned: I32) -> bool:
+    """Whether each list names only allowed tokens, with no more than all the probability."""
+    for index in range(len(lists.cutoffs)):
+        total = 0
+        for at in range(lists.ends[index], lists.ends[index + 1]):
+            token, code = entry_token(lists.entries[at]), lists.entries[at] & 0xFFFF
+            if token >= size or code > MAX_CODE:
+                return False
+            for control in banned:
+                if token == control:
+                    return False
+            total += entry_mass(lists.entries[at])
+        if total > WHOLE + WHOLE // 64 or not 0 <= lists.cutoffs[index] < np.inf:
+            return False
+    return True
 
 
 @kernel

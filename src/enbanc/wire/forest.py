@@ -13,7 +13,7 @@ from enbanc.decoding.noise import mix
 from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.arena import Arena, grown
 from enbanc.wire.errors import ProtocolError
-from enbanc.wire.work import ADD, ADVANCE, CLOSE, DEEPEN, DROP, FOLLOW_UPS, LEVELS, Open, Terms
+from enbanc.wire.work import ADD, ADVANCE, CLOSE, DROP, FOLLOW_UPS, FollowUp, Open, Terms
 
 NONE = -1
 
@@ -63,8 +63,8 @@ def child_of(nodes: Records, parent: int, token: int) -> int:
 
 @kernel
 def asked(slot: np.void, level: int) -> int:
-    """The most entries that a list may have."""
-    return int(slot["k"]) if level == 1 else FOLLOW_UPS[level - 2]
+    """The most entries that a list may have, besides named tokens."""
+    return int(slot["k"]) if level == 1 else FOLLOW_UPS[level - 2][0]
 
 
 @lean_kernel
@@ -120,8 +120,6 @@ def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
     elif kind == CLOSE and target["parent"] == NONE:
         _fell(nodes, node)
         slot["size"] = 0
-    elif kind == DEEPEN and target["level"] < first <= LEVELS:
-        target["level"] = first
     else:
         return False
     return True
@@ -172,6 +170,8 @@ class Forest:
         self.nodes: Records = np.zeros(0, NODE)
         self.slots: Records = np.zeros(0, SLOT)
         self._trunks = Arena(np.int32)
+        self._named: dict[int, list[int]] = {}
+        """By node. An entry is left over from an earlier node unless this one's level is above 1."""
 
     @property
     def tokens(self) -> I32:
@@ -194,14 +194,27 @@ class Forest:
         if not _apply_all(self.nodes, self.slots, self.tokens, edits):
             raise ProtocolError("an edit does not fit the trees")
 
+    def follow_up(self, question: FollowUp) -> None:
+        node, nodes = question.node, self.nodes
+        if node >= len(nodes) or not nodes[node]["size"] or nodes[node]["level"] >= question.level:
+            raise ProtocolError("a follow-up does not fit the trees")
+        nodes[node]["level"], self._named[node] = question.level, question.named
+
+    def named(self, node: int) -> list[int]:
+        """The tokens that a node's latest question names."""
+        return self._named[node] if self.nodes[node]["level"] > 1 else []
+
+    def terms(self, slot: int) -> Terms:
+        return Terms(*self.slots[slot].item()[: len(Terms.__struct_fields__)])
+
     def trunk(self, slot: int) -> I32:
         return self.tokens[self.slots[slot]["start"] :][: self.slots[slot]["size"]]
 
     def opening(self, slot: int) -> Open:
         """The message that opens `slot` as it stands now."""
-        row = self.slots[slot].item()
-        terms = Terms(*row[: len(Terms.__struct_fields__)])
-        return Open.of(slot, int(self.slots[slot]["root"]), terms, self.trunk(slot).astype(np.int64))
+        return Open.of(
+            slot, int(self.slots[slot]["root"]), self.terms(slot), self.trunk(slot).astype(np.int64)
+        )
 
     def batch(self, chosen: I64) -> Batch:
         """The prefixes of some nodes. Later edits do not disturb them."""

@@ -12,8 +12,14 @@ from enbanc.jit import kernel
 from enbanc.wire import rice
 from enbanc.wire.errors import ProtocolError
 
-_HEAD = struct.Struct("<qq8sI?III")
+_HEAD = struct.Struct("<qq8sI?IIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
+
+SCORED, CAPPED, MODEL_FAILED = range(3)
+"""A position's outcome. Unless it was scored, its list is empty."""
+REMARK = np.dtype([("outcome", "u1"), ("missing", "<i8")])
+"""`missing` is the mass outside the top K of a row that the firm rebuilt. Blank remarks are not sent."""
+_REMARK_AT = np.dtype([("row", "<u4"), ("remark", REMARK)])
 
 _CUTOFF_SHIFT, _CUTOFF_BIAS = 43, 1023 - 16 << 9
 """A cut-off travels as a 16-bit float with nine bits of mantissa. Scores lie from 2 ** -10 to 2 ** 105."""
@@ -41,6 +47,7 @@ class Columns(NamedTuple):
     digests: I64
     levels: I64
     lists: Lists
+    remarks: Records
 
 
 def _sizes(count: int, total: int, distinct: int) -> I64:
@@ -113,25 +120,42 @@ def _join(rows: Records, numbers: I64, total: int, cutoffs: F64, ends: I64, dige
     return True
 
 
+@kernel
+def _remarked(remarks: Records, order: I64) -> I64:
+    rows, count = np.empty(len(order), np.int64), 0
+    for row, index in enumerate(order):
+        rows[count] = row
+        count += remarks[index]["outcome"] != SCORED or remarks[index]["missing"] != 0
+    return rows[:count]
+
+
 def encode(head: Head, columns: Columns) -> bytes:
     count, total = len(columns.nodes), int(columns.lists.ends[-1])
     rows, numbers = np.empty(count, _LIST), np.empty(3 * (count + total), np.int64)
-    distinct = _split(columns, np.argsort(columns.nodes), rows, numbers)
+    order = np.argsort(columns.nodes)
+    distinct, remarked = _split(columns, order, rows, numbers), _remarked(columns.remarks, order)
+    remarks = np.array([(row, columns.remarks[order[row]]) for row in remarked], _REMARK_AT)
     packed = rice.pack(numbers, _sizes(count, total, distinct))
-    return b"".join((_HEAD.pack(*head, count, total, distinct), rows.tobytes(), packed))
+    sizes = count, total, distinct, len(remarks)
+    return b"".join((_HEAD.pack(*head, *sizes), rows.tobytes(), remarks.tobytes(), packed))
 
 
 def decode(payload: bytes) -> tuple[Head, Columns]:
     """The lists come in order of node."""
     try:
-        *head, count, total, distinct = _HEAD.unpack_from(payload)
+        *head, count, total, distinct, remarked = _HEAD.unpack_from(payload)
         rows = np.frombuffer(payload, _LIST, count, _HEAD.size)
-    except (struct.error, ValueError) as error:
+        sent = np.frombuffer(payload, _REMARK_AT, remarked, _HEAD.size + rows.nbytes)
+        remarks = np.zeros(count, REMARK)
+        if remarked:
+            remarks[sent["row"]] = sent["remark"]
+    except (struct.error, ValueError, IndexError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
     if distinct <= total <= len(payload):  # no part of a distribution packs into less than a byte an entry
-        numbers = rice.unpack(memoryview(payload)[_HEAD.size + rows.nbytes :], _sizes(count, total, distinct))
+        packed = memoryview(payload)[_HEAD.size + rows.nbytes + sent.nbytes :]
+        numbers = rice.unpack(packed, _sizes(count, total, distinct))
         cutoffs, ends, digests = np.empty(count), np.empty(count + 1, np.int64), np.empty(count, np.int64)
         if _join(rows, numbers, total, cutoffs, ends, digests):
             lists = Lists(ends, numbers[3 * count : 3 * count + total], cutoffs)
-            return Head(*head), Columns(numbers[:count], digests, numbers[count : 2 * count], lists)
+            return Head(*head), Columns(numbers[:count], digests, numbers[count : 2 * count], lists, remarks)
     raise ProtocolError("the lists' lengths do not add up")

@@ -6,22 +6,26 @@ import msgspec
 from msgspec import Meta
 
 from enbanc.decoding.arrays import I64
+from enbanc.decoding.blend import EXACT, UNIFORM
 from enbanc.decoding.codes import UNIT
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 
-ADD, DROP, ADVANCE, CLOSE, DEEPEN = range(5)
+ADD, DROP, ADVANCE, CLOSE = range(4)
 """An edit is four numbers: its kind, the node that it acts on, and two more.
 
 ADD      parent, child, token    a new draft
 DROP     node                    it and its descendants are no longer wanted
 ADVANCE  child of the root       its token is decided: it joins the trunk, and its rivals go
 CLOSE    root                    the session is over
-DEEPEN   node, level             a follow-up: the firms are to send a longer list
 """
 
-FOLLOW_UPS = (128, 2048, (1 << 31) - 1)
-"""The entries asked for at levels 2, 3 and 4. Level 1 is what the session's terms say."""
+MAX_NAMED = 64
+FOLLOW_UPS = ((128, 4), (128, 16), (2048, 32), ((1 << 31) - 1, MAX_NAMED))
+"""For each level from 2 on, the length of list that is asked for and the most tokens that are named.
+
+Level 1 is what the session's terms say. A firm cuts both down to its cap.
+"""
 LEVELS = 1 + len(FOLLOW_UPS)
 
 MAX_NODES = 1 << 21
@@ -42,8 +46,11 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     key: Int64
     heat: Annotated[int, Meta(ge=0, le=2 * UNIT)]
     reach: Count
-    """Above 0 under `exact`, where a first list holds only the entries within this factor of the best."""
+    """Above 0 if tokens are proven. A first list then holds only entries within this factor of the best."""
     audit: Annotated[int, Meta(ge=0, le=1)]
+    rebuild: Annotated[int, Meta(ge=EXACT, le=UNIFORM)] = EXACT
+    """A plain reconstruction that the firm is to apply to its own `top_k` before it ranks the row."""
+    top_k: Count = 0
 
     def values(self) -> tuple[int, ...]:
         return msgspec.structs.astuple(self)
@@ -60,6 +67,15 @@ class Open(msgspec.Struct, frozen=True, array_like=True):
         return cls(slot, root, terms, varint.pack(prefix))
 
 
+class FollowUp(msgspec.Struct, frozen=True, array_like=True):
+    """A node's next question: the list of that level, and the named tokens whether it holds them or not."""
+
+    node: Count
+    level: Annotated[int, Meta(ge=2, le=LEVELS)]
+    named: Annotated[list[Count], Meta(max_length=MAX_NAMED)]
+    """In order of importance, since a firm's cap may not cover them all."""
+
+
 class Duty(msgspec.Struct, frozen=True, array_like=True):
     """The sessions that a server scores: those whose slot leaves `share` when divided by `shares`.
 
@@ -73,7 +89,10 @@ class Duty(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True):
-    """One step's changes, or with `mirror` a snapshot that starts a mirror afresh. Opens come first."""
+    """One step's changes, or with `mirror` a snapshot that starts a mirror afresh.
+
+    Opens are applied first, then edits, then follow-ups.
+    """
 
     serial: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
     mirror: Int64 | None
@@ -86,6 +105,7 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     turns: bool = False
     """Whether the sender asks to take turns with other coordinators, in place of sharing passes with all."""
     duty: Duty = Duty()
+    follow_ups: list[FollowUp] = []
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

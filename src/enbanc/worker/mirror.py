@@ -58,6 +58,9 @@ class Mirror:
         edits = numbers.reshape(-1, 4)
         self._check(edits[edits[:, 0] == ADD, 3])
         self.forest.edit(edits)
+        for question in work.follow_ups:
+            self._check(np.array(question.named, np.int64))
+            self.forest.follow_up(question)
         self._head = self._head._replace(serial=work.serial)
         self.duty, self.owes = work.duty, self.owes or work.duty.shares > 1
         self.mine = np.arange(len(self.forest.slots)) % work.duty.shares == work.duty.share

@@ -3,9 +3,11 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from enbanc.decoding.arrays import I32, I64, Batch
+from enbanc.decoding.arrays import I32, I64
 from enbanc.models.base import Model
 from enbanc.wire.scores import Columns, Head, encode
+from enbanc.worker import containment
+from enbanc.worker.disclosure import Disclosure, Questions
 
 
 class Answer(NamedTuple):
@@ -24,11 +26,12 @@ class Share(NamedTuple):
     nodes: I64
     digests: I64
     levels: I64
-    batch: Batch
+    questions: Questions
 
 
 @dataclass(slots=True)
 class Pass:
+    disclosure: Disclosure
     forgets: list[tuple[Model, int]] = field(default_factory=list)
     reads: list[tuple[Model, int, I32]] = field(default_factory=list)
     shares: list[Share] = field(default_factory=list)
@@ -44,12 +47,12 @@ class Pass:
 
     def run(self) -> list[Answer]:
         for model, handle in self.forgets:
-            model.forget(handle)
+            containment.forget(model, handle)
         for model, handle, prefix in self.reads:
-            model.read(handle, prefix)
+            containment.read(model, handle, prefix)
         answers = []
-        for feed, model, head, nodes, digests, levels, batch in self.shares:
-            lists = model.score(batch)
-            payload = encode(head, Columns(nodes, digests, levels, lists))
+        for feed, model, head, nodes, digests, levels, questions in self.shares:
+            lists, remarks = self.disclosure.answer(model, questions)
+            payload = encode(head, Columns(nodes, digests, levels, lists, remarks))
             answers.append(Answer(feed, payload, len(nodes), int(lists.ends[-1])))
         return answers

@@ -3,6 +3,7 @@
 import numpy as np
 
 from enbanc.decoding.arrays import I64, Flags
+from enbanc.decoding.blend import UNIFORM
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
@@ -10,6 +11,7 @@ from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
 from enbanc.wire.work import Terms, Work
 from enbanc.worker.caches import Caches
+from enbanc.worker.disclosure import Disclosure
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
@@ -19,7 +21,7 @@ from enbanc.worker.reading import Reader
 
 class Scorer:
     def __init__(self, *, max_entries: int, audits: bool) -> None:
-        self._caps = np.array([max_entries, max_entries if audits else 0])
+        self._disclosure = Disclosure(max_entries=max_entries, audits=audits)
         self._models: dict[int, Model] = {}
         self._mirrors: dict[int, Mirror] = {}
         self._caches = Caches()
@@ -93,7 +95,7 @@ class Scorer:
 
     def _plan(self, among: dict[int, Flags | bool]) -> Pass | None:
         """A pass over those slots of those feeds."""
-        work = Pass()
+        work = Pass(self._disclosure)
         mirrors = {feed: self._mirrors[feed] for feed in among}
         reading = self._reader.read(work, mirrors, among, self._meter.token_s)
         for feed, mirror in mirrors.items():
@@ -111,11 +113,10 @@ class Scorer:
 
     def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
         forest = mirror.forest
-        batch = forest.batch(chosen)
+        questions = self._disclosure.questions(forest, chosen, mirror.model.vocabulary.size)
         nodes = forest.nodes[chosen]
-        batch.asks["k"] = np.minimum(batch.asks["k"], self._caps[forest.slots["audit"][nodes["slot"]]])
         digests, levels = (np.ascontiguousarray(nodes[name], np.int64) for name in ("digest", "level"))
-        return Share(feed, mirror.model, mirror.next_head(), chosen, digests, levels, batch)
+        return Share(feed, mirror.model, mirror.next_head(), chosen, digests, levels, questions)
 
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)
@@ -128,7 +129,7 @@ def warm() -> None:
     keep_freed_memory()
     forest = Forest()
     forest.widen(1, 1)
-    forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 0, 0), np.zeros(1, np.int64))
+    forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 1, 0, rebuild=UNIFORM, top_k=1), np.zeros(1, np.int64))
     scorer = Scorer(max_entries=1, audits=False)
     scorer.attach(0, FlatModel())
     scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())

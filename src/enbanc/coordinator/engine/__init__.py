@@ -4,7 +4,7 @@ It has no clock, socket or await: payloads and the time go in, payloads and deci
 """
 
 from enbanc.coordinator.engine.core import Engine
-from enbanc.coordinator.engine.events import Decided, Halted, Step
 from enbanc.coordinator.engine.warm import warm
+from enbanc.coordinator.verify.events import Decided, Halted, Step
 
 __all__ = ["Decided", "Engine", "Halted", "Step", "warm"]

@@ -10,8 +10,8 @@ from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from enbanc.coordinator.engine.answers import Source
 from enbanc.coordinator.engine.odds import breadth
+from enbanc.coordinator.engine.sources import Source
 
 QUORUM = 0.55
 """The share of the weight that a batch waits for among 24 equal firms. Among more, less tells as much."""

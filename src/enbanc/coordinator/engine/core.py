@@ -1,28 +1,26 @@
 """The engine's step: decide what can be decided, admit, draft, send."""
 
-import hashlib
 import secrets
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from enbanc.coordinator.engine import duties
-from enbanc.coordinator.engine.answers import Answers, Source
 from enbanc.coordinator.engine.budget import Budget
 from enbanc.coordinator.engine.clock import Clock
 from enbanc.coordinator.engine.drafting import tend
-from enbanc.coordinator.engine.events import Decided, Halted, Reason, Step
-from enbanc.coordinator.engine.trees import PLAN, Editor
-from enbanc.coordinator.engine.verdicts import Verdicts
-from enbanc.decoding.arrays import F64, I64, Records
-from enbanc.decoding.blend import EXACT, RENORMALIZE
+from enbanc.coordinator.engine.sources import Source
+from enbanc.coordinator.trees import Editor
+from enbanc.coordinator.verify.answers import Answers
+from enbanc.coordinator.verify.events import Decided, Halted, Reason, Step
+from enbanc.coordinator.verify.terms import Arrival, arrive, with_proofs
+from enbanc.coordinator.verify.verdicts import Verdicts
+from enbanc.decoding.arrays import F64
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.models.base import Model
-from enbanc.wire.work import Terms
 
 COUNTERS = (
     "tokens",
@@ -38,8 +36,6 @@ COUNTERS = (
     "drafter_positions",
 )
 
-FIRST_LIST, REACH = 32, 15
-"""Under `exact`, a first list is at most this long, and holds scores within this factor of its best."""
 REST_S = 0.005
 """Between steps that only take in news, so that each handles a batch."""
 TENDING = 0.4
@@ -48,12 +44,6 @@ WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
 """Sessions with a larger `k` take turns, within a quarter of the window."""
-
-
-class Arrival(NamedTuple):
-    terms: Terms
-    prefix: I64
-    plan: Records
 
 
 class Engine:
@@ -103,22 +93,12 @@ class Engine:
         if done >= settings.max_tokens:
             return
         rule = Rule.of(settings, self._roster.vocabulary.size)
-        handle = int.from_bytes(hashlib.sha256(session.encode()).digest()[:8], "little", signed=True)
-        room = len(prefix) - done + settings.max_tokens
-        if rule.mode == EXACT and audit:
-            rule = rule._replace(mode=RENORMALIZE, k=self._roster.vocabulary.size)
-        if rule.mode == EXACT:
-            terms = Terms(
-                handle, room, min(rule.k, FIRST_LIST), rule.top_p, rule.key, rule.heat, REACH, audit=0
-            )
-        else:
-            terms = Terms(handle, room, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit))
-        plan = np.zeros((), PLAN)
-        plan["mode"], plan["key"], plan["heat"] = rule.mode, rule.key, rule.heat
-        plan["prompt"], plan["started"], plan["user"] = len(prefix) - done, started, user
+        arrival = arrive(session, np.array(prefix, np.int64), done, settings.max_tokens, rule, audit=audit)
+        plan, room = arrival.plan, arrival.terms.room
+        plan["started"], plan["user"] = started, user
         if self._drafter and not audit:
             plan["longest_run"], plan["draft_limit"] = self._draft_tokens, min(room, self._drafter.context)
-        self._arrivals[session] = Arrival(terms, np.array(prefix, np.int64), plan)
+        self._arrivals[session] = arrival
         self._news = True
 
     def close(self, session: str) -> None:
@@ -132,18 +112,17 @@ class Engine:
             self._news = True
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
-        caps = np.array([max_entries, max_entries if audits else 0])
-        self._sources[link] = Source(firm, server, caps, mirror=secrets.randbits(63))
+        self._sources[link] = Source(firm, server, (max_entries, max_entries if audits else 0))
         self._news = True
 
     def detach(self, link: int) -> None:
-        """A twin's lists were set aside while this server would disclose more, so the twin starts afresh."""
+        """A twin that discloses less could not answer for the firm until now, so it is asked again."""
         if (gone := self._sources.pop(link, None)) is None:
             return
         self._news = True
         for twin, source in self._sources.items():
-            if source.firm == gone.firm and (source.caps < gone.caps).any():
-                self._sources[twin] = Source(source.firm, source.server, source.caps, secrets.randbits(63))
+            if any(source.outranked([gone])):
+                self._sources[twin] = source.afresh()
 
     def expect(self, link: int, quickest_s: float | None) -> None:
         """Note the least time in which a server can answer."""
@@ -152,15 +131,15 @@ class Engine:
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
         source = self._sources[link]
-        contradicted, withheld = self._answers.take(source, payload, self._sources.values())
+        if not (taken := self._answers.take(source, payload, self._sources.values())):
+            return
+        head, contradicted = taken
+        source.hear(head)
         if source.heard_at is not None:
             source.heard_at = now
         self._debts, self._news = None, True
         for slot in contradicted:
             self._halt(slot, source.firm, "contradiction")
-        for slot in withheld:
-            refused = self._editor.forest.slots[slot]["audit"] and not source.caps[1]
-            self._halt(slot, source.firm, "audit_refused" if refused else "disclosure_cap")
 
     def step(self, now: float) -> Step:
         """Act on all that has happened: decide, admit, draft and, if the clock says so, send.
@@ -181,7 +160,7 @@ class Engine:
         if drafting or sending or now >= self._tended_at + TENDING * self._clock.period:
             self._tend(now, hurried)
         halted, self._halted, self._debts = self._halted, [], None
-        self._news = hurried or (bool(decided or halted) and self._verdicts.following_up())
+        self._news = hurried
         self._held, self._rested_at = not sending, now + REST_S
         return Step(self._send(now) if sending else [], decided, halted, self._wake_at())
 
@@ -204,8 +183,13 @@ class Engine:
         for run in decided:
             if not slots[self._slots[run.session]]["size"]:
                 self.close(run.session)
-        for slot, firm in self._verdicts.withheld():
-            self._halt(slot, firm, "disclosure_cap")
+        for slot, firm, reason in self._verdicts.dead_ends():
+            if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
+                session, arrival = self._names[slot], with_proofs(self._editor, slot)
+                self.close(session)
+                self._arrivals[session] = arrival
+            else:
+                self._halt(slot, firm, reason)
         return decided
 
     def _tend(self, now: float, hurried: bool) -> None:
@@ -234,6 +218,7 @@ class Engine:
         order = sorted(
             (not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items()
         )
+        self._verdicts.follow_up()
         added = editor.added()
         clock.start(sources, editor.serial if added else None, now)
         self.counters["batches"] += added > 0

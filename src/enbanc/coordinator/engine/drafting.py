@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from enbanc.coordinator.engine.odds import GUESSES, breadth, discount, set_odds
-from enbanc.coordinator.engine.trees import Editor, Trees, edit, spare_nodes, sprout
-from enbanc.coordinator.engine.verdicts import Verdicts, verdict_at
+from enbanc.coordinator.engine.odds import breadth, discount, set_odds
+from enbanc.coordinator.trees import GUESSES, Editor, Trees, edit, spare_nodes, sprout
+from enbanc.coordinator.verify.verdicts import Verdicts, verdict_at
 from enbanc.decoding.arrays import I64, Batch, Lists, Records
 from enbanc.decoding.blend import Blend, Sweep, tally
 from enbanc.decoding.codes import entry_mass, entry_token

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from enbanc.coordinator.engine.answers import Source
+from enbanc.coordinator.engine.sources import Source
 from enbanc.wire.work import Duty
 
 FEWEST_SESSIONS = 16
@@ -26,7 +26,7 @@ def deal(sources: Collection[Source], sessions: int, now: float) -> bool:
         firms[source.firm].append(source)
     for servers in firms.values():
         # Where servers disclose different amounts, only the most generous can settle a close token.
-        alike = all((server.caps == servers[0].caps).all() for server in servers[1:])
+        alike = all(server.caps == servers[0].caps for server in servers[1:])
         sharing = [s for s in servers if alike and sessions >= FEWEST_SESSIONS and s.warm and now < s.late_at]
         for server in servers:
             share, shares = (sharing.index(server), len(sharing)) if server in sharing else (0, 1)

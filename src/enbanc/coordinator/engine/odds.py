@@ -5,12 +5,10 @@ These are guesses about where to spend the firms' time. They never decide a toke
 
 import numpy as np
 
+from enbanc.coordinator.trees import GUESSES
 from enbanc.decoding.arrays import F64, I32, I64
 from enbanc.decoding.blend import Blend
 from enbanc.jit import kernel, lean_kernel
-
-GUESSES = 6
-"""How many candidates a node remembers."""
 
 _FITTED_FIRMS = 24
 

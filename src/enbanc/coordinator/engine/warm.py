@@ -21,7 +21,8 @@ def warm() -> None:
     ((_, payload),) = engine.step(0).sends
     head = scores.Head(Work.decode(payload).mirror or 0, 0, scores.model_tag(model.fingerprint), 1)
     none = np.zeros(0, np.int64)
-    nothing = scores.Columns(none, none, none, Lists(np.zeros(1, np.int64), none, np.zeros(0)))
+    lists = Lists(np.zeros(1, np.int64), none, np.zeros(0))
+    nothing = scores.Columns(none, none, none, lists, np.zeros(0, scores.REMARK))
     engine.receive(0, scores.encode(head, nothing), 0)
     engine.owed_since(0)
     engine.close("warm")

@@ -4,14 +4,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.coordinator.engine.odds import GUESSES
+from enbanc.coordinator.verify.states import AWAITED
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
 from enbanc.jit import lean_kernel
 from enbanc.wire import varint
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE, Forest, apply
-from enbanc.wire.work import ADD, CLOSE, DEEPEN, Open, Terms, Work
+from enbanc.wire.work import ADD, CLOSE, FollowUp, Open, Terms, Work
+
+GUESSES = 6
+"""How many candidates a node remembers."""
 
 MARK = np.dtype(
     [
@@ -19,6 +22,7 @@ MARK = np.dtype(
         ("asked_at", np.float64),
         ("heard", np.int32),  # how many firms have given a list
         ("weight", np.int32),  # and their units
+        ("refusals", np.int32),  # how many firms have withheld a list or failed
         ("news", np.int32),  # whether a list has come since the node was last weighed
         ("verdict", np.int32),  # the token, once every firm's list decides it
         ("dropped", np.float64),
@@ -33,8 +37,16 @@ MARK = np.dtype(
 )
 """What the coordinator knows of a node."""
 
-CELL = np.dtype([*SPAN, ("level", np.int32), ("server", np.int32)])
-"""One firm's list for one node, the level that it answers, and the server that sent it."""
+CELL = np.dtype(
+    [
+        *SPAN,
+        ("missing", np.int64),  # the mass outside the top K, if the firm rebuilt its own row
+        ("level", np.int16),  # of the question that the list answers
+        ("state", np.int16),  # see verify/states.py
+        ("server", np.int32),  # that sent the list
+    ]
+)
+"""One firm's answer for one node."""
 
 PLAN = np.dtype(
     [
@@ -94,12 +106,12 @@ def _new_node(trees: Trees) -> int:
     cursor["taken"] += 1
     mark = trees.marks[node]
     mark["born"], mark["asked_at"], mark["heard"], mark["guess"] = cursor["serial"], cursor["now"], 0, NONE
-    mark["news"], mark["verdict"], mark["dropped"] = 0, NONE, 0
+    mark["news"], mark["verdict"], mark["dropped"], mark["refusals"] = 0, NONE, 0, 0
     mark["weight"], mark["missing"], mark["drafted"] = 0, 1, 0
     for rank in range(GUESSES):
         mark["guesses"][rank], mark["chances"][rank] = NONE, 0
     for cell in trees.cells[node]:
-        cell["count"], cell["level"] = -1, 0
+        cell["count"], cell["level"], cell["state"] = -1, 0, AWAITED
     return int(node)
 
 
@@ -124,6 +136,7 @@ class Editor:
         self._cursor: Records = np.zeros(1, CURSOR)
         self._cursor["serial"] = 1
         self._opens: list[Open] = []
+        self._followed_up: list[int] = []
 
     @property
     def serial(self) -> int:
@@ -157,13 +170,17 @@ class Editor:
     def close(self, slot: int) -> None:
         edit(self.trees(), CLOSE, self.forest.slots[slot]["root"], 0, 0)
 
+    def follow_up(self, question: FollowUp) -> None:
+        self.forest.follow_up(question)
+        self._followed_up.append(question.node)
+
     def flush(self, *, even_empty: bool = False) -> Work | None:
         """The changes since the last flush, if there are any."""
         edits = self._journal[: self._cursor[0]["edits"]]
-        if not (len(edits) or self._opens or even_empty):
+        if not (len(edits) or self._opens or self._followed_up or even_empty):
             return None
-        work = self._work(self.serial, None, self._opens, edits)
-        self._opens = []
+        work = self._work(self.serial, None, self._opens, edits, self._followed_up)
+        self._opens, self._followed_up = [], []
         self._cursor["serial"] += 1
         self._cursor["edits"] = self._cursor["taken"] = 0
         self._free = np.flatnonzero(self.forest.nodes["size"] == 0)
@@ -177,13 +194,21 @@ class Editor:
         drafts = np.flatnonzero((nodes["size"] > 0) & (nodes["parent"] != NONE))
         drafts = drafts[np.argsort(nodes["size"][drafts], kind="stable")]
         adds = np.full(len(drafts), ADD), nodes["parent"][drafts], drafts, nodes["token"][drafts]
-        deep = np.flatnonzero((nodes["size"] > 0) & (nodes["level"] > 1))
-        follow_ups = np.full(len(deep), DEEPEN), deep, nodes["level"][deep], 0 * deep
-        return self._work(self.serial - 1, mirror, opens, np.hstack((adds, follow_ups)).T)
+        followed_up = np.flatnonzero(nodes["level"] > 1).tolist()
+        return self._work(self.serial - 1, mirror, opens, np.column_stack(adds), followed_up)
 
-    def _work(self, serial: int, mirror: int | None, opens: list[Open], edits: I64) -> Work:
-        sizes = len(self.forest.nodes), len(self.forest.slots)
-        return Work(serial, mirror, *sizes, opens, varint.pack(edits))
+    def _work(
+        self, serial: int, mirror: int | None, opens: list[Open], edits: I64, followed_up: list[int]
+    ) -> Work:
+        forest, nodes = self.forest, self.forest.nodes
+        follow_ups = [
+            FollowUp(node, int(nodes[node]["level"]), forest.named(node))
+            for node in followed_up
+            if nodes[node]["size"]
+        ]
+        return Work(
+            serial, mirror, len(nodes), len(forest.slots), opens, varint.pack(edits), follow_ups=follow_ups
+        )
 
     def _widen(self, nodes: int, slots: int) -> None:
         self._free = np.concatenate((self._free, np.arange(len(self.marks), nodes)))

@@ -2,19 +2,20 @@
 
 import numpy as np
 
-from enbanc.coordinator.engine.answers import Answers
-from enbanc.coordinator.engine.events import Decided
-from enbanc.coordinator.engine.trees import Editor, Trees, edit, sprout
+from enbanc.coordinator.trees import Editor, Trees, edit, sprout
+from enbanc.coordinator.verify.answers import Answers
+from enbanc.coordinator.verify.events import Decided, Reason
+from enbanc.coordinator.verify.follow_ups import INCONCLUSIVE, follow_up
+from enbanc.coordinator.verify.states import FAILED, LISTED
 from enbanc.decoding.arrays import I64, U8, Records
 from enbanc.decoding.blend import EXACT, Blend, Sweep, decide, new_blend
-from enbanc.decoding.noise import mix
+from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.domain.roster import Roster
 from enbanc.jit import lean_kernel
 from enbanc.wire.forest import NONE, child_of
-from enbanc.wire.work import ADVANCE, CLOSE, DEEPEN, LEVELS
+from enbanc.wire.work import ADVANCE, CLOSE, LEVELS
 
-_WITHHELD = -2
 _VERDICT = np.dtype(
     [
         ("slot", np.int64),
@@ -28,29 +29,19 @@ _VERDICT = np.dtype(
 )
 
 
-_LONG_FOLLOW_UPS = 16
-"""How many roots at a time may ask for thousands of entries."""
-
-
 @lean_kernel
-def _follow_up(trees: Trees, number: int) -> None:
-    """Ask for longer lists, once every firm has sent what was asked and it was not enough."""
-    node = trees.nodes[number]
-    for cell in trees.cells[number]:
-        if cell["level"] < node["level"]:
-            return
-    if node["level"] > 1:
-        busy = 0
-        for slot in trees.slots:
-            busy += slot["size"] > 0 and slot["root"] != number and trees.nodes[slot["root"]]["level"] > 2
-        if node["parent"] != NONE or busy >= _LONG_FOLLOW_UPS:
-            trees.marks[number]["news"] = 1
-            return
-    if node["level"] == LEVELS:
-        trees.marks[number]["verdict"] = _WITHHELD
-    else:
-        edit(trees, DEEPEN, number, node["level"] + 1, 0)
-        trees.marks[number]["asked_at"] = trees.cursor[0]["now"]
+def _proof(blend: Blend, entries: I64, cells: Records, slot: np.void, size: int) -> tuple[int, float]:
+    """The token, or INCONCLUSIVE, or NONE while a firm still owes a list; and the weighted dropped mass."""
+    token, dropped, listed = prove(blend, entries, cells, slot, size), 0, True
+    if token != UNPROVEN and slot["rebuild"] == EXACT:
+        return token, 0.0
+    for firm in range(len(cells)):
+        dropped += blend.units[firm] * cells[firm]["missing"]
+        listed &= cells[firm]["state"] == LISTED
+    return (
+        token if token != UNPROVEN else INCONCLUSIVE if listed else NONE,
+        dropped / WHOLE / blend.units.sum(),
+    )
 
 
 @lean_kernel
@@ -59,12 +50,12 @@ def verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: i
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
     if mark["news"] and mark["heard"] == len(cells):
         mark["news"], plan = 0, trees.plans[node["slot"]]
-        if mark["verdict"] != NONE:
+        if mark["verdict"] >= 0:
             return int(mark["verdict"])
         if plan["mode"] == EXACT:
-            mark["verdict"] = prove(blend, entries, cells, mix(plan["key"], node["size"]), plan["heat"])
-            if mark["verdict"] == UNPROVEN:
-                _follow_up(trees, number)
+            mark["verdict"], mark["dropped"] = _proof(
+                blend, entries, cells, trees.slots[node["slot"]], node["size"]
+            )
         else:
             mark["verdict"], mark["dropped"] = decide(
                 blend, sweep, entries, cells, plan["mode"], plan["key"], node["size"], plan["heat"]
@@ -145,17 +136,28 @@ class Verdicts:
             for slot, index, start, end in runs
         ]
 
-    def following_up(self) -> bool:
-        """Whether any root is in a follow-up, and so may be waiting for its turn to ask for more."""
-        forest = self._editor.forest
-        return bool((forest.nodes["level"][forest.slots["root"][forest.slots["size"] > 0]] > 1).any())
+    def follow_up(self) -> None:
+        """Ask for more wherever all the lists have come and prove nothing. Call it before each flush."""
+        follow_up(self._editor, self.blend, self.entries)
 
-    def withheld(self) -> list[tuple[int, int]]:
-        """The slots whose root even full lists did not prove, each with the firm that held back most."""
-        editor, slots = self._editor, self._editor.forest.slots
-        stuck = np.flatnonzero((slots["size"] > 0) & (editor.marks["verdict"][slots["root"]] == _WITHHELD))
-        cutoffs = editor.cells["cutoff"][slots["root"][stuck]]
-        return list(zip(stuck.tolist(), np.argmax(cutoffs * self.blend.units, axis=1).tolist(), strict=True))
+    def dead_ends(self) -> list[tuple[int, int, Reason]]:
+        """Just after `advance`: each slot whose root can get no token on its terms, the firm, and why."""
+        forest, marks = self._editor.forest, self._editor.marks
+        live = np.flatnonzero(forest.slots["size"])
+        roots = forest.slots["root"][live]
+        spent = (marks["verdict"][roots] == INCONCLUSIVE) & (forest.nodes["level"][roots] == LEVELS)
+        return [(slot, *self._blame(slot)) for slot in live[spent | (marks["refusals"][roots] > 0)].tolist()]
+
+    def _blame(self, number: int) -> tuple[int, Reason]:
+        slot = self._editor.forest.slots[number]
+        cells = self._editor.cells[slot["root"]]
+        firm = int(np.argmax(cells["state"]))
+        if cells[firm]["state"] == LISTED:  # blame the firm that held back most
+            return int(np.argmax(cells["cutoff"] * self.blend.units)), "disclosure_cap"
+        if cells[firm]["state"] == FAILED:
+            return firm, "model_failed"
+        # Any cap leaves room for a short list, so only an audit is refused where tokens are proven.
+        return firm, "audit_refused" if slot["reach"] and slot["audit"] else "disclosure_cap"
 
     def _count(self, verdicts: Records) -> None:
         counters = self._counters

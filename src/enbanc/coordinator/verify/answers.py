@@ -1,0 +1,181 @@
+"""The table of answers: one list for each node and firm. Nothing enters it unchecked."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from enbanc.coordinator.trees import Editor, Trees
+from enbanc.coordinator.verify.servers import Server
+from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
+from enbanc.decoding.arrays import F64, I64, Records
+from enbanc.decoding.codes import WHOLE
+from enbanc.decoding.noise import mix
+from enbanc.decoding.proof import well_formed, within
+from enbanc.domain.roster import Roster
+from enbanc.jit import kernel, lean_kernel
+from enbanc.wire.arena import Arena
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.forest import asked
+from enbanc.wire.scores import CAPPED, DIGEST_MASK, SCORED, Columns, Head, decode, model_tag
+from enbanc.wire.work import MAX_NAMED
+
+_INTERIM, _STALE, _CONTRADICTS = range(-3, 0)
+"""What an answer can be besides an event. An interim list may help a proof, but the firm still owes one."""
+
+
+@lean_kernel
+def _answers_the_question(scores: Columns, index: int, slot: np.void, cap: int, words: int) -> bool:
+    """Where tokens are proven, a list may be as short as its firm likes. A plain one is the whole top K."""
+    ends, listed, cutoffs = scores.lists
+    count, level, missing = (
+        ends[index + 1] - ends[index],
+        scores.levels[index],
+        scores.remarks[index]["missing"],
+    )
+    if count > min(asked(slot, level) + MAX_NAMED * (level > 1), cap):
+        return False
+    if slot["reach"]:
+        return bool(0 <= missing < WHOLE)
+    for entry in listed[ends[index] : ends[index + 1]]:
+        if entry & 0xFFFF == 0:
+            return False
+    return bool(cutoffs[index] == 0 or count == slot["k"] < words)
+
+
+@kernel
+def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, slot: np.void, size: int) -> bool:
+    """Whether a list and the one in the table can both be true of one row."""
+    ends, listed, cutoffs = scores.lists
+    old, new = entries[cell["start"] :][: cell["count"]], listed[ends[index] : ends[index + 1]]
+    if cell["missing"] != scores.remarks[index]["missing"]:
+        return False
+    if len(old) == len(new) and cell["level"] == scores.levels[index] == 1:
+        return bool((old == new).all() and cell["cutoff"] == cutoffs[index])
+    key, heat = mix(slot["key"], size), slot["heat"]
+    return within(old, new, cutoffs[index], key, heat) and within(new, old, cell["cutoff"], key, heat)
+
+
+@kernel
+def _classify(
+    trees: Trees,
+    entries: I64,
+    scores: Columns,
+    serial: int,
+    firm: int,
+    caps: tuple[int, int],
+    outranked: tuple[bool, bool],
+    words: int,
+    kinds: I64,
+) -> bool:
+    """Say what each list is to the table. False if any does not answer what its node asked."""
+    for index in range(len(kinds)):
+        number, level, outcome = scores.nodes[index], scores.levels[index], scores.remarks[index]["outcome"]
+        if not 0 <= number < len(trees.nodes):
+            return False
+        node, cell = trees.nodes[number], trees.cells[number, firm]
+        if node["size"] == 0 or trees.marks[number]["born"] > serial:
+            kinds[index] = _STALE
+            continue
+        slot = trees.slots[node["slot"]]
+        if node["digest"] & DIGEST_MASK != scores.digests[index] or level > node["level"]:
+            return False
+        final = level == node["level"] and not outranked[slot["audit"]]
+        if outcome != SCORED:
+            kinds[index] = _STALE if not final else WITHHOLD if outcome == CAPPED else FAIL
+        elif not _answers_the_question(scores, index, slot, caps[slot["audit"]], words):
+            return False
+        elif cell["count"] >= 0 and not _agrees(scores, index, entries, cell, slot, node["size"]):
+            kinds[index] = _CONTRADICTS
+        else:
+            kinds[index] = LIST if final or node["level"] == 1 else _INTERIM
+    return True
+
+
+@lean_kernel
+def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, units: int, server: int) -> None:
+    """Make the transitions. Each firm's cell keeps its longest list of the highest level."""
+    ends = scores.lists.ends
+    for index in range(len(kinds)):
+        cell, mark, kind = (
+            trees.cells[scores.nodes[index], firm],
+            trees.marks[scores.nodes[index]],
+            kinds[index],
+        )
+        if kind in (_STALE, _CONTRADICTS) or mark["verdict"] >= 0:
+            continue
+        if kind != _INTERIM:
+            mark["news"] |= cell["state"] != LISTED
+            move(cell, mark, kind)
+        level, count = scores.levels[index], ends[index + 1] - ends[index]
+        if kind in (LIST, _INTERIM) and (level, count) > (cell["level"], cell["count"]):
+            mark["heard"] += cell["count"] < 0
+            mark["weight"] += units * (cell["count"] < 0)
+            mark["news"], cell["level"], cell["server"] = 1, level, server
+            cell["start"], cell["count"] = start + ends[index], count
+            cell["cutoff"], cell["missing"] = scores.lists.cutoffs[index], scores.remarks[index]["missing"]
+
+
+@kernel
+def _oldest_debts(nodes: Records, marks: Records, cells: Records) -> F64:
+    oldest = np.full(cells.shape[1], np.inf)
+    for node in range(len(nodes)):
+        if nodes[node]["size"] and marks[node]["verdict"] < 0:
+            for firm in range(len(oldest)):
+                if cells[node, firm]["state"] < LISTED:
+                    oldest[firm] = min(oldest[firm], marks[node]["asked_at"])
+    return oldest
+
+
+class Answers:
+    def __init__(self, roster: Roster, editor: Editor, counters: dict[str, int]) -> None:
+        self._editor = editor
+        self._counters = counters
+        self._size = roster.vocabulary.size
+        self._banned = np.array(roster.vocabulary.banned, np.int32)
+        self._models = [model_tag(member.model) for member in roster.members]
+        self._words = self._size - len(self._banned)
+        self._units = roster.units()
+        self._arena = Arena(np.int64)
+
+    @property
+    def entries(self) -> I64:
+        return self._arena.data
+
+    def take(self, server: Server, payload: bytes, servers: Iterable[Server]) -> tuple[Head, I64] | None:
+        """File a server's answer, or none of it if any part is wrong.
+
+        Returns its head, and the slots for which it contradicts the firm's earlier answer; or None if it
+        is for a mirror that has been replaced.
+        """
+        head, scores = decode(payload)
+        editor, firm, kinds = self._editor, server.firm, np.empty(len(scores.nodes), np.int64)
+        if head.mirror in server.former_mirrors:
+            return None
+        if head.model != self._models[firm]:
+            raise ProtocolError("the answer is from another model")
+        if (head.mirror, head.number) != (server.mirror, server.answers + 1) or head.serial >= editor.serial:
+            raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
+        if not well_formed(scores.lists, self._size, self._banned):
+            raise ProtocolError("a list is not part of a distribution")
+        trees, outranked = editor.trees(), server.outranked(servers)
+        if not _classify(
+            trees, self.entries, scores, head.serial, firm, server.caps, outranked, self._words, kinds
+        ):
+            raise ProtocolError("a list does not answer what was asked")
+        server.answers = head.number
+        listed = scores.lists.entries
+        start = self._arena.take(len(listed), self._runs)
+        self.entries[start : start + len(listed)] = listed
+        _file(trees, scores, kinds, start, firm, self._units[firm], server.server)
+        self._counters["lists"] += len(kinds)
+        self._counters["entries"] += len(listed)
+        self._counters["stale"] += int(np.count_nonzero(kinds == _STALE))
+        return head, editor.forest.nodes["slot"][scores.nodes[kinds == _CONTRADICTS]]
+
+    def oldest_debts(self) -> F64:
+        """For each firm, when it was asked the oldest question that it has not answered; or infinity."""
+        return _oldest_debts(self._editor.forest.nodes, self._editor.marks, self._editor.cells)
+
+    def _runs(self) -> tuple[I64, I64]:
+        cells, live = self._editor.cells, self._editor.forest.nodes["size"] > 0
+        return cells.reshape(-1)["start"], (cells["count"] * live[:, None]).ravel()

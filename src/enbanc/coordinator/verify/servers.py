@@ -1,0 +1,27 @@
+"""What decides whether a server's answer counts: who it is, what it discloses, and which mirror it holds."""
+
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+
+@dataclass(slots=True, eq=False)
+class Server:
+    firm: int
+    server: int
+    caps: tuple[int, int]
+    """The most distinct tokens that it discloses at one position: to a session, and to an audit."""
+    mirror: int = field(default_factory=lambda: secrets.randbits(63))
+    answers: int = 0
+    """How many answers have come from this mirror."""
+    former_mirrors: frozenset[int] = frozenset()
+    """Earlier mirrors on the same connection, whose last answers may still be on their way."""
+
+    def outranked(self, servers: Iterable["Server"]) -> tuple[bool, bool]:
+        """Whether another server of the firm discloses more: to a session, and to an audit.
+
+        If so, this one cannot withhold or end a follow-up for the firm. So when the other one goes, this
+        one must get a new mirror, and with it every open question again.
+        """
+        twins = [twin.caps for twin in servers if twin.firm == self.firm]
+        return any(caps[0] > self.caps[0] for caps in twins), any(caps[1] > self.caps[1] for caps in twins)

@@ -1,0 +1,51 @@
+"""What the firms are asked for a session, and how their lists are to be blended."""
+
+import hashlib
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from enbanc.coordinator.trees import PLAN, Editor
+from enbanc.decoding.arrays import I64, Records
+from enbanc.decoding.blend import EXACT
+from enbanc.decoding.rule import Rule
+from enbanc.wire.work import Terms
+
+FIRST_LIST, REACH = 32, 15
+"""Where tokens are proven, a first list is at most this long, and within this factor of its best scores."""
+
+
+class Arrival(NamedTuple):
+    """All that `Editor.open` needs."""
+
+    terms: Terms
+    prefix: I64
+    plan: Records
+
+
+def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *, audit: bool) -> Arrival:
+    """`prefix` is the prompt and the `done` tokens already written. The rest of the plan is left at 0."""
+    handle = int.from_bytes(hashlib.sha256(session.encode()).digest()[:8], "little", signed=True)
+    prompt, plan = len(prefix) - done, np.zeros((), PLAN)
+    plan["mode"], plan["key"], plan["heat"], plan["prompt"] = rule.mode, rule.key, rule.heat, prompt
+    terms = Terms(handle, prompt + max_tokens, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit))
+    return Arrival(_proven(terms, plan) if rule.mode == EXACT else terms, prefix, plan)
+
+
+def with_proofs(editor: Editor, slot: int) -> Arrival:
+    """An open plain session, asked so that its top K need not leave the firms. Its tokens stay the same.
+
+    Each firm rebuilds its own row from its top K, and the winner of those rows is proven as under `exact`.
+    """
+    forest, plan = editor.forest, np.array(editor.plans[slot])
+    plain = forest.terms(slot)
+    terms = replace(_proven(plain, plan), rebuild=int(plan["mode"]), top_k=plain.k)
+    plan["mode"] = EXACT
+    return Arrival(terms, forest.trunk(slot).astype(np.int64), plan)
+
+
+def _proven(terms: Terms, plan: Records) -> Terms:
+    return replace(
+        terms, k=min(terms.k, FIRST_LIST), key=int(plan["key"]), heat=int(plan["heat"]), reach=REACH
+    )

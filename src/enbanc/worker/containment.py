@@ -1,0 +1,95 @@
+"""Keeps a model's failure on one prefix from reaching any other position, or the server.
+
+The coordinator would send the same prefix again after a restart, so a crash would stop everybody for good.
+"""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+import structlog
+
+from enbanc.decoding.arrays import I32, Batch, Lists
+from enbanc.decoding.proof import well_formed
+from enbanc.models.base import Model
+from enbanc.models.probe import probe
+
+_NO_LIST = Lists(np.zeros(2, np.int64), np.zeros(0, np.int64), np.zeros(1))
+_log = structlog.get_logger()
+
+
+def forget(model: Model, handle: int) -> None:
+    _attempt("forget", lambda: model.forget(handle))
+
+
+def read(model: Model, handle: int, prefix: I32) -> None:
+    """Reading only warms a cache. If the prefix is at fault, scoring it will fail too."""
+    if not _attempt("read", lambda: model.read(handle, prefix)):
+        forget(model, handle)
+
+
+def score(model: Model, batch: Batch) -> tuple[Lists, list[int]]:
+    """The lists, and the positions that the model cannot score, whose lists are empty.
+
+    Raises only if the model now fails on the probes too. Then the fault is this server's and no session's,
+    and the sessions should go to its twin or wait for its restart.
+    """
+    failed: list[int] = []
+    lists = _score_part(model, batch, 0, len(batch.asks), failed)
+    if failed:
+        probe(model)
+    return lists, failed
+
+
+def joined(parts: Sequence[Lists]) -> Lists:
+    """The lists of all the parts, in order. A part may be a slice of larger arrays."""
+    return Lists(
+        np.concatenate([[0], *(np.diff(part.ends) for part in parts)]).cumsum(),
+        np.concatenate([part.entries[part.ends[0] : part.ends[-1]] for part in parts]),
+        np.concatenate([part.cutoffs for part in parts]),
+    )
+
+
+def _score_part(model: Model, batch: Batch, start: int, end: int, failed: list[int]) -> Lists:
+    """Halve the positions until each failure stands alone."""
+    part = Batch(batch.tokens, batch.asks[start:end])
+    if end - start == 1 and any(_continues(batch, start, earlier) for earlier in failed):
+        failed.append(start)  # no session gets past the earlier one, so this list could never be used
+        return _NO_LIST
+    try:
+        return _checked(model, part)
+    except Exception:
+        if end == start:
+            raise
+    if end - start > 1:
+        middle = (start + end) // 2
+        return joined([_score_part(model, batch, *half, failed) for half in ((start, middle), (middle, end))])
+    # A NaN from another draft may have spread through the cache, so only a fresh one can tell.
+    handle, retried = int(part.asks[0]["handle"]), []
+    forget(model, handle)
+    if _attempt("score", lambda: retried.append(_checked(model, part))):
+        return retried[0]
+    forget(model, handle)
+    failed.append(start)
+    return _NO_LIST
+
+
+def _checked(model: Model, batch: Batch) -> Lists:
+    """A coordinator drops the connection of a server that sends a malformed list."""
+    lists, vocabulary = model.score(batch), model.vocabulary
+    if not well_formed(lists, vocabulary.size, np.array(vocabulary.banned, np.int32)):
+        raise ValueError("a list is not part of a distribution")
+    return lists
+
+
+def _continues(batch: Batch, position: int, earlier: int) -> bool:
+    start = batch.prefix(earlier)
+    return np.array_equal(batch.prefix(position)[: len(start)], start)
+
+
+def _attempt(step: str, call: Callable[[], None]) -> bool:
+    try:
+        call()
+    except Exception as error:  # The error's message may quote the text.
+        _log.error("the model failed on one session", step=step, error=type(error).__name__)
+        return False
+    return True

@@ -1,0 +1,182 @@
+"""What leaves the firm: at most `max_entries` distinct tokens for each session and position.
+
+The cap has two parts. The lists of one position are all heads of one ranking, so however often they are
+asked for, they disclose no more than the longest does, and nothing need be remembered. Tokens that a
+follow-up names beyond the list come out of a reserve, and those are remembered.
+
+A session here is its terms. A coordinator that invents sessions can still learn more, but pays a scored
+position for each `max_entries` tokens.
+"""
+
+from collections import OrderedDict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import F64, I64, Batch, Lists, Records
+from enbanc.decoding.blend import EXACT, UNIFORM, missing_mass, rebuilding, rebuilt_mass
+from enbanc.decoding.noise import boost, mix
+from enbanc.jit import kernel
+from enbanc.models.base import Model
+from enbanc.wire.forest import Forest
+from enbanc.wire.scores import CAPPED, MODEL_FAILED, REMARK
+from enbanc.worker import containment
+
+_RESERVED_ONE_IN = 4
+"""The share of a cap that is kept for named tokens."""
+_REMEMBERED = 1 << 16
+"""The positions whose named tokens are remembered, newest first. Honest use adds one in some thousands."""
+_ROWS_AT_ONCE = 32
+"""Bounds memory, since a whole row takes eight bytes for each token of the vocabulary."""
+
+
+class _Special(NamedTuple):
+    """A position whose answer is not simply the model's list."""
+
+    place: int
+    digest: int
+    slot: np.void
+    named: list[int]
+    reserve: int
+
+
+class Questions(NamedTuple):
+    """Some nodes' questions, cut down to the caps. They share nothing that later edits change."""
+
+    batch: Batch
+    withheld: I64
+    specials: list[_Special]
+
+
+class Disclosure:
+    def __init__(self, *, max_entries: int, audits: bool) -> None:
+        self._caps = np.array([max_entries, max_entries if audits else 0])
+        self._named: OrderedDict[tuple[str, int], set[int]] = OrderedDict()
+        """For a model and a node's digest, the tokens that its reserve has gone to."""
+
+    def questions(self, forest: Forest, chosen: I64, size: int) -> Questions:
+        """`size` is the vocabulary's. A cap that covers it needs no reserve."""
+        batch, nodes, slots = forest.batch(chosen), forest.nodes[chosen], forest.slots
+        asks, caps = batch.asks, self._caps[slots["audit"][nodes["slot"]]]
+        proven = slots["reach"][nodes["slot"]] > 0
+        reserves = caps // _RESERVED_ONE_IN * (proven & (caps < size))
+        withheld = (caps == 0) | ~proven & (asks["k"] > caps)
+        asks["k"] = np.where(withheld, 1, np.minimum(asks["k"], caps - reserves))
+        special = ((nodes["level"] > 1) | (slots["rebuild"][nodes["slot"]] != EXACT)) & proven & ~withheld
+        specials = [
+            _Special(
+                place,
+                int(nodes[place]["digest"]),
+                slots[nodes[place]["slot"]].copy(),
+                forest.named(chosen[place]),
+                int(reserves[place] if caps[place] < size else size),
+            )
+            for place in np.flatnonzero(special).tolist()
+        ]
+        return Questions(batch, np.flatnonzero(withheld), specials)
+
+    def answer(self, model: Model, questions: Questions) -> tuple[Lists, Records]:
+        """Run the model. Returns a list and a remark for each position."""
+        batch, withheld, specials = questions
+        lists, failed = containment.score(model, batch)
+        remarks = np.zeros(len(batch.asks), REMARK)
+        if not (failed or specials or len(withheld)):
+            return lists, remarks
+        remarks["outcome"][failed], remarks["outcome"][withheld] = MODEL_FAILED, CAPPED
+        changed = dict.fromkeys(withheld.tolist(), _one(np.zeros(0, np.int64), 0))
+        wanting = [each for each in specials if each.place not in failed and _needs_row(each, lists)]
+        for special, row in _rows(model, batch, wanting):
+            place, listed = special.place, _part(lists, special.place)
+            if row is None:
+                remarks["outcome"][place], changed[place] = MODEL_FAILED, _one(np.zeros(0, np.int64), 0)
+                continue
+            codes = np.zeros(model.vocabulary.size, np.int64)
+            codes[_entries(row) >> 16] = _entries(row) & 0xFFFF
+            if special.slot["rebuild"] != EXACT:
+                missing = missing_mass(_entries(row)) if row.cutoffs[0] else 0
+                listed = _rebuilt_list(model, codes, missing, special.slot, batch.asks[place])
+                remarks["missing"][place] = missing
+            tokens = self._with_named(model, special, _entries(listed) >> 16)
+            changed[place] = _one(tokens << 16 | codes[tokens], listed.cutoffs[0])
+        return _replaced(lists, changed), remarks
+
+    def _with_named(self, model: Model, special: _Special, listed: I64) -> I64:
+        """The listed tokens, and as many of the named ones as the position's reserve still covers."""
+        if not (beyond := _beyond(special.named, listed)):
+            return listed
+        key = model.fingerprint, special.digest
+        granted = self._named[key] = self._named.pop(key, set())
+        if len(self._named) > _REMEMBERED:
+            self._named.popitem(last=False)
+        for token in beyond:
+            if len(granted) < special.reserve:
+                granted.add(token)
+        return np.union1d(listed, np.array([token for token in beyond if token in granted], np.int64))
+
+
+def _needs_row(special: _Special, lists: Lists) -> bool:
+    listed = _part(lists, special.place)
+    unanswered = listed.cutoffs[0] and _beyond(special.named, _entries(listed) >> 16)
+    return bool(special.slot["rebuild"] != EXACT or unanswered)
+
+
+def _beyond(named: list[int], listed: I64) -> list[int]:
+    known = set(listed.tolist())
+    return [token for token in named if token not in known]
+
+
+def _rows(model: Model, batch: Batch, specials: list[_Special]) -> Iterator[tuple[_Special, Lists | None]]:
+    """Each position's whole row, or the top K that it is rebuilt from; None if the model failed."""
+    for first in range(0, len(specials), _ROWS_AT_ONCE):
+        some = specials[first : first + _ROWS_AT_ONCE]
+        asks = batch.asks[[special.place for special in some]]
+        asks["k"] = [special.slot["top_k"] or model.vocabulary.size for special in some]
+        asks["heat"] = asks["reach"] = 0
+        rows, failed = containment.score(model, Batch(batch.tokens, asks))
+        for index, special in enumerate(some):
+            yield special, None if index in failed else _part(rows, index)
+
+
+@kernel
+def _rebuilt_scores(codes: I64, mode: int, missing: int, unlisted: int, ask: np.void) -> F64:
+    key, scores = mix(ask["key"], ask["trunk_size"] + ask["branch_size"]), np.zeros(len(codes))
+    scale, fill = rebuilding(mode, missing, unlisted)
+    for token in range(len(codes)):
+        if codes[token] or mode == UNIFORM:
+            scores[token] = rebuilt_mass(codes[token], scale, fill) * boost(key, token, ask["heat"])
+    return scores
+
+
+def _rebuilt_list(model: Model, codes: I64, missing: int, slot: np.void, ask: np.void) -> Lists:
+    """The best tokens of the row that a plain reconstruction makes of the top K in `codes`."""
+    banned = list(model.vocabulary.banned)
+    scores = _rebuilt_scores(codes, slot["rebuild"], missing, len(codes) - len(banned) - slot["top_k"], ask)
+    scores[banned] = 0
+    length = min(ask["k"], len(scores) - 1)
+    cutoff = np.partition(scores, -length - 1)[-length - 1]
+    above, tied = np.flatnonzero(scores > cutoff), np.flatnonzero((scores == cutoff) & (scores > 0))
+    tokens = np.union1d(above, tied[: length - len(above)])
+    return _one(tokens << 16 | codes[tokens], cutoff)
+
+
+def _one(entries: I64, cutoff: float) -> Lists:
+    return Lists(np.array([0, len(entries)]), entries, np.array([cutoff], np.float64))
+
+
+def _part(lists: Lists, start: int, end: int | None = None) -> Lists:
+    """List number `start`, or those from it up to `end`."""
+    end = start + 1 if end is None else end
+    return Lists(lists.ends[start : end + 1], lists.entries, lists.cutoffs[start:end])
+
+
+def _entries(lists: Lists) -> I64:
+    return lists.entries[lists.ends[0] : lists.ends[-1]]
+
+
+def _replaced(lists: Lists, changed: dict[int, Lists]) -> Lists:
+    parts, start = [], 0
+    for place in sorted(changed):
+        parts += [_part(lists, start, place), changed[place]]
+        start = place + 1
+    return containment.joined([*parts, _part(lists, start, len(lists.cutoffs))])

@@ -1,0 +1,59 @@
+"""The worker's cap holds whatever a coordinator asks for."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from enbanc.config import WorkerConfig
+from enbanc.decoding.blend import RENORMALIZE, UNIFORM
+from enbanc.decoding.codes import UNIT
+from enbanc.wire import scores
+from enbanc.wire.work import LEVELS, MAX_NAMED, FollowUp, Open, Terms, Work
+from enbanc.worker.scorer import Scorer
+from tests.engine.test_exact import Hostile
+
+SIZE = 3000
+CAP = WorkerConfig(firm="", identity="", models=[], coordinators=[]).max_entries
+GREEDY = Terms(handle=1, room=10, k=SIZE, top_p=UNIT, key=5, heat=UNIT, reach=1 << 30, audit=0)
+
+
+def ask(scorer, terms, follow_ups=()):
+    """Connect anew, and return the answer for one position."""
+    scorer.attach(0, Hostile(0, "tied", SIZE))
+    opening = Open.of(0, 0, terms, np.array([1, 7]))
+    scorer.receive(0, Work(0, 1, 1, 1, [opening], b"", follow_ups=list(follow_ups)).encode())
+    (answer,) = scorer.next_pass().run()
+    scorer.detach(0)
+    return scores.decode(answer.payload)[1]
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [
+        GREEDY,
+        replace(GREEDY, audit=1),
+        replace(GREEDY, rebuild=RENORMALIZE, top_k=1024),
+        replace(GREEDY, rebuild=UNIFORM, top_k=1024),
+        replace(GREEDY, reach=0, k=128),
+    ],
+)
+def test_asking_for_every_token_by_name_over_many_connections_gets_128(terms):
+    scorer = Scorer(max_entries=CAP, audits=True)
+    disclosed = set(ask(scorer, terms).lists.entries >> 16)
+    for first in range(2, SIZE - MAX_NAMED, MAX_NAMED):
+        question = FollowUp(0, 2 + first // MAX_NAMED % (LEVELS - 1), list(range(first, first + MAX_NAMED)))
+        disclosed.update(ask(scorer, terms, [question]).lists.entries >> 16)
+    assert len(disclosed) == 128
+
+
+def test_a_token_that_was_named_before_is_given_again_when_the_reserve_is_spent():
+    scorer = Scorer(max_entries=8, audits=True)
+    answers = [ask(scorer, GREEDY, [FollowUp(0, 2, named)]) for named in ([10, 11], [12, 11])]
+    assert [{10, 11, 12} & set(answer.lists.entries >> 16) for answer in answers] == [{10, 11}, {11}]
+
+
+@pytest.mark.parametrize("terms", [replace(GREEDY, reach=0, k=CAP + 1), replace(GREEDY, audit=1)])
+def test_what_is_withheld_has_no_entry_and_no_cut_off(terms):
+    answer = ask(Scorer(max_entries=CAP, audits=False), terms)
+    assert (answer.remarks.tolist(), len(answer.lists.entries)) == ([(scores.CAPPED, 0)], 0)
+    assert answer.lists.cutoffs.tolist() == [0]
