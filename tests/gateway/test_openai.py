@@ -2,12 +2,17 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 import openai
 import pytest
 
+from enbanc.domain.request import MAX_SEED
+from enbanc.domain.roster import Roster
+from enbanc.models.card import load_tokenizer
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import Rig, until
+from tests.models.tiny import add_conventions, save_tokenizer
 
 CHAT = {"model": "enbanc", "messages": [{"role": "user", "content": "The Licensee"}]}
 COMPLETION = {"model": "enbanc", "prompt": "The Licensee"}
@@ -170,19 +175,19 @@ async def test_a_callers_own_notes_are_accepted_and_stay_out_of_the_prompt(
 
 async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
     anywhere = {
-        "n": 2,
+        "n": 129,
         "logit_bias": {"5": 1},
         "logprobs": 0,
         "presence_penalty": 0.5,
         "top_k": 5,
         "store": False,
     }
-    anywhere |= {"tools": [{"type": "function"}], "response_format": {"type": "json_object"}, "seed": -1}
+    anywhere |= {"tools": [{"type": "function"}], "response_format": {"type": "json_object"}, "seed": -2}
     anywhere |= {"stream_options": {"other": 1}, "max_tokens": 10**6, "stream": "yes"}
     image = [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]
     cases = [
         ("completions", COMPLETION, *case)
-        for case in [*anywhere.items(), ("prompt", ["a", "b"]), ("echo", True)]
+        for case in [*anywhere.items(), ("prompt", ["a"] * 129), ("echo", True)]
     ]
     cases += [
         ("chat/completions", CHAT, *case)
@@ -204,3 +209,95 @@ async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
         "error"
     ]["param"] == "model"
     assert (await rig.user.get("/v1/sessions"))["data"] == []
+
+
+async def test_what_stock_clients_send_by_default_is_accepted(rig: Rig, client: openai.AsyncOpenAI) -> None:
+    stream = await client.chat.completions.create(**CHAT, seed=-1, top_p=0, tool_choice="auto", stream=True)
+    settings = (await rig.store.sessions.get(await rig.puppet.next_session())).settings
+    assert (settings.seed >= 0, settings.temperature, settings.top_p) == (True, 0, 1)
+    await stream.close()
+
+
+@pytest.mark.parametrize(("words", "status"), [(20_000, 400), (600_000, 413)])
+async def test_an_overlong_prompt_is_refused_in_the_words_that_frameworks_look_for(
+    rig: Rig, words: int, status: int
+) -> None:
+    body = {"model": "enbanc", "messages": [{"role": "user", "content": "a " * words}]}
+    message = (await rig.user.call("POST", "/v1/chat/completions", status, json=body))["error"]["message"]
+    assert "prompt is too long" in message  # LiteLLM
+    assert "exceeds the context window" in message  # LangChain
+
+
+async def test_each_choice_is_a_session_with_its_own_seed(rig: Rig, client: openai.AsyncOpenAI) -> None:
+    asking = asyncio.create_task(
+        client.completions.create(model="enbanc", prompt=["The", "A party"], n=2, seed=MAX_SEED, max_tokens=1)
+    )
+    ids, words = [await rig.puppet.next_session() for _ in range(4)], ["one", "two", "three", "four"]
+    for index in (2, 0, 3, 1):
+        await rig.puppet.commit(ids[index], rig.spell(words[index]))
+    answer = await asking
+    assert [(c.index, c.text, c.session, c.seed) for c in answer.choices] == [
+        (index, f" {words[index]}", ids[index], (MAX_SEED, 0)[index % 2]) for index in range(4)
+    ]
+    stored = [await rig.store.sessions.get(each) for each in ids]
+    assert [each.prompt_text for each in stored] == ["The", "The", "A party", "A party"]
+    assert answer.usage.prompt_tokens == len(stored[0].prompt) + len(stored[2].prompt)
+    assert answer.usage.completion_tokens == 4
+
+
+async def test_streamed_choices_interleave(rig: Rig, client: openai.AsyncOpenAI) -> None:
+    async with client.chat.completions.stream(**CHAT, n=2, stop=".") as stream:
+        first, second = [await rig.puppet.next_session() for _ in range(2)]
+        for session, text in [(second, "may"), (first, "shall pay."), (second, "not.")]:
+            await rig.puppet.commit(session, rig.spell(text))
+        choices = (await stream.get_final_completion()).choices
+    said = [(choice.message.role, choice.message.content, choice.session) for choice in choices]
+    assert said == [("assistant", " shall pay", first), ("assistant", " may not", second)]
+
+
+@pytest.mark.parametrize("hangs_up", [False, True])
+async def test_choices_end_together(rig: Rig, client: openai.AsyncOpenAI, hangs_up: bool) -> None:
+    stream = await client.chat.completions.create(**CHAT, n=3, stream=True)
+    ids = [await rig.puppet.next_session() for _ in range(3)]
+    if hangs_up:
+        await stream.close()
+    else:
+        await rig.user.call("POST", f"/v1/sessions/{ids[1]}/cancel")
+        with pytest.raises(openai.APIError, match=f"{ids[1]} ended early"):
+            async for _ in stream:
+                pass
+    await until(lambda: all(Cancel(each) in rig.puppet.heard for each in ids))
+
+
+async def test_a_refused_prompt_of_a_list_leaves_none_of_the_others(rig: Rig) -> None:
+    await rig.user.call(
+        "POST", "/v1/completions", 400, json={"model": "enbanc", "prompt": ["a", "a " * 20_000]}
+    )
+    started = await rig.puppet.next_session()
+    await until(lambda: Cancel(started) in rig.puppet.heard)
+    assert (await rig.user.get("/v1/sessions"))["data"] == []
+
+
+async def test_a_roster_with_a_chat_template_gets_the_roles(
+    rig: Rig, client: openai.AsyncOpenAI, tmp_path: Path
+) -> None:
+    add_conventions(save_tokenizer(tmp_path / "instruct"))
+    rig.puppet.tokenizer = tokenizer = load_tokenizer(tmp_path / "instruct")
+    rig.puppet.roster = Roster(rig.puppet.roster.members, tokenizer.vocabulary, 999)
+    await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
+    await rig.store.rosters.add(rig.puppet.roster)
+    rig.puppet.report([])
+
+    async def turns(session: str) -> list[tuple[str, str]]:
+        return [(turn.role, turn.content) for turn in (await rig.store.sessions.get(session)).messages]
+
+    messages = [{"role": "developer", "content": "Be brief."}, {"role": "user", "content": "Draft."}]
+    async with await client.chat.completions.create(model="enbanc", messages=messages, stream=True):
+        first = await rig.puppet.next_session()
+        await rig.puppet.commit(first, tokenizer.encode("Pay.")[len(tokenizer.encode("")) :])
+    assert await turns(first) == [("system", "Be brief."), ("user", "Draft.")]
+    second = await client.responses.create(
+        model="enbanc", previous_response_id=first, instructions="Be full.", input="More.", background=True
+    )
+    said = [("system", "Be full."), ("user", "Draft."), ("assistant", "Pay."), ("user", "More.")]
+    assert await turns(second.id) == said

@@ -34,6 +34,11 @@ BODIES = {
         "stream": True,
         "messages": [{"role": "user", "content": [{"type": "text", "text": "The"}]}],
     },
+    "/v1/responses": {
+        "model": "enbanc",
+        "stream": True,
+        "input": [{"role": "user", "content": [{"type": "input_text", "text": "The"}]}],
+    },
     "/v1/admin/users": {"name": "Ada", "firm": "f"},
     "/v1/admin/users/batch": {"users": [{"name": "Ada", "firm": "f"}]},
     "/v1/admin/rosters": {"members": [{"firm": "firm-00", "weight": 1, "model": "model-0"}]},

@@ -147,6 +147,9 @@ def resolve(
         message = f"prompt has {len(prompt):,} tokens; the limit is {longest:,}"
         raise RequestError(message, field, "context_length_exceeded")
     room = min(limits.output_tokens, roster.context - len(prompt))
+    if request.max_tokens and room < request.max_tokens <= limits.output_tokens:
+        message = f"max_tokens can be at most {room:,} after a prompt of {len(prompt):,} tokens"
+        raise RequestError(message, "max_tokens", "context_length_exceeded")
     widest = min(limits.k, roster.vocabulary.size)
     return prompt, Settings(
         seed=secrets.randbelow(MAX_SEED + 1) if request.seed is None else request.seed,

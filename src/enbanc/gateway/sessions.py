@@ -78,10 +78,10 @@ class Sessions:
                 self._streams[user.id] -= 1
 
     @asynccontextmanager
-    async def follow_new(self, session: Session) -> AsyncIterator[Events]:
+    async def follow_new(self, session: Session, *, resumable: bool = False) -> AsyncIterator[Events]:
         """The events of a session that this request started. The hub fetches any that it missed."""
         with self._hub.follow(session.id) as tail:
-            async with aclosing(await self._events(session, tail, 0, resumable=False)) as stream:
+            async with aclosing(await self._events(session, tail, 0, resumable=resumable)) as stream:
                 yield stream
 
     async def _events(self, session: Session, tail: Tail, after: int, *, resumable: bool) -> Events:

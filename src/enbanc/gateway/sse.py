@@ -4,14 +4,15 @@ import asyncio
 import contextlib
 import socket
 from collections.abc import AsyncIterator, Callable
+from typing import TypeVar
 
 from aiohttp import web
 
 from enbanc.gateway.context import GATEWAY, while_authorised
-from enbanc.gateway.events import Event
 from enbanc.gateway.replies import ApiError, draining
 
 HEARTBEAT = b": waiting\n\n"
+_Event = TypeVar("_Event")
 _NEVER_BLOCKS = 8192
 _MOST_UNSENT = 32768
 """Bytes in the kernel. Left alone, it takes megabytes for a client that does not read."""
@@ -22,11 +23,12 @@ _ESCAPES = {end.encode(): b"\\u%04x" % ord(end) for end in "\x85\u2028\u2029"}
 
 async def send(
     request: web.Request,
-    events: AsyncIterator[Event],
-    render: Callable[[Event], bytes],
+    events: AsyncIterator[_Event],
+    render: Callable[[_Event], bytes],
     farewell: Callable[[ApiError], bytes] = lambda _: b"",
+    opening: bytes = b"",
 ) -> web.StreamResponse:
-    """Write the events as they come, then the farewell. A client that stops reading is cut off.
+    """Write the opening, the events as they come, and the farewell. A client that stops reading is cut off.
 
     The farewell is told why the events stopped, in case that was before their end.
     """
@@ -51,6 +53,7 @@ async def send(
             reason = draining()
             try:
                 async with while_authorised(request):
+                    await write(opening)
                     async for event in events:
                         await write(_escaped(render(event)))
             except ApiError as error:

@@ -1,7 +1,9 @@
-"""A session's events as an OpenAI answer.
+"""The events of a request's sessions as a completion, with one choice for each session.
 
 The stream has no `id:` lines and no named events, since the stock client breaks on both.
 """
+
+from collections.abc import AsyncIterator
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -9,8 +11,8 @@ from msgspec import UNSET, UnsetType
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import Session
 from enbanc.gateway import sse
-from enbanc.gateway.events import Event
-from enbanc.gateway.openai.shapes import Choice, Completion, Said, StreamOptions, Usage
+from enbanc.gateway.openai.running import Indexed, ended_early
+from enbanc.gateway.openai.shapes import Choice, Choices, Completion, Said, Usage
 from enbanc.gateway.replies import ApiError, draining
 
 _encode = msgspec.json.Encoder().encode
@@ -21,75 +23,93 @@ class Answer:
 
     whole_object = chunk_object = "text_completion"
 
-    def __init__(self, session: Session, options: StreamOptions) -> None:
-        self.done: Done | None = None
-        self._session = session
-        self._options = options
+    def __init__(self, sessions: list[Session], asked: Choices) -> None:
+        self._sessions = sessions
+        self._options = asked.stream_options
+        self._prompt_tokens = sum(len(session.prompt) for session in sessions[:: asked.n])
+        """A prompt counts once, however many choices it has."""
+        self._counts = [0] * len(sessions)
+        self._ends: dict[int, str] = {}
+        self._failure: ApiError | None = None
+        self._spoken: set[int] = set()
 
-    def frames(self, event: Event) -> bytes:
-        if isinstance(event, Commit):
-            return self._chunk(event.text, None, event.start + len(event.tokens)) if event.text else b""
-        if not isinstance(event, Done):
+    def opening(self) -> bytes:
+        """The stock client's accumulator breaks unless several choices first appear in order."""
+        several = len(self._sessions) > 1
+        return b"".join(self._chunk(index, "") for index in range(len(self._sessions)) if several)
+
+    def frames(self, indexed: Indexed) -> bytes:
+        index, event = indexed
+        if not isinstance(event, Commit | Done):
             return sse.HEARTBEAT
-        self.done = event
-        if failure := self._failure(event):
-            return (self._chunk(event.text, None, event.count) if event.text else b"") + _frame(failure.body)
-        frames = self._chunk(event.text, event.finish_reason, event.count)
-        if self._options.include_usage:
-            frames += _frame(self._completion(self.chunk_object, [], self._usage(event.count)))
-        return frames + b"data: [DONE]\n\n"
+        self._note(index, event)
+        return self._chunk(index, event.text) if event.text or index in self._ends else b""
 
     def farewell(self, reason: ApiError) -> bytes:
-        """A stream that just stops looks complete to the stock client."""
-        return b"" if self.done else _frame(reason.body)
+        """A stream that just stops looks complete to the stock client, so it always gets a last word."""
+        if len(self._ends) < len(self._sessions):
+            return _frame((self._failure or reason).body)
+        usage = self._completion(self.chunk_object, [], self._usage())
+        return (_frame(usage) if self._options.include_usage else b"") + b"data: [DONE]\n\n"
 
-    def whole(self, text: str) -> Completion:
-        """The answer that is not streamed. Set `done` first."""
-        if self.done is None:
-            raise draining()
-        if failure := self._failure(self.done):
-            raise failure
-        choice = self._whole_choice(text, self.done.finish_reason)
-        return self._completion(self.whole_object, [choice], self._usage(self.done.count))
+    async def whole(self, events: AsyncIterator[Indexed]) -> Completion:
+        """The answer that is not streamed."""
+        pieces: list[list[str]] = [[] for _ in self._sessions]
+        async for index, event in events:
+            if isinstance(event, Commit | Done):
+                self._note(index, event)
+                pieces[index].append(event.text)
+        if len(self._ends) < len(self._sessions):
+            raise self._failure or draining()
+        choices = [self._whole_choice(index, "".join(text)) for index, text in enumerate(pieces)]
+        return self._completion(self.whole_object, choices, self._usage())
 
-    def _whole_choice(self, text: str, finish_reason: str) -> Choice:
-        return Choice(finish_reason, text=text)
+    def _note(self, index: int, event: Commit | Done) -> None:
+        if isinstance(event, Commit):
+            self._counts[index] += len(event.tokens)
+        elif ended_early(event):  # OpenAI has no finish reason for these ends. Clients do not retry a 410.
+            message = f"session {self._sessions[index].id} ended early: {event.error or event.finish_reason}"
+            self._failure = ApiError(410, event.finish_reason, message)
+        else:
+            self._ends[index] = event.finish_reason
 
-    def _chunk_choice(self, text: str, finish_reason: str | None) -> Choice:
-        return Choice(finish_reason, text=text)
+    def _whole_choice(self, index: int, text: str) -> Choice:
+        return Choice(index, self._ends[index], text=text)
 
-    def _chunk(self, text: str, finish_reason: str | None, count: int) -> bytes:
+    def _chunk_choice(self, index: int, text: str) -> Choice:
+        return Choice(index, self._ends.get(index), text=text)
+
+    def _chunk(self, index: int, text: str) -> bytes:
         usage: Usage | UnsetType | None = UNSET
         if self._options.include_usage:
-            usage = self._usage(count) if self._options.continuous_usage_stats else None
-        return _frame(self._completion(self.chunk_object, [self._chunk_choice(text, finish_reason)], usage))
+            usage = self._usage() if self._options.continuous_usage_stats else None
+        choice = self._chunk_choice(index, text)
+        self._spoken.add(index)
+        return _frame(self._completion(self.chunk_object, [choice], usage))
 
     def _completion(self, kind: str, choices: list[Choice], usage: Usage | UnsetType | None) -> Completion:
-        session = self._session
-        created = int(session.created_at)
-        return Completion(session.id, kind, created, session.roster, session.settings.seed, choices, usage)
+        if len(self._sessions) > 1:
+            for choice in choices:
+                own = self._sessions[choice.index]
+                choice.session, choice.seed = own.id, own.settings.seed
+        first = self._sessions[0]
+        return Completion(
+            first.id, kind, int(first.created_at), first.roster, first.settings.seed, choices, usage
+        )
 
-    def _usage(self, count: int) -> Usage:
-        return Usage(len(self._session.prompt), count, len(self._session.prompt) + count)
-
-    def _failure(self, done: Done) -> ApiError | None:
-        """OpenAI has no finish reason for these ends. Clients do not retry a 410."""
-        if done.finish_reason in ("stop", "length"):
-            return None
-        message = f"session {self._session.id} ended early: {done.error or done.finish_reason}"
-        return ApiError(410, done.finish_reason, message)
+    def _usage(self) -> Usage:
+        return Usage(self._prompt_tokens, sum(self._counts), self._prompt_tokens + sum(self._counts))
 
 
 class ChatAnswer(Answer):
     whole_object, chunk_object = "chat.completion", "chat.completion.chunk"
-    _introduced = False
 
-    def _whole_choice(self, text: str, finish_reason: str) -> Choice:
-        return Choice(finish_reason, message=Said(text))
+    def _whole_choice(self, index: int, text: str) -> Choice:
+        return Choice(index, self._ends[index], message=Said(text))
 
-    def _chunk_choice(self, text: str, finish_reason: str | None) -> Choice:
-        said, self._introduced = Said(text, UNSET if self._introduced else "assistant"), True
-        return Choice(finish_reason, delta=said)
+    def _chunk_choice(self, index: int, text: str) -> Choice:
+        said = Said(text, UNSET if index in self._spoken else "assistant")
+        return Choice(index, self._ends.get(index), delta=said)
 
 
 def _frame(data: object) -> bytes:

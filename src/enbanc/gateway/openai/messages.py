@@ -1,7 +1,8 @@
-"""A conversation as one text. The models continue text and know no roles."""
+"""A conversation as a session's `messages` or, where the roster has no chat template, as its `prompt`."""
 
 import unicodedata
 
+from enbanc.domain.session import Session
 from enbanc.gateway.openai.shapes import Message
 
 _PARAGRAPH = "\n\n"
@@ -9,21 +10,44 @@ _BINDS_TO_NEXT = "([{“‘-–—/$€£"
 _BINDS_TO_PREVIOUS = ".,;:!?)]}”’'-–—/%…"
 
 
+def as_turns(messages: list[Message]) -> list[dict[str, str]]:
+    return [
+        {"role": "system" if message.role == "developer" else message.role, "content": _text(message)}
+        for message in messages
+    ]
+
+
 def as_prompt(messages: list[Message]) -> str:
     """An assistant's message continues the line before it. Any other starts a new paragraph."""
     pieces: list[str] = []
     for message in messages:
-        parts = [message.content] if isinstance(message.content, str) else [p.text for p in message.content]
-        for index, text in enumerate(filter(None, parts)):
-            if not pieces:
-                seam = ""
-            elif index:
-                seam = "" if pieces[-1][-1].isspace() or text[0].isspace() else _PARAGRAPH
-            elif message.role == "assistant":
-                seam = " " if _lost_a_space(pieces[-1][-1], text[0]) else ""
-            else:
-                seam = _PARAGRAPH
-            pieces += [seam, text]
+        if not (text := _text(message)):
+            continue
+        if pieces and message.role != "assistant":
+            pieces.append(_PARAGRAPH)
+        elif pieces and _lost_a_space(pieces[-1][-1], text[0]):
+            pieces.append(" ")
+        pieces.append(text)
+    return "".join(pieces)
+
+
+def so_far(session: Session, text: str) -> list[Message]:
+    """The conversation that ends with this session's text."""
+    if not session.messages:
+        return [Message("user", session.prompt_text + text)]
+    messages = [Message(turn.role, turn.content) for turn in session.messages]
+    opening = _text(messages.pop()) if messages[-1].role == "assistant" else ""
+    return [*messages, Message("assistant", opening + text)]
+
+
+def _text(message: Message) -> str:
+    if isinstance(message.content, str):
+        return message.content
+    pieces: list[str] = []
+    for text in (part.text for part in message.content if part.text):
+        if pieces and not (pieces[-1][-1].isspace() or text[0].isspace()):
+            pieces.append(_PARAGRAPH)
+        pieces.append(text)
     return "".join(pieces)
 
 

@@ -1,62 +1,106 @@
 """OpenAI's request bodies as session requests. What we cannot honour is refused by name."""
 
-import msgspec
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import TypeVar
 
-from enbanc.domain.request import RequestError, Sampling, SessionRequest, convert
-from enbanc.gateway.openai.messages import as_prompt
-from enbanc.gateway.openai.shapes import MODEL, ChatRequest, CompletionRequest, Delivery
+import msgspec
+from msgspec.structs import replace
+
+from enbanc.domain.request import MAX_SEED, RequestError, Sampling, SessionRequest, convert
+from enbanc.gateway.openai.messages import as_prompt, as_turns
+from enbanc.gateway.openai.shapes import (
+    MAX_CHOICES,
+    MODEL,
+    ChatRequest,
+    Choices,
+    CompletionRequest,
+    Delivery,
+    Message,
+    ResponseRequest,
+)
 from enbanc.gateway.replies import ApiError
+
+Fields = dict[str, object]
+_Request = TypeVar("_Request", bound=Delivery)
 
 _NEUTRAL: dict[str, tuple[object, ...]] = {
     "best_of": (1,),
     "echo": (False,),
     "frequency_penalty": (0,),
-    "function_call": ("none",),
+    "function_call": ("none", "auto"),
     "functions": ([],),
+    "include": ([],),
     "logit_bias": ({},),
     "logprobs": (False,),
     "metadata": ({},),
     "modalities": (["text"],),
-    "n": (1,),
     "parallel_tool_calls": (False, True),
     "presence_penalty": (0,),
     "response_format": ({"type": "text"},),
     "service_tier": ("auto", "default"),
     "store": (True,),
     "suffix": ("",),
-    "tool_choice": ("none",),
+    "text": ({"format": {"type": "text"}}, {}),
+    "tool_choice": ("none", "auto"),
     "tools": ([],),
     "top_logprobs": (0,),
+    "truncation": ("disabled",),
 }
 """Parameters that we honour only at the values that ask for nothing."""
+_TOO_LONG = "the prompt is too long and exceeds the context window: "
+"""LiteLLM and LangChain recognise this fault by these phrases."""
 
 
-def completion(fields: dict[str, object]) -> tuple[SessionRequest, Delivery]:
-    request = convert(_without_neutral(fields), CompletionRequest)
-    prompt: object = request.prompt
-    if isinstance(prompt, list) and prompt and not isinstance(prompt[0], int):
-        if len(prompt) > 1:
-            raise RequestError("prompt holds several prompts; send one a request", "prompt")
-        prompt = prompt[0]
-    return _session(request, prompt, request.max_tokens), request
+def completion(fields: Fields) -> tuple[list[SessionRequest], Choices]:
+    request = _parse(fields, CompletionRequest)
+    prompt = request.prompt
+    several = isinstance(prompt, list) and prompt and not isinstance(prompt[0], int)
+    prompts: list[Fields] = [{"prompt": each} for each in (prompt if several else [prompt])]
+    return _choices(request, prompts, request.max_tokens), request
 
 
-def chat(fields: dict[str, object]) -> tuple[SessionRequest, Delivery]:
-    """A refusal may name a parameter as the session does. See `chat_names`."""
-    fields = _without_neutral(fields)
-    if isinstance(messages := fields.get("messages"), list):
-        fields["messages"] = [_without_blanks(message) for message in messages]
-    request = convert(fields, ChatRequest)
-    cap = request.max_tokens if request.max_completion_tokens is None else request.max_completion_tokens
-    if request.max_tokens not in (None, cap):
-        raise RequestError("max_tokens is given under two names, with different values", "max_tokens")
-    return _session(request, as_prompt(request.messages), cap), request
+def chat(fields: Fields, *, templated: bool) -> tuple[list[SessionRequest], Choices]:
+    """`templated` says whether the roster has a chat template."""
+    request = _parse(fields, ChatRequest)
+    cap = _cap(request, request.max_completion_tokens)
+    return _choices(request, [_conversation(request.messages, templated)], cap), request
 
 
-def chat_names(fields: dict[str, object]) -> dict[str, str]:
-    """What this chat request calls the session's parameters."""
-    names = {} if "prompt" in fields else {"prompt": "messages"}
-    return names | ({"max_tokens": "max_completion_tokens"} if "max_completion_tokens" in fields else {})
+def response(fields: Fields) -> ResponseRequest:
+    return _parse(fields, ResponseRequest)
+
+
+def response_session(request: ResponseRequest, earlier: list[Message], *, templated: bool) -> SessionRequest:
+    """`earlier` is the conversation up to the previous response, if it names one."""
+    given = [Message("user", request.input)] if isinstance(request.input, str) else request.input
+    if request.instructions:  # They replace the previous response's, where those can be told apart.
+        earlier = [Message("system", request.instructions), *(m for m in earlier if m.role != "system")]
+    messages = [message for message in (*earlier, *given) if message.content]
+    session = _session(request, _conversation(messages, templated), _cap(request, request.max_output_tokens))
+    return replace(session, parent=request.previous_response_id)
+
+
+@contextmanager
+def explained(fields: Fields, prompt: str = "prompt", max_tokens: str = "max_tokens") -> Iterator[None]:
+    """Word the block's refusals for these clients. The route has its own names for two parameters."""
+    names = {name: prompt for name in ("prompt", "messages") if name not in fields}
+    names |= {"max_tokens": max_tokens} if max_tokens in fields else {}
+    try:
+        yield
+    except RequestError as error:
+        message, name = str(error), error.param
+        if name in names:
+            message, name = message.replace(name, names[name], 1), names[name]
+        lead = _TOO_LONG if error.code == "context_length_exceeded" else ""
+        raise RequestError(lead + message, name, error.code) from None
+
+
+def too_large(error: ApiError) -> ApiError:
+    """A body over the limit is an overlong prompt too."""
+    if error.status == 413:
+        error.body.error.message = _TOO_LONG + error.body.error.message
+    return error
 
 
 def require_model(name: str) -> None:
@@ -64,13 +108,46 @@ def require_model(name: str) -> None:
         raise ApiError(404, "model_not_found", f'the only model is "{MODEL}"', "model")
 
 
-def _session(request: Delivery, prompt: object, max_tokens: int | None) -> SessionRequest:
+def _parse(fields: Fields, kind: type[_Request]) -> _Request:
+    fields = _without_neutral(fields)
+    if fields.get("seed") == -1:  # llama.cpp's clients ask for a random seed in this way.
+        del fields["seed"]
+    if fields.get("top_p") == 0 and fields["top_p"] is not False:  # To OpenAI this is greedy decoding.
+        fields |= {"top_p": 1, "temperature": 0}
+    for name in ("messages", "input"):
+        if isinstance(messages := fields.get(name), list):
+            fields[name] = [_without_blanks(message) for message in messages]
+    request = convert(fields, kind)
     require_model(request.model)
+    return request
+
+
+def _conversation(messages: list[Message], templated: bool) -> Fields:
+    return {"messages": as_turns(messages)} if templated else {"prompt": as_prompt(messages)}
+
+
+def _cap(request: Delivery, newer_name: int | None) -> int | None:
+    cap = request.max_tokens if newer_name is None else newer_name
+    if request.max_tokens not in (None, cap):
+        raise RequestError("max_tokens is given under two names, with different values", "max_tokens")
+    return cap
+
+
+def _choices(request: Choices, prompts: list[Fields], max_tokens: int | None) -> list[SessionRequest]:
+    """Each prompt's `n` sessions in turn. Their seeds count up from the request's, if it has one."""
+    if len(prompts) * request.n > MAX_CHOICES:
+        raise RequestError(f"prompt: the prompts times n can be at most {MAX_CHOICES}", "prompt")
+    seeds = [None if request.seed is None else (request.seed + i) % (MAX_SEED + 1) for i in range(request.n)]
+    sessions = [_session(request, prompt, max_tokens) for prompt in prompts]
+    return [replace(session, seed=seed) for session in sessions for seed in seeds]
+
+
+def _session(request: Delivery, prompt: Fields, max_tokens: int | None) -> SessionRequest:
     sampling = {name: getattr(request, name) for name in Sampling.__struct_fields__}
-    return convert({**sampling, "prompt": prompt, "max_tokens": max_tokens}, SessionRequest)
+    return convert({**sampling, **prompt, "max_tokens": max_tokens}, SessionRequest)
 
 
-def _without_neutral(fields: dict[str, object]) -> dict[str, object]:
+def _without_neutral(fields: Fields) -> Fields:
     for name in sorted(_NEUTRAL.keys() & fields.keys()):
         value, allowed = fields[name], _NEUTRAL[name]
         # To Python 0 is False, but `logprobs: 0` asks for the chosen token's.
@@ -84,6 +161,13 @@ def _without_neutral(fields: dict[str, object]) -> dict[str, object]:
 
 def _without_blanks(message: object) -> object:
     """Clients send our own replies back, with all the empty fields that their library adds."""
-    if not isinstance(message, dict):
-        return message
-    return {name: value for name, value in message.items() if value not in (None, [])}
+
+    def filled(fields: object) -> object:
+        if not isinstance(fields, dict):
+            return fields
+        return {name: value for name, value in fields.items() if value not in (None, [])}
+
+    message = filled(message)
+    if isinstance(message, dict) and isinstance(parts := message.get("content"), list):
+        message["content"] = [filled(part) for part in parts]
+    return message

@@ -1,18 +1,22 @@
-"""The handlers. These clients cannot resume, so a request that ends early cancels its session."""
+"""The handlers. Unless it asks for the background, a request that ends early cancels its sessions."""
 
 from aiohttp import web
 
-from enbanc.domain.events import Commit, Done
-from enbanc.domain.request import RequestError, SessionRequest
-from enbanc.gateway import sse
-from enbanc.gateway.context import GATEWAY, caller, fields, while_authorised
-from enbanc.gateway.openai import requests
+from enbanc.domain.request import SessionRequest
+from enbanc.gateway import native, sse
+from enbanc.gateway.context import GATEWAY, ID, caller, fields, while_authorised, whole_number
+from enbanc.gateway.openai import requests, responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
-from enbanc.gateway.openai.shapes import Delivery, ModelCard, ModelList
-from enbanc.gateway.replies import reply
+from enbanc.gateway.openai.messages import so_far
+from enbanc.gateway.openai.responses import ResponseStream
+from enbanc.gateway.openai.running import running
+from enbanc.gateway.openai.shapes import Choices, ModelCard, ModelList
+from enbanc.gateway.replies import ApiError, draining, reply
 from enbanc.store import User
 
 routes = web.RouteTableDef()
+
+_RESPONSE = f"/v1/responses/{ID}"
 
 
 @routes.get("/v1/models")
@@ -30,41 +34,102 @@ async def model(request: web.Request) -> web.Response:
 
 @routes.post("/v1/completions")
 async def complete(request: web.Request) -> web.StreamResponse:
-    user = await caller(request)
-    return await _answer(request, user, Answer, *requests.completion(await fields(request)))
+    user, body = await caller(request), await _body(request)
+    with requests.explained(body):
+        return await _answer(request, user, Answer, *requests.completion(body))
 
 
 @routes.post("/v1/chat/completions")
 async def chat(request: web.Request) -> web.StreamResponse:
-    user, body = await caller(request), await fields(request)
-    names = requests.chat_names(body)
+    user, body = await caller(request), await _body(request)
+    with requests.explained(body, "messages", "max_completion_tokens"):
+        asked, delivery = requests.chat(body, templated=await _templated(request))
+        return await _answer(request, user, ChatAnswer, asked, delivery)
+
+
+@routes.post("/v1/responses")
+async def respond(request: web.Request) -> web.StreamResponse:
+    gateway, user, body = request.app[GATEWAY], await caller(request), await _body(request)
+    with requests.explained(body, "input", "max_output_tokens"):
+        delivery, earlier = requests.response(body), []
+        if delivery.previous_response_id:
+            previous = await gateway.sessions.read(user, delivery.previous_response_id)
+            earlier = so_far(previous.session, await gateway.sessions.text(previous))
+        asked = requests.response_session(delivery, earlier, templated=await _templated(request))
+        if not delivery.background:
+            return await _respond_now(request, user, asked, stream=delivery.stream)
+        session, _ = await gateway.intake.start(user, asked)
+    if not delivery.stream:
+        return reply(responses.begun(session, background=True))
+    async with gateway.sessions.follow_new(session, resumable=True) as events:
+        view = ResponseStream(session, await gateway.catalog.text_stream(session), background=True)
+        return await sse.send(request, events, view.frames, view.farewell, view.opening())
+
+
+@routes.get(_RESPONSE, allow_head=False)
+async def retrieve(request: web.Request) -> web.StreamResponse:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    if request.query.get("stream", "").lower() != "true":
+        return await _as_stored(request, user)
+    after = request.query.get("starting_after")
+    number = -1 if after is None else whole_number("starting_after", after)
+    session = await gateway.sessions.get(user, request.match_info["id"])
+    async with gateway.sessions.follow(user, session.id, 0) as events:
+        view = ResponseStream(session, await gateway.catalog.text_stream(session), number)
+        return await sse.send(request, events, view.frames, view.farewell, view.opening())
+
+
+@routes.post(f"{_RESPONSE}/cancel")
+async def cancel(request: web.Request) -> web.Response:
+    user = await caller(request)
+    await request.app[GATEWAY].sessions.cancel(user, request.match_info["id"])
+    return await _as_stored(request, user)
+
+
+routes.delete(_RESPONSE)(native.delete)
+
+
+async def _body(request: web.Request) -> requests.Fields:
     try:
-        return await _answer(request, user, ChatAnswer, *requests.chat(body))
-    except RequestError as error:
-        if error.param not in names:
-            raise
-        name = names[error.param]
-        raise RequestError(str(error).replace(error.param, name, 1), name, error.code) from None
+        return await fields(request)
+    except ApiError as error:
+        raise requests.too_large(error) from None
+
+
+async def _templated(request: web.Request) -> bool:
+    return (await request.app[GATEWAY].catalog.current()).roster.vocabulary.chat
 
 
 async def _answer(
-    request: web.Request, user: User, kind: type[Answer], asked: SessionRequest, delivery: Delivery
+    request: web.Request, user: User, kind: type[Answer], asked: list[SessionRequest], delivery: Choices
+) -> web.StreamResponse:
+    async with running(request.app[GATEWAY], user, asked) as (sessions, events):
+        answer = kind(sessions, delivery)
+        if delivery.stream:
+            return await sse.send(request, events, answer.frames, answer.farewell, answer.opening())
+        async with while_authorised(request):
+            return reply(await answer.whole(events))
+
+
+async def _respond_now(
+    request: web.Request, user: User, asked: SessionRequest, *, stream: bool
 ) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
-    session, _ = await gateway.intake.start(user, asked)
-    answer = kind(session, delivery.stream_options)
-    try:
-        async with gateway.sessions.follow_new(session) as events:
-            if delivery.stream:
-                return await sse.send(request, events, answer.frames, answer.farewell)
-            pieces = []
-            async with while_authorised(request):
-                async for event in events:
-                    if isinstance(event, Commit | Done):
-                        pieces.append(event.text)
-                    if isinstance(event, Done):
-                        answer.done = event
-            return reply(answer.whole("".join(pieces)))
-    finally:
-        if answer.done is None:
-            gateway.intake.abandon(user, session.id)
+    async with running(gateway, user, [asked]) as ([session], events):
+        view = ResponseStream(session, await gateway.catalog.text_stream(session), background=False)
+        if stream:
+            return await sse.send(
+                request, events, lambda each: view.frames(each[1]), view.farewell, view.opening()
+            )
+        async with while_authorised(request):
+            async for _, event in events:
+                view.frames(event)
+        if view.final is None:
+            raise draining()
+        return reply(view.final)
+
+
+async def _as_stored(request: web.Request, user: User) -> web.Response:
+    sessions = request.app[GATEWAY].sessions
+    transcript = await sessions.read(user, request.match_info["id"])
+    return reply(responses.with_text(transcript.session, await sessions.text(transcript)))

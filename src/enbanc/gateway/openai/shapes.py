@@ -1,13 +1,15 @@
 """The JSON of the compatible routes."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, Meta, UnsetType
 
-from enbanc.domain.request import Sampling
+from enbanc.domain.request import Id, Sampling
 
 MODEL = "enbanc"
+MAX_CHOICES = 128
+"""The sessions that one request may start."""
 
 
 class StreamOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -22,23 +24,29 @@ class StreamOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Delivery(Sampling, frozen=True, kw_only=True):
-    """What the two kinds of request have in common."""
+    """What all kinds of request have in common."""
 
     model: str
     stream: bool = False
     stream_options: StreamOptions = StreamOptions()
     user: str = ""
-    """The key says who is asking, so this is only the caller's own note."""
+    safety_identifier: str = ""
+    prompt_cache_key: str = ""
+    """The key says who is asking, so these three are only the caller's own notes."""
 
 
-class CompletionRequest(Delivery, frozen=True, kw_only=True):
-    """`prompt` is text or token ids, alone or as the only item of a list."""
+class Choices(Delivery, frozen=True, kw_only=True):
+    n: Annotated[int, Meta(ge=1, le=MAX_CHOICES)] = 1
+
+
+class CompletionRequest(Choices, frozen=True, kw_only=True):
+    """`prompt` is text or token ids, or a list of such prompts."""
 
     prompt: str | list[int | str | list[int]]
 
 
 class Part(msgspec.Struct, forbid_unknown_fields=True):
-    type: Literal["text"]
+    type: Literal["text", "input_text", "output_text"]
     text: str
 
 
@@ -46,17 +54,27 @@ class Message(msgspec.Struct, forbid_unknown_fields=True):
     role: Literal["system", "developer", "user", "assistant"]
     content: str | list[Part]
     name: str = ""
-    """Like the role, it is no part of the prompt."""
+    type: Literal["message"] = "message"
+    id: str = ""
+    status: str = ""
+    """Like the role, these four are no part of the prompt."""
 
 
-class ChatRequest(Delivery, frozen=True, kw_only=True):
+class ChatRequest(Choices, frozen=True, kw_only=True):
     """The models know no roles: the messages' texts are joined, and the answer continues them."""
 
     messages: list[Message]
     max_completion_tokens: int | None = None
-    safety_identifier: str = ""
-    prompt_cache_key: str = ""
-    """These two replace `user` in OpenAI's API, and like it are only the caller's own notes."""
+
+
+class ResponseRequest(Delivery, frozen=True, kw_only=True):
+    """The instructions, the previous response with its prompt, and the input are joined as in chat."""
+
+    input: str | list[Message] = ""
+    instructions: str = ""
+    previous_response_id: Id | None = None
+    max_output_tokens: int | None = None
+    background: bool = False
 
 
 class Said(msgspec.Struct, gc=False):
@@ -67,11 +85,14 @@ class Said(msgspec.Struct, gc=False):
 class Choice(msgspec.Struct, gc=False):
     """It has `text` for a completion, `message` for chat, and `delta` for streamed chat."""
 
+    index: int
     finish_reason: str | None
     text: str | UnsetType = UNSET
     message: Said | UnsetType = UNSET
     delta: Said | UnsetType = UNSET
-    index: int = 0
+    session: str | UnsetType = UNSET
+    seed: int | UnsetType = UNSET
+    """The choice's own session and seed, if the request has several."""
     logprobs: None = None
 
 
@@ -82,7 +103,7 @@ class Usage(msgspec.Struct, gc=False):
 
 
 class Completion(msgspec.Struct, gc=False):
-    """An answer, or one chunk of it. `id` is the session's, and `system_fingerprint` is its roster."""
+    """An answer, or one chunk of it. `id` is the first session's, and `system_fingerprint` is its roster."""
 
     id: str
     object: str

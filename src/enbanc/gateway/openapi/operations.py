@@ -8,6 +8,7 @@ from enbanc.domain.request import SessionRequest
 from enbanc.gateway import admin, rosters, views
 from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
+from enbanc.gateway.openai.responses import Response
 from enbanc.gateway.page.passages import Passages
 from enbanc.gateway.retention import Retention
 from enbanc.store import RosterRecord
@@ -87,6 +88,25 @@ GROUPS: dict[str, list[Operation]] = {
             shapes.ChatRequest,
             media=_EVENTS,
         ),
+        Operation(
+            "POST /v1/responses",
+            "Continue the input. Hanging up cancels the session, unless it runs in the background.",
+            Response,
+            shapes.ResponseRequest,
+            media=_EVENTS,
+        ),
+        Operation(
+            "GET /v1/responses/{id}",
+            "Read or follow any of your sessions as a response.",
+            Response,
+            media=_EVENTS,
+            query={
+                "stream": ("boolean", "Whether to send its events."),
+                "starting_after": ("integer", "The last `sequence_number` that you have."),
+            },
+        ),
+        Operation("POST /v1/responses/{id}/cancel", "Stop a response. Its committed text stays.", Response),
+        Operation("DELETE /v1/responses/{id}", "Erase a response for good.", views.Deleted),
         Operation("GET /v1/models", "List the one model.", shapes.ModelList),
         Operation("GET /v1/models/{model}", "Describe the model `enbanc`.", shapes.ModelCard),
     ],

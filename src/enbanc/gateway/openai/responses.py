@@ -1,0 +1,186 @@
+"""A session as a response of OpenAI's Responses API, whole or as a stream of numbered events.
+
+Each token has one event, so an event's number and content follow from the stored session alone.
+That is what lets any gateway resume a stream after any number.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from enbanc.domain.events import Commit, Done
+from enbanc.domain.session import FinishReason, Session
+from enbanc.domain.text import TextStream
+from enbanc.gateway import sse
+from enbanc.gateway.events import Event
+from enbanc.gateway.openai.shapes import MODEL
+from enbanc.gateway.replies import ApiError
+
+Status = Literal["in_progress", "completed", "incomplete", "cancelled", "failed"]
+
+_STATUSES: dict[FinishReason | None, Status] = {
+    None: "in_progress",
+    "stop": "completed",
+    "length": "incomplete",
+    "cancelled": "cancelled",
+    "roster_retired": "failed",
+    "failed": "failed",
+}
+_encode = msgspec.json.Encoder().encode
+
+
+class OutputText(msgspec.Struct):
+    text: str
+    type: str = "output_text"
+    annotations: list[str] = []
+    logprobs: list[str] = []
+
+
+class OutputMessage(msgspec.Struct):
+    id: str
+    status: Status
+    content: list[OutputText]
+    type: str = "message"
+    role: str = "assistant"
+
+
+class ResponseUsage(msgspec.Struct):
+    input_tokens: int
+    output_tokens: int
+    total_tokens: int
+    input_tokens_details: dict[str, int]
+    output_tokens_details: dict[str, int]
+
+
+class Response(msgspec.Struct, kw_only=True):
+    """`id` is the session's. `seed` and `roster` are ours."""
+
+    id: str
+    object: str = "response"
+    model: str = MODEL
+    created_at: int
+    status: Status
+    output: list[OutputMessage] = []
+    usage: ResponseUsage | None = None
+    error: dict[str, str] | None = None
+    incomplete_details: dict[str, str] | None = None
+    background: bool | None = None
+    """Only the request that starts it knows."""
+    previous_response_id: str | None
+    max_output_tokens: int
+    temperature: float
+    top_p: float
+    seed: int
+    roster: str
+    parallel_tool_calls: bool = False
+    tool_choice: str = "none"
+    tools: list[str] = []
+
+
+def begun(session: Session, background: bool | None = None) -> Response:
+    settings = session.settings
+    return Response(
+        id=session.id,
+        created_at=int(session.created_at),
+        status="in_progress",
+        background=background,
+        previous_response_id=session.parent,
+        max_output_tokens=settings.max_tokens,
+        temperature=settings.temperature,
+        top_p=settings.top_p,
+        seed=settings.seed,
+        roster=session.roster,
+    )
+
+
+def with_text(session: Session, text: str, background: bool | None = None) -> Response:
+    """The response as far as `session` has got. `text` is what its tokens say."""
+    response, read = begun(session, background), len(session.prompt)
+    response.status = status = _STATUSES[session.finish_reason]
+    own: Status = status if status in ("in_progress", "completed") else "incomplete"
+    response.output = [OutputMessage(_item_id(session), own, [OutputText(text)])]
+    response.usage = ResponseUsage(
+        read,
+        session.count,
+        read + session.count,
+        {"cached_tokens": 0, "cache_write_tokens": 0},
+        {"reasoning_tokens": 0},
+    )
+    if status == "incomplete":
+        response.incomplete_details = {"reason": "max_output_tokens"}
+    elif status == "failed":
+        response.error = {"code": "server_error", "message": session.failure or "its roster was retired"}
+    return response
+
+
+class ResponseStream:
+    """Takes a session's events from its first token on, and renders those numbered above `after`."""
+
+    def __init__(
+        self, session: Session, text: TextStream, after: int = -1, background: bool | None = None
+    ) -> None:
+        self.final: Response | None = None
+        self._session = session
+        self._text = text
+        self._after = after
+        self._background = background
+        self._number = -1
+        self._said: list[str] = []
+        self._place = {"item_id": _item_id(session), "output_index": 0, "content_index": 0}
+
+    def opening(self) -> bytes:
+        response = begun(self._session, self._background)
+        item = OutputMessage(_item_id(self._session), "in_progress", [])
+        return (
+            self._frame("created", response=response)
+            + self._frame("in_progress", response=response)
+            + self._frame("output_item.added", output_index=0, item=item)
+            + self._frame("content_part.added", **self._place, part=OutputText(""))
+        )
+
+    def frames(self, event: Event) -> bytes:
+        if isinstance(event, Commit):
+            return b"".join([self._delta(self._text.feed([token]).text) for token in event.tokens])
+        if not isinstance(event, Done):
+            return sse.HEARTBEAT
+        held, text = self._delta(event.text) if event.text else b"", "".join(self._said)
+        ended = msgspec.structs.replace(
+            self._session, count=event.count, finish_reason=event.finish_reason, failure=event.error
+        )
+        self.final = final = with_text(ended, text, self._background)
+        return (
+            held
+            + self._frame("output_text.done", **self._place, text=text, logprobs=[])
+            + self._frame("content_part.done", **self._place, part=OutputText(text))
+            + self._frame("output_item.done", output_index=0, item=final.output[0])
+            # OpenAI has no event for a cancellation.
+            + self._frame("incomplete" if final.status == "cancelled" else final.status, response=final)
+        )
+
+    def farewell(self, reason: ApiError) -> bytes:
+        """The stock client raises only if it finds `error`. The event takes no number of its own."""
+        if self.final:
+            return b""
+        problem = msgspec.structs.asdict(reason.body.error)
+        last = {
+            **problem,
+            "error": problem,
+            "type": "error",
+            "sequence_number": max(self._number, self._after),
+        }
+        return b"event: error\ndata: %b\n\n" % _encode(last)
+
+    def _delta(self, text: str) -> bytes:
+        self._said.append(text)
+        return self._frame("output_text.delta", **self._place, delta=text, logprobs=[])
+
+    def _frame(self, kind: str, **fields: object) -> bytes:
+        self._number += 1
+        if self._number <= self._after:
+            return b""
+        fields |= {"type": f"response.{kind}", "sequence_number": self._number}
+        return b"event: response.%b\ndata: %b\n\n" % (kind.encode(), _encode(fields))
+
+
+def _item_id(session: Session) -> str:
+    return f"msg_{session.id}"
