@@ -55,7 +55,7 @@ class Panel:
         offer = next((offer for offer in hello.offers if offer.model == wanted), None)
         if offer is None:
             return f"roster {self.id} needs model {wanted}, which this server does not hold"
-        if offer.vocabulary != self.roster.vocabulary:
+        if not self.tokenizer.suits(offer.vocabulary):
             return f"model {wanted} does not use the tokenizer of roster {self.id}"
         if offer.context < self.roster.context:
             return f"model {wanted} has a shorter context than roster {self.id}"

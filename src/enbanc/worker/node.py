@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
 from enbanc.memory import return_freed_memory
+from enbanc.models.bans import with_bans
 from enbanc.models.base import Model
 from enbanc.models.probe import probe
 from enbanc.wire import link
@@ -157,11 +158,12 @@ class Uplink(Channel[ToWorker]):
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
         match message:
-            case Serve(lane, model) if lane not in self._feeds and model in worker.models:
+            case Serve(lane, model, banned) if lane not in self._feeds and model in worker.models:
+                served = with_bans(worker.models[model], banned)
                 self.frames.max_payload = link.MAX_REQUEST
                 feed = self._feeds[lane] = next(worker.feed_ids)
                 worker.routes[feed] = self, lane, model
-                worker.scorer.attach(feed, worker.models[model])
+                worker.scorer.attach(feed, served)
                 _log.info("attached", to=self.identity.name, model=model)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)

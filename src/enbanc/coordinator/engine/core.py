@@ -50,7 +50,7 @@ class Engine:
     def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24) -> None:
         self.counters = dict.fromkeys(COUNTERS, 0)
         self._roster = roster
-        self._drafter = drafter if drafter and drafter.vocabulary == roster.vocabulary else None
+        self._drafter = drafter if drafter and drafter.vocabulary.size == roster.vocabulary.size else None
         self._draft_tokens = draft_tokens
         self._window = WINDOW // max(len(roster.members), 24)
         self._editor = Editor(len(roster.members))
