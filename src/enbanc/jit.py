@@ -17,7 +17,9 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+from llvmlite import ir
 from numba.core.caching import FunctionCache
+from numba.extending import intrinsic
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _IMPORT = re.compile(r"^from (enbanc[\w.]*) import (\w+)", re.MULTILINE)
@@ -28,6 +30,11 @@ def cache_home() -> Path:
     """Where compiled kernels and built stand-ins are kept."""
     home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     return Path(os.environ.get("ENBANC_CACHE") or home / "enbanc")
+
+
+def kernel_threads() -> int:
+    """How many kernels can run at once: the cores that this process may use, or `NUMBA_NUM_THREADS`."""
+    return int(numba.config.NUMBA_NUM_THREADS)
 
 
 @functools.cache
@@ -76,3 +83,21 @@ def kernel(function: _Function) -> _Function:
 def lean_kernel(function: _Function) -> _Function:
     """A kernel that makes no arrays, and so need not count references to those that it is given."""
     return _compiled(function, _nrt=False)
+
+
+def _prefetch(_context: Any, array: Any, _index: Any) -> Any:
+    def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        word, pointer = ir.IntType(32), ir.IntType(8).as_pointer()
+        data = context.make_array(array)(context, builder, arguments[0]).data
+        kind = ir.FunctionType(ir.VoidType(), [pointer, word, word, word])
+        hint = builder.module.declare_intrinsic("llvm.prefetch", [pointer], kind)
+        builder.call(
+            hint, [builder.bitcast(builder.gep(data, [arguments[1]]), pointer), word(0), word(3), word(1)]
+        )
+        return context.get_dummy_value()
+
+    return numba.void(array, numba.int64), emit
+
+
+prefetch = intrinsic(_prefetch)
+"""In a kernel, start loading `array[index]` into the processor's cache. Any index is harmless."""

@@ -9,7 +9,7 @@ import pytest
 
 from enbanc.models.drafters import load_drafter
 from enbanc.models.firms import load_model
-from enbanc.models.standins import build_standins, held_out_documents, standin_tokenizer
+from enbanc.models.standins import RECIPE, build_standins, held_out_documents, standin_tokenizer
 from enbanc.models.survey import survey
 
 FIRM, DRAFTER = "81d0e1f34422b790", "fdf8762a1a00a7e5"
@@ -37,7 +37,7 @@ def test_the_standins_and_their_scores_are_the_same_bytes_on_every_machine():
 
 @pytest.mark.heavy
 def test_racing_cold_builds_without_vector_instructions_give_the_same_bytes(tmp_path):
-    (tmp_path / "standins-1/common.partial/public").mkdir(parents=True)
+    (tmp_path / f"standins-{RECIPE}/common.partial/public").mkdir(parents=True)
     plain = {**os.environ, "ENBANC_CACHE": str(tmp_path), "NUMBA_CPU_NAME": "generic"}
     builds = [subprocess.Popen([sys.executable, "-c", SHOW], env=plain, stdout=subprocess.PIPE) for _ in "ab"]
     assert [build.communicate()[0].decode().split() for build in builds] == [[FIRM, SCORES]] * 2

@@ -6,7 +6,7 @@ from typing import Annotated
 from typer import Option
 
 from enbanc.lab.layout import Drafting
-from enbanc.models.standins import public_model
+from enbanc.models.standins import distilled_drafter, public_model, trigram_drafter
 
 Directory = Annotated[Path, Option("--dir", help="Where the cluster keeps its models, keys and data.")]
 Conditions = Annotated[str | None, Option(help="A conditions file, or a built-in name such as `reference`.")]
@@ -16,10 +16,12 @@ Models = Annotated[
 ]
 DraftTokens = Annotated[int | None, Option(min=0, max=64, help="The longest draft.")]
 Drafter = Annotated[
-    str | None, Option(help="Another drafter's folder, `public` for the stand-ins' public 4-gram, or `none`.")
+    str | None,
+    Option(help="A drafter's folder; the stand-ins' `distilled`, `trigram` or `public`; or `none`."),
 ]
+_BUNDLED = {"distilled": distilled_drafter, "trigram": trigram_drafter, "public": public_model}
 
 
 def drafting(tokens: int | None, drafter: str | None) -> Drafting:
-    drafter = str(public_model()) if drafter == "public" else drafter
+    drafter = str(_BUNDLED[drafter]()) if drafter in _BUNDLED else drafter
     return Drafting(tokens, drafter if drafter is None or drafter == "none" else str(Path(drafter).resolve()))

@@ -44,14 +44,18 @@ def mix(state: int, value: int) -> int:
 STRIDE = 0x9E3779B1
 
 
+def emit_scramble(ir: Any, x: Any, high: Any) -> Any:
+    """The instructions of `scramble`, for a word or a vector of words. `high` is the key's upper half."""
+    word = x.type
+    x = ir.mul(ir.add(ir.xor(x, ir.lshr(x, word(16))), high), word(0x21F0AAAD))
+    x = ir.mul(ir.xor(x, ir.lshr(x, word(15))), word(0x735A2D97))
+    return ir.lshr(x, word(1))
+
+
 def _scramble(_context: Any, _position_key: Any, _spread: Any) -> Any:
     def emit(_context: Any, ir: Any, _signature: Any, arguments: Any) -> Any:
         key, x = arguments
-        word = x.type
-        high = ir.trunc(ir.lshr(key, key.type(32)), word)
-        x = ir.mul(ir.add(ir.xor(x, ir.lshr(x, word(16))), high), word(0x21F0AAAD))
-        x = ir.mul(ir.xor(x, ir.lshr(x, word(15))), word(0x735A2D97))
-        return ir.lshr(x, word(1))
+        return emit_scramble(ir, x, ir.trunc(ir.lshr(key, key.type(32)), x.type))
 
     return int32(int64, uint32), emit
 

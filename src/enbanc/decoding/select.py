@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, F64, I32, I64, Lists, Records, aligned
+from enbanc.decoding.arrays import F32, F64, I32, I64, Batch, Lists, Records, aligned
 from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
 from enbanc.decoding.noise import STRIDE, boost, mix, scramble
 from enbanc.decoding.nucleus import checked, restrict
@@ -195,6 +195,14 @@ def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, fl
 @lean_kernel
 def position_key(ask: np.void) -> int:
     return mix(ask["key"], ask["trunk_size"] + ask["branch_size"])
+
+
+@lean_kernel
+def prefix_of(batch: Batch, index: int) -> tuple[I32, I32]:
+    """The trunk and the branch of a position."""
+    ask = batch.asks[index]
+    trunk = batch.tokens[ask["trunk"] : ask["trunk"] + ask["trunk_size"]]
+    return trunk, batch.tokens[ask["branch"] : ask["branch"] + ask["branch_size"]]
 
 
 @lean_kernel

@@ -10,6 +10,9 @@ import structlog
 from enbanc.decoding.arrays import F32, I32, Batch, Lists
 from enbanc.models.backends import load
 from enbanc.models.base import Model
+from enbanc.models.card import backend_of
+from enbanc.models.distilled.folder import BACKEND as DISTILLED
+from enbanc.models.distilled.model import DistilledDrafter
 from enbanc.models.ngram.model import NgramModel
 
 _LONGEST_WAIT_S = 0.3
@@ -17,6 +20,8 @@ _LONGEST_WAIT_S = 0.3
 
 def load_drafter(folder: Path) -> Model:
     """The drafter in `folder`. Raises ModelError."""
+    if backend_of(folder) == DISTILLED:
+        return DistilledDrafter(folder)
     model = load(folder)
     return model if isinstance(model, NgramModel) else Hurried(model)
 

@@ -9,7 +9,7 @@ import functools
 import importlib.metadata
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -19,26 +19,38 @@ import numpy as np
 
 from enbanc.decoding.arrays import I32
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.jit import cache_home
+from enbanc.jit import cache_home, kernel_threads
 from enbanc.models import corpus
 from enbanc.models.card import TOKENIZER, ModelError
+from enbanc.models.distilled.train import (
+    OUTPUT_TOKENS,
+    PROMPT_TOKENS,
+    Text,
+    digest,
+    draw_prompts,
+    train_drafter,
+)
 from enbanc.models.ngram.estimate import kneser_ney, witten_bell
 from enbanc.models.ngram.folder import write_adapted, write_model
+from enbanc.models.ngram.sample import read_blend, write_on
 from enbanc.models.ngram.table import ORDER, hashed
 
-RECIPE = 1
+RECIPE = 2
 """Names the cache's folder. It goes up whenever a build would give other bytes."""
 
 Progress = Callable[[str, int, int], None]
 """Called with a stage's label, the steps done and the steps in all."""
 
 _RELEASES = {"licensedcode-data": "33.0.0", "mistral-common": "1.13.1"}
-_HELD_OUT, _PRIVATE, _PUBLIC, _DRAFTER = "held-out.json", "private.msgpack", "public", "drafter"
+_HELD_OUT, _PRIVATE, _PUBLIC_TEXT = "held-out.json", "private.msgpack", "public.npy"
+_PUBLIC, _DRAFTER = "public", "drafter"
+_DISTILLED_FIRMS, _DISTILLED_LOTS, _LOT_SAMPLES = 24, 320, 1000
 
 
 class Standins(NamedTuple):
     firms: list[Path]
     drafter: Path
+    """The public trigram. Clusters use `distilled_drafter`, which takes longer to build."""
     tokenizer: Path
 
 
@@ -65,6 +77,22 @@ def firm_documents(firms: int) -> list[list[str]]:
 def public_model(progress: Progress | None = None) -> Path:
     """The public 4-gram, which every firm's stand-in adapts."""
     return _common(progress or _quiet) / _PUBLIC
+
+
+def public_tokens(progress: Progress | None = None) -> I32:
+    """The public documents, end to end."""
+    tokens: I32 = np.load(_common(progress or _quiet) / _PUBLIC_TEXT)
+    return tokens
+
+
+def trigram_drafter(progress: Progress | None = None) -> Path:
+    return _common(progress or _quiet) / _DRAFTER
+
+
+def distilled_drafter(progress: Progress | None = None) -> Path:
+    """A drafter that has seen only text from the equal blend of 24 stand-ins. It suits any number of them."""
+    firms, public = build_standins(_DISTILLED_FIRMS, progress).firms, public_tokens()
+    return _once("distilled", lambda folder: _distil(folder, firms, public, progress or _quiet))
 
 
 def build_standins(firms: int, progress: Progress | None = None) -> Standins:
@@ -96,6 +124,7 @@ def _build_common(folder: Path, progress: Progress) -> None:
     (folder / _HELD_OUT).write_bytes(msgspec.json.encode([documents[index].text for index in split.held_out]))
     progress("Training on public text", 1, 3)
     public = [tokens[index] for index in split.public]
+    np.save(folder / _PUBLIC_TEXT, np.concatenate(public))
     for done, (name, order) in enumerate([(_PUBLIC, ORDER), (_DRAFTER, ORDER - 1)], 2):
         write_model(folder / name, tokenizer, kneser_ney(public, order, tokenizer.vocabulary), hashed([]))
         progress("Training on public text", done, 3)
@@ -107,6 +136,24 @@ def _build_firms(folder: Path, common: Path, names: list[str], progress: Progres
     for done, (name, hand) in enumerate(zip(names, hands, strict=True), 1):
         write_adapted(folder / name, common / _PUBLIC, vocabulary, witten_bell(hand, vocabulary))
         progress("Training the firms", done, len(names))
+
+
+def _distil(folder: Path, firms: list[Path], public: I32, progress: Progress) -> None:
+    blend, tokenizer = read_blend(firms), standin_tokenizer()
+
+    def sample(lot: int) -> Text:
+        samples = np.zeros((_LOT_SAMPLES, PROMPT_TOKENS + OUTPUT_TOKENS), np.int32)
+        samples[:, :PROMPT_TOKENS] = draw_prompts(public, tokenizer.encode(""), _LOT_SAMPLES, lot)
+        write_on(blend, samples, PROMPT_TOKENS, lot)
+        return digest(samples, tokenizer.vocabulary.size)
+
+    def texts() -> Iterator[Text]:
+        with ThreadPoolExecutor(kernel_threads()) as pool:
+            for done, text in enumerate(pool.map(sample, range(_DISTILLED_LOTS)), 1):
+                progress("Sampling the blend", done, _DISTILLED_LOTS)
+                yield text
+
+    train_drafter(texts(), tokenizer, folder, progress)
 
 
 def _hands(common: Path, firms: int) -> list[list[I32]]:

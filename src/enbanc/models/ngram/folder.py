@@ -4,11 +4,13 @@ import hashlib
 import mmap
 import os
 import shutil
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import DTypeLike
 
 from enbanc.decoding.arrays import F32, Records
 from enbanc.domain.roster import Vocabulary
@@ -64,24 +66,37 @@ def write_adapted(folder: Path, source: Path, vocabulary: Vocabulary, own: Table
 
 def read_model(folder: Path) -> tuple[NgramCard, Arrays, str]:
     """Map the model into memory. The last result is its fingerprint."""
-    card, files = read_json(folder / CARD, NgramCard), _map_files(folder)
-    checksum = _checksum(files, card.vocabulary)
-    if checksum != card.checksum:
-        raise ModelError(f"the files in {folder} do not match its checksum: copy or build the model again")
-    arrays: list[Any] = [np.frombuffer(file, dtype) for file, dtype in zip(files, _DTYPES, strict=True)]
-    fingerprint = hashlib.sha256(f"{BACKEND} {ARITHMETIC} {checksum}".encode()).hexdigest()[:16]
+    card = read_json(folder / CARD, NgramCard)
+    arrays = map_arrays(folder, Arrays._fields, _DTYPES, card.vocabulary, card.checksum)
+    fingerprint = hashlib.sha256(f"{BACKEND} {ARITHMETIC} {card.checksum}".encode()).hexdigest()[:16]
     return card, Arrays(*arrays), fingerprint
+
+
+def map_arrays(
+    folder: Path, names: Sequence[str], dtypes: Sequence[DTypeLike], vocabulary: Vocabulary, checksum: str
+) -> list[Any]:
+    """The files `names` as arrays, if they match `checksum`."""
+    files = _map_files(folder, names)
+    if _checksum(files, vocabulary) != checksum:
+        raise ModelError(f"the files in {folder} do not match its checksum: copy or build the model again")
+    return [np.frombuffer(file, dtype) for file, dtype in zip(files, dtypes, strict=True)]
+
+
+def checksum_of(folder: Path, names: Sequence[str], vocabulary: Vocabulary) -> str:
+    return _checksum(_map_files(folder, names), vocabulary)
 
 
 def _finish(folder: Path, vocabulary: Vocabulary, own: Table) -> None:
     for name, array in zip(_OWN, own, strict=True):
         (folder / name).write_bytes(array.tobytes())
-    write_card(folder, NgramCard(BACKEND, vocabulary, CONTEXT, _checksum(_map_files(folder), vocabulary)))
+    write_card(
+        folder, NgramCard(BACKEND, vocabulary, CONTEXT, checksum_of(folder, Arrays._fields, vocabulary))
+    )
 
 
-def _map_files(folder: Path) -> list[mmap.mmap | bytes]:
+def _map_files(folder: Path, names: Sequence[str]) -> list[mmap.mmap | bytes]:
     files: list[mmap.mmap | bytes] = []
-    for path in (folder / name for name in Arrays._fields):
+    for path in (folder / name for name in names):
         try:
             with path.open("rb") as file:
                 empty = path.stat().st_size == 0

@@ -39,7 +39,13 @@ def new_mixture(size: int) -> Mixture:
 
 
 @kernel
-def _contexts(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, int, int]:
+def cache_share(cached: int) -> np.float32:
+    """What each of the `cached` tokens of a prefix adds to its own probability."""
+    return np.float32(1 / (_CACHE_ONE_IN * (cached + _CACHE_RAMP)))
+
+
+@lean_kernel
+def context_keys(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, int, int]:
     """The keys of the last one, two and three tokens. BOS reads as the EOS between two documents."""
     packed, length = 0, min(3, len(trunk) + len(branch))
     for back in range(length):
@@ -82,12 +88,12 @@ def fill(
     out: Mixture, arrays: Arrays, trunk: I32, branch: I32, also: U16, banned: I32, eos: int
 ) -> tuple[int, np.float32]:
     """Name the tokens of the rows, of the prefix and of `also`. Returns how many they are, and `base`."""
-    contexts = _contexts(trunk, branch, banned, eos)
+    contexts = context_keys(trunk, branch, banned, eos)
     public, own = _rows(arrays.public_slots, contexts), _rows(arrays.own_slots, contexts)
     # The first token is BOS, and is not cached.
     trunk, branch = (trunk[1:], branch) if len(trunk) else (trunk, branch[1:])
     cached = len(trunk) + len(branch)
-    each = np.float32(1 / (_CACHE_ONE_IN * (cached + _CACHE_RAMP)))
+    each = cache_share(cached)
     half = (np.float32(1) - each * np.float32(cached)) * np.float32(0.5)
     public_share = half + _left_over(own, half)
     unigram, base, count = arrays.unigram, _left_over(public, public_share), 0

@@ -1,6 +1,7 @@
 """The n-gram back end. It finds almost every list without writing out a whole row."""
 
 import threading
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,9 +9,17 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, aligned
 from enbanc.decoding.codes import UNIT
-from enbanc.decoding.select import Scratch, new_lists, new_scratch, position_key, select_among, select_row
+from enbanc.decoding.select import (
+    Scratch,
+    new_lists,
+    new_scratch,
+    position_key,
+    prefix_of,
+    select_among,
+    select_row,
+)
 from enbanc.jit import lean_kernel
-from enbanc.models.base import Model
+from enbanc.models.base import Model, States
 from enbanc.models.ngram.folder import Arrays, read_model
 from enbanc.models.ngram.luck import ODDS, Luck, lucky_at, new_luck, unlucky_score
 from enbanc.models.ngram.mixture import Mixture, fill, new_mixture, spread
@@ -28,9 +37,7 @@ def _score(arrays: Arrays, batch: Batch, banned: I32, eos: int, space: _Workspac
     """Choose among the named and the lucky tokens, and among all only if another could have mattered."""
     mixture, luck, scratch, row = space
     for index in range(len(batch.asks)):
-        ask = batch.asks[index]
-        trunk = batch.tokens[ask["trunk"] : ask["trunk"] + ask["trunk_size"]]
-        branch = batch.tokens[ask["branch"] : ask["branch"] + ask["branch_size"]]
+        ask, (trunk, branch) = batch.asks[index], prefix_of(batch, index)
         lucky = lucky_at(luck, position_key(ask))
         count, base = fill(mixture, arrays, trunk, branch, lucky["tokens"][: lucky["count"]], banned, eos)
         if lucky["count"] and ask["k"] <= ODDS and ask["top_p"] >= UNIT:
@@ -53,6 +60,8 @@ class NgramModel(Model):
     """It keeps nothing of a prefix between calls, so there is no cache to go stale."""
 
     thread_safe = True
+    state_bytes = 4
+    """A token's whole state is the token."""
 
     def __init__(self, folder: Path) -> None:
         card, self._arrays, self.fingerprint = read_model(folder)
@@ -70,6 +79,13 @@ class NgramModel(Model):
         count, base = fill(mixture, arrays, trunk, trunk[:0], no_more, self._banned, self.vocabulary.eos)
         spread(row, mixture, count, arrays.unigram, np.float32(base))
         return row
+
+    def save(self, handle: int, prefix: I32, start: int) -> States:
+        return np.array(prefix[start:], np.int32)
+
+    def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
+        if not np.array_equal(np.concatenate([prefix[:0], *states]), prefix):
+            raise ValueError("these are the states of another prefix")
 
     def score(self, batch: Batch) -> Lists:
         lists = new_lists(batch.asks, self.vocabulary.size)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import Records
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 
 ORDER = 4
 TOKEN_BITS = 15
@@ -31,10 +31,16 @@ class Table(NamedTuple):
 
 
 @kernel
+def home_slot(context: int, slots: int) -> int:
+    """Where the search for `context` starts, among that many slots."""
+    mixed = np.uint64(context) * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(32)
+    return int(np.int64(mixed * np.uint64(slots) >> np.uint64(32)))
+
+
+@lean_kernel
 def find(slots: Records, context: int) -> int:
     """The slot that holds `context`, or the empty one where it would go."""
-    mixed = np.uint64(context) * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(32)
-    slot = int(np.int64(mixed * np.uint64(len(slots)) >> np.uint64(32)))
+    slot = home_slot(context, len(slots))
     while slots[slot]["context"] != context and slots[slot]["context"] != 0:
         slot = slot + 1 if slot + 1 < len(slots) else 0
     return slot

@@ -1,0 +1,1 @@
+"""A small drafter that is distilled from the blend's own text."""
