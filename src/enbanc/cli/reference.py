@@ -11,9 +11,11 @@ import typer
 from enbanc import reference
 from enbanc.domain.request import parse_request, resolve
 from enbanc.domain.roster import Roster
+from enbanc.domain.tokenizer import Tokenizer
 from enbanc.errors import ConfigError
+from enbanc.models.bans import with_bans
 from enbanc.models.base import Model
-from enbanc.models.card import load_tokenizer
+from enbanc.models.card import roster_tokenizer
 from enbanc.models.firms import load_model
 
 app = typer.Typer()
@@ -28,7 +30,7 @@ def main(
     load = functools.cache(load_model)
 
     @functools.cache
-    def panel(name: str) -> tuple[Roster, list[Model], Path]:
+    def panel(name: str) -> tuple[Roster, list[Model], Tokenizer]:
         paths = {path.stem: path for path in folder.glob("rosters/*.json")}
         if name not in paths:
             raise ValueError(f"{folder / 'rosters'} holds no roster named {name!r}")
@@ -40,9 +42,9 @@ def main(
             if home is None:
                 raise ValueError(f"{folder / 'firms' / member.firm} holds no model {member.model}")
             homes.append(home)
-        return roster, [load(home) for home in homes], homes[0]
+        models = [with_bans(load(home), roster.vocabulary.banned) for home in homes]
+        return roster, models, roster_tokenizer(roster.vocabulary.tokenizer, folder / "rosters", homes)
 
-    tokenizer_of = functools.cache(load_tokenizer)
     for number, line in enumerate(requests.read().removeprefix(b"\xef\xbb\xbf").splitlines(), 1):
         if not line.strip():
             continue
@@ -50,9 +52,9 @@ def main(
             request = parse_request(line)
             if request.seed is None and request.temperature != 0:
                 raise ValueError("seed is required: use the one that the session reports")
-            roster, models, home = panel(request.roster or "current")
-            prompt, settings = resolve(request, roster, tokenizer_of(home).encode)
+            roster, models, tokenizer = panel(request.roster or "current")
+            prompt, settings = resolve(request, roster, tokenizer.encode, chat=tokenizer.encode_messages)
         except ValueError as error:
             raise ConfigError(f"{requests.name}, line {number}: {error}") from None
-        result = reference.generate(models, roster, tokenizer_of(home), prompt, settings)
+        result = reference.generate(models, roster, tokenizer, prompt, settings)
         print(json.dumps({"tokens": result.tokens, "text": result.text}), flush=True)
