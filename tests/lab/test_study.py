@@ -9,10 +9,10 @@ import pytest
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
-from enbanc.lab.study import compression, exactness, skew
+from enbanc.lab.study import compression, disclosure, exactness, skew
 from enbanc.lab.study.hearing import hear
 from enbanc.lab.study.panel import Panel, run_all
-from enbanc.lab.study.report import exactness_report
+from enbanc.lab.study.report import disclosure_report, exactness_report
 from enbanc.models.base import Model
 
 EXACT, RENORMALIZE, UNIFORM = Reconstruction
@@ -84,6 +84,14 @@ def test_exact_equals_the_reference_on_the_standins(tokens, processes):
     assert [fault for each in found for fault in each.faults] == []
     assert exactness.distinct_prefixes(found) >= tokens
     assert all(sum(each.counts[name] for each in found) > 50 for name in ("follow_ups", "full_lists"))
+
+
+@pytest.mark.parametrize(("cap", "fails"), [(128, False), (2, True)])
+def test_the_default_cap_fails_no_session_and_a_tiny_one_is_reported(cap, fails):
+    outcome = disclosure.attempt(disclosure.Trial("t", 24, cap, False, 0.85, 1.0, 40, 100))
+    assert (outcome.counts["failed"] > 0, outcome.counts["tokens"] < 4000) == (fails, fails)
+    assert outcome.counts["once"] > 0
+    assert disclosure_report([outcome]).endswith("| 0 |") != fails
 
 
 def test_a_wrong_token_is_reported(monkeypatch):

@@ -10,10 +10,11 @@ from typing import Annotated, TypeVar
 import typer
 
 from enbanc.cli.console import Bars, orderly
-from enbanc.lab.study import compression, exactness
+from enbanc.config import DEFAULT_MAX_ENTRIES
+from enbanc.lab.study import compression, disclosure, exactness
 from enbanc.lab.study.hearing import StudyError
 from enbanc.lab.study.panel import run_all
-from enbanc.lab.study.report import compression_report, exactness_report
+from enbanc.lab.study.report import compression_report, disclosure_report, exactness_report
 from enbanc.models.standins import build_standins
 
 app = typer.Typer()
@@ -95,3 +96,20 @@ def check_exactness(
         print(exactness_report(comparisons))
         if faults := [fault for found in comparisons for fault in found.faults]:
             raise StudyError("\n".join(faults[:20]))
+
+
+@app.command("disclosure")
+def check_disclosure(
+    tokens: Annotated[int, typer.Option(min=1, help="How many to write, at least.")] = 10_000_000,
+    max_entries: Annotated[int, typer.Option(min=1, help="Every firm's cap.")] = DEFAULT_MAX_ENTRIES,
+    firms: Firms = 24,
+    seed: int = 0,
+    processes: Processes = _PROCESSES,
+) -> None:
+    """Count the follow-ups that `exact` needs under the firms' cap, and the sessions that the cap fails."""
+    with orderly(interrupted=130):
+        trials = disclosure.plan(tokens, firms, max_entries, seed)
+        outcomes = _run(disclosure.attempt, trials, firms, processes)
+        print(disclosure_report(outcomes))
+        if failed := [trial.name for trial, counts in outcomes if counts["failed"]]:
+            raise StudyError(f"the cap failed a session in {len(failed)} trials, first in trial {failed[0]}")

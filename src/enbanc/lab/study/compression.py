@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.decoding.rule import Rule
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.lab.study.hearing import hear
@@ -71,7 +72,7 @@ def measure(trial: Trial) -> Finding:
         )
         for prompt, seed in openings(trial.prompts, str(trial.seed))
     ]
-    hearing, gauge = hear(panel, sessions), Gauge(panel)
+    hearing, gauge = hear(panel, sessions, max_entries=max(trial.k, DEFAULT_MAX_ENTRIES)), Gauge(panel)
     readings = []
     for handle, ((prompt, settings), output) in enumerate(zip(sessions, hearing.outputs, strict=True)):
         text, rule = np.array(prompt + output, np.int32), Rule.of(settings, panel.roster.vocabulary.size)

@@ -81,7 +81,7 @@ def compare(trial: Trial) -> Comparison:
             _check(found, "full_lists", panel, Session(session.prompt, plain), output)
         text = itertools.accumulate(session.prompt + output[:-1], lambda before, token: hash((before, token)))
         found.prefixes.extend(itertools.islice(text, len(session.prompt) - 1, None))
-        found.counts["looped"] += _looped(output)
+        found.counts["looped"] += looped(output)
     return found
 
 
@@ -97,7 +97,7 @@ def _check(found: Comparison, against: str, panel: Panel, session: Session, outp
         found.faults.append(f"trial {found.trial.name}: token {wrong[0]} differs under {session.settings}")
 
 
-def _looped(output: Sequence[int]) -> int:
+def looped(output: Sequence[int]) -> int:
     """How many tokens end an 8-gram that the output already had."""
     grams = [tuple(output[at : at + _GRAM]) for at in range(len(output) - _GRAM + 1)]
     return len(grams) - len(set(grams))

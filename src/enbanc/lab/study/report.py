@@ -2,14 +2,18 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import TypeVar
 
 import numpy as np
 
 from enbanc.domain.settings import Reconstruction
+from enbanc.lab.study import disclosure
 from enbanc.lab.study.compression import Finding
 from enbanc.lab.study.exactness import Comparison, Trial, distinct_prefixes
 from enbanc.lab.study.skew import ROUNDING
+
+_Trial = TypeVar("_Trial")
 
 _COLUMNS: dict[str, Callable[[Finding], str]] = {
     "Reconstruction": lambda found: f"`{found.trial.reconstruction}`",
@@ -24,8 +28,7 @@ _COLUMNS: dict[str, Callable[[Finding], str]] = {
     "Follow-ups": lambda found: f"{found.follow_ups:.2%}",
     "Bytes a token": lambda found: f"{found.bytes_per_token:,.0f}",
 }
-_GROUPS: list[Callable[[Trial], str]] = [
-    lambda trial: f"K = {trial.k}",
+_GROUPS: list[Callable[[Trial | disclosure.Trial], str]] = [
     lambda trial: f"Temperature {trial.temperature:g}",
     lambda trial: "Uneven weights" if trial.uneven else "Equal weights",
     lambda trial: "All",
@@ -35,6 +38,20 @@ _GROUPS: list[Callable[[Trial], str]] = [
 def _table(head: Iterable[str], rows: Iterable[Iterable[str]]) -> str:
     names = list(head)
     return "\n".join(f"| {' | '.join(row)} |" for row in (names, ["---"] * len(names), *rows))
+
+
+def _totals(
+    results: Sequence[tuple[_Trial, Counter[str]]],
+    labels: Sequence[Callable[[_Trial], str]],
+    columns: Mapping[str, str],
+) -> str:
+    """A row of sums for each label that the trials are given."""
+    groups: dict[str, Counter[str]] = {}
+    for label in labels:
+        for trial, counts in results:
+            groups.setdefault(label(trial), Counter()).update(counts)
+    rows = ([name, *(f"{counts[key]:,}" for key in columns.values())] for name, counts in groups.items())
+    return _table(["Sessions", *columns], rows)
 
 
 def compression_report(findings: Sequence[Finding]) -> str:
@@ -54,10 +71,6 @@ def compression_report(findings: Sequence[Finding]) -> str:
 
 
 def exactness_report(comparisons: Sequence[Comparison]) -> str:
-    groups: dict[str, Counter[str]] = {}
-    for label in _GROUPS:
-        for found in comparisons:
-            groups.setdefault(label(found.trial), Counter()).update(found.counts)
     columns = {
         "Tokens": "whole_rows",
         "Looped": "looped",
@@ -65,5 +78,18 @@ def exactness_report(comparisons: Sequence[Comparison]) -> str:
         "Also on full lists": "full_lists",
         "Different": "wrong",
     }
-    rows = ([name, *(f"{counts[key]:,}" for key in columns.values())] for name, counts in groups.items())
-    return f"{_table(['Sessions', *columns], rows)}\n\n{distinct_prefixes(comparisons):,} distinct prefixes"
+    results = [(found.trial, found.counts) for found in comparisons]
+    table = _totals(results, [lambda trial: f"K = {trial.k}", *_GROUPS], columns)
+    return f"{table}\n\n{distinct_prefixes(comparisons):,} distinct prefixes"
+
+
+def disclosure_report(outcomes: Sequence[disclosure.Outcome]) -> str:
+    columns = {
+        "Tokens": "tokens",
+        "Looped": "looped",
+        "Followed up": "once",
+        "Twice": "twice",
+        "More often": "more",
+        "Failed": "failed",
+    }
+    return _totals(outcomes, [lambda trial: f"top_p {trial.top_p:g}", *_GROUPS], columns)
