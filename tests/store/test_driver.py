@@ -52,6 +52,6 @@ async def test_a_server_too_busy_for_new_connections_is_used_through_the_old_one
         raise TimeoutError
 
     async with await open_store(replicated.address) as store:
-        monkeypatch.setattr("enbanc.store.postgres.pool.dial", too_slow)
+        monkeypatch.setattr("enbanc.store.postgres.servers.dial", too_slow)
         stored = await asyncio.gather(*(store.registry.put_once("busy", bytes([n])) for n in range(8)))
     assert len(set(stored)) == 1

@@ -80,7 +80,7 @@ def restore(
         bool, typer.Option("--revive-deleted", help="Go on without --removals, and revoke every key.")
     ] = False,
 ) -> None:
-    """Restore a backup, and repeat the deletions and revocations made since it was taken."""
+    """Restore a backup, and repeat the deletions, cancellations and revocations made since it was taken."""
     with _counting() as progress:
         if not (removals or revive_deleted):
             raise StoreError(
@@ -90,9 +90,9 @@ def restore(
         done = asyncio.run(backups.restore(file, store, removals=removals, progress=progress))
     typer.echo(f"Restored {done.sessions:,} sessions as of {_when(done.taken_at)}.")
     if removals:
-        typer.echo(f"Repeat any deletion or revocation made after {_when(done.removals_at)}.")
+        typer.echo(f"Repeat any deletion, cancellation or revocation made after {_when(done.removals_at)}.")
     else:
-        typer.echo("Sessions deleted since then are back: delete them again.")
+        typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
 

@@ -14,6 +14,7 @@ from enbanc.lab.home import Home
 from enbanc.lab.spread import running_host
 from enbanc.lab.topology import default_coordinators
 from enbanc.lab.up import Options, running
+from enbanc.store.address import is_postgres
 
 app = typer.Typer()
 
@@ -21,6 +22,12 @@ app = typer.Typer()
 class Store(enum.Enum):
     SQLITE = "sqlite"
     POSTGRES = "postgres"
+
+
+def _store(given: str | None) -> str | None:
+    if given is None or given in [kind.value for kind in Store] or is_postgres(given):
+        return given
+    raise typer.BadParameter("expected sqlite, postgres or a postgresql:// address")
 
 
 @app.command()
@@ -32,7 +39,13 @@ def up(
     gateways: Annotated[int, Option(min=1, max=64)] = 1,
     servers_per_firm: Annotated[int, Option(min=1, max=256)] = 1,
     store: Annotated[
-        Store | None, Option(help="A directory keeps its first choice.", show_default="sqlite")
+        str | None,
+        Option(
+            metavar="sqlite|postgres|URL",
+            callback=_store,
+            help="URL is a postgresql:// address. A directory keeps its first choice.",
+            show_default="sqlite",
+        ),
     ] = None,
     models: flags.Models = None,
     draft_tokens: flags.DraftTokens = None,
@@ -47,7 +60,7 @@ def up(
         coordinators=coordinators or default_coordinators(),
         gateways=gateways,
         servers_per_firm=servers_per_firm,
-        store=None if store is None else store.value,
+        store=store,
         models=models or (),
         drafting=flags.drafting(draft_tokens, drafter),
     )

@@ -17,11 +17,11 @@ from enbanc.files import write_private
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import Conditions, Firm, firm_name, plain
 from enbanc.lab.manifest import Manifest, write_json
-from enbanc.lab.topology import StoreKind
 from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins, standin_tokenizer
 from enbanc.store.accounts import new_key
+from enbanc.store.address import is_postgres, shown
 
 Progress = Callable[[str, int, int], None]
 _LOCK_WAIT_S = 3.0
@@ -34,7 +34,8 @@ class Identity(msgspec.Struct, frozen=True, kw_only=True):
     admin_key: str = msgspec.field(default_factory=new_key)
     user_key: str = msgspec.field(default_factory=new_key)
     ports: dict[str, int] = {}
-    store: StoreKind | None = None
+    store: str | None = None
+    """`sqlite`, `postgres` for store nodes of its own, or the address of a database."""
     roster: Roster | None = None
     """The last roster that was made from the conditions and put in the store."""
 
@@ -107,12 +108,17 @@ class Home:
             raise ClusterError(f"the conditions have {count} firms, but {firms} were given")
         return conditions
 
-    def settle_store(self, asked: StoreKind | None) -> StoreKind:
-        """A directory that has served keeps its store, since another would start without its sessions."""
+    def settle_store(self, asked: str | None) -> str:
+        """A directory that has served keeps its store, since another would start without its sessions.
+
+        An address may change, with its password or after a move, so the caller checks what is behind it.
+        """
         identity = self.identity()
         held = identity.store if identity.roster else None
-        if asked and held and asked != held:
-            raise ClusterError(f"{self.root} keeps its data in {held}; choose another --dir for {asked}")
+        if asked and held and asked != held and not is_postgres(asked):
+            raise ClusterError(
+                f"{self.root} keeps its data in {shown(held)}; choose another --dir for {asked}"
+            )
         store = asked or held or "sqlite"
         self.remember(msgspec.structs.replace(identity, store=store))
         return store

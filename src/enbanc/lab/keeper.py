@@ -9,11 +9,30 @@ from msgspec.structs import replace
 
 from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import firm_name
 from enbanc.lab.home import Home
 from enbanc.store import Store, Unavailable, open_store
+from enbanc.store.accounts import key_id
+from enbanc.store.address import shown
 
 _POLL_S = 0.25
+
+
+def check_database(home: Home, address: str) -> None:
+    """Raises unless it answers, and holds this directory's data, or none for a new directory."""
+
+    async def keys() -> set[str]:
+        async with await open_store(address) as store:
+            return {key.id for key in await store.accounts.keys()}
+
+    identity, held = home.identity(), asyncio.run(keys())
+    if key_id(identity.admin_key) in held:
+        return
+    if held:
+        raise ClusterError(f"{shown(address)} holds another installation; give {home.root} its own database")
+    if identity.roster:
+        raise ClusterError(f"{shown(address)} lacks the data of {home.root}; use `enbanc store move` first")
 
 
 class Keeper:

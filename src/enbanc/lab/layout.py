@@ -19,6 +19,7 @@ from enbanc.lab.supervisor import Node
 from enbanc.lab.topology import of_role, role_of, seat_of
 from enbanc.replica import config as replica
 from enbanc.replica.installed import require_programs
+from enbanc.store.address import is_postgres
 from enbanc.store.postgres.servers import postgres_address
 from enbanc.wire.authority import Authority
 from enbanc.wire.credentials import Role
@@ -69,6 +70,8 @@ class Layout:
         """The address by which a gateway or coordinator opens the store."""
         if nodes := self._of("store"):
             return postgres_address([str(node) for node in nodes], Path(self.identity(client)))
+        if is_postgres(address := self._home.identity().store or ""):
+            return address
         self._home.node("store").mkdir(parents=True, exist_ok=True)
         return f"sqlite://{self._home.node('store') / 'store.db'}"
 

@@ -42,7 +42,7 @@ def seat_of(worker: str) -> tuple[int, int]:
 
 
 def node_names(
-    firms: int, *, coordinators: int = 1, gateways: int = 1, servers: int = 1, store: StoreKind = "sqlite"
+    firms: int, *, coordinators: int = 1, gateways: int = 1, servers: int = 1, store: str = "sqlite"
 ) -> list[str]:
     counts = {"store": STORE_NODES * (store == "postgres"), "coordinator": coordinators, "gateway": gateways}
     names = [f"{role}-{number}" for role, count in counts.items() for number in range(count)]

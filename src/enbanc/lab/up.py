@@ -16,14 +16,15 @@ from enbanc.domain.roster import Roster
 from enbanc.lab.cluster import ClusterError, fetch
 from enbanc.lab.conditions import Conditions
 from enbanc.lab.home import Home, Progress
-from enbanc.lab.keeper import Keeper
+from enbanc.lab.keeper import Keeper, check_database
 from enbanc.lab.layout import PORTS, Address, Drafting, Layout
 from enbanc.lab.links.emulator import HOST, LinksConfig, Route
 from enbanc.lab.manifest import Manifest, manifest_path, write_json
 from enbanc.lab.ports import Ports
 from enbanc.lab.supervisor import Node, Supervisor
-from enbanc.lab.topology import StoreKind, default_coordinators, node_names, of_role, role_of
+from enbanc.lab.topology import default_coordinators, node_names, of_role, role_of
 from enbanc.lab.warm import warming
+from enbanc.store.address import is_postgres
 
 _PATIENCE_S = 20.0
 _SERVER_UP = re.compile(r'^enbanc_server_up\{.*firm="(.*)",server="(\d+)"\} 1', re.MULTILINE)
@@ -39,8 +40,8 @@ class Options:
     coordinators: int = field(default_factory=default_coordinators)
     gateways: int = 1
     servers_per_firm: int = 1
-    store: StoreKind | None = None
-    """By default the directory's own, or SQLite in a new one."""
+    store: str | None = None
+    """`sqlite`, `postgres` or an address. By default the directory's own, or SQLite in a new one."""
     models: Sequence[Path] = ()
     drafting: Drafting = field(default_factory=Drafting)
 
@@ -77,6 +78,8 @@ def running(
         lock = stack.enter_context(home.lock())
         manifest_path(home.root).unlink(missing_ok=True)
         conditions = home.settle_firms(conditions, len(options.models) or None)
+        if is_postgres(address := options.store or home.identity().store or ""):
+            check_database(home, address)
         names = node_names(
             len(conditions.firms),
             coordinators=options.coordinators,

@@ -15,13 +15,14 @@ from typing import NamedTuple
 
 from enbanc.files import sync_folder
 from enbanc.store import copying
+from enbanc.store.address import shown, sqlite_path
 from enbanc.store.base import Store
 from enbanc.store.copying import CLOSED
 from enbanc.store.database import Trigger
 from enbanc.store.errors import StoreError
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.opening import connect, sqlite_path
+from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 
 Progress = Callable[[int], None]
@@ -39,7 +40,7 @@ class Restored(NamedTuple):
     live_keys: int
     taken_at: float
     removals_at: float
-    """Deletions and revocations after this time are unknown to the restored store."""
+    """Deletions, cancellations and revocations after this time are unknown to the restored store."""
 
 
 def _unwatched(sessions: int) -> None:
@@ -54,7 +55,7 @@ async def back_up(
     await _check_replaceable(file, kind)
     async with _existing(address) as source:
         if reason := await source.registry.get(CLOSED):
-            raise StoreError(f"{address} is not a store in use: {reason.decode()}")
+            raise StoreError(f"{shown(address)} is not a store in use: {reason.decode()}")
         await source.registry.put_once(_INSTALLATION, secrets.token_bytes(16))
         with _draft_of(file) as draft:
             async with Store(connect(draft)) as target:
@@ -66,9 +67,9 @@ async def back_up(
 async def restore(
     file: Path, address: str, *, removals: str | None, progress: Progress = _unwatched
 ) -> Restored:
-    """Fills an empty store from a backup, then repeats the deletions and revocations that `removals` knows.
+    """Fills an empty store from a backup, then repeats the deletions, cancellations and revocations since.
 
-    That is the old store, or any later backup of it. With none, every key is revoked.
+    `removals` knows them: it is the old store, or any later backup of it. With none, every key is revoked.
     """
     async with contextlib.AsyncExitStack() as stack:
         backup = await stack.enter_async_context(_migrated(file))
@@ -79,12 +80,13 @@ async def restore(
             later = await stack.enter_async_context(_migrated(removals, removals_only=True))
         taken_at, removals_at = await _taken_at(backup), await _taken_at(later)
         if await later.registry.get(_INSTALLATION) != await backup.registry.get(_INSTALLATION):
-            raise StoreError(f"{removals} belongs to another installation than {file}")
+            raise StoreError(f"{shown(removals or file)} belongs to another installation than {file}")
         if removals and removals_at <= taken_at:
-            raise StoreError(f"{removals} is no newer than {file}, so it knows of no later removal")
+            raise StoreError(f"{shown(removals)} is no newer than {file}, so it knows of no later removal")
         target = await stack.enter_async_context(_filling(address))
         await _copy(backup, target, progress)
         if removals:
+            await copying.repeat_endings(later.database, target.database)
             await copying.copy_directory(later.database, target.database, layout(MIGRATIONS))
         else:
             await target.database.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
@@ -98,7 +100,7 @@ async def restore(
 async def move(origin: str, address: str, *, progress: Progress = _unwatched) -> None:
     """Moves a SQLite store into an empty one. The old file takes no write from the moment the copy begins."""
     if sqlite_path(origin) is None:
-        raise StoreError("only a SQLite store can be moved; back a replicated one up and restore it")
+        raise StoreError("only a SQLite store can be moved; back any other up and restore it")
     async with _existing(origin) as source:
         reason = await source.registry.get(CLOSED)
         if reason not in (None, _MOVED):
@@ -132,6 +134,8 @@ async def _copy(source: Store, target: Store, progress: Progress, *, removals_on
     if not removals_only:
         await copying.copy_sessions(source.database, target.database, tables, progress)
     taken_at = time.time()
+    if removals_only:
+        await copying.copy_endings(source.database, target.database, tables)
     await copying.copy_directory(source.database, target.database, tables)
     return taken_at
 
@@ -168,7 +172,7 @@ async def _filling(address: str) -> AsyncIterator[Store]:
         await migrate(store.database, MIGRATIONS)
         reason = await store.registry.get(CLOSED)
         if reason != _FILLING and (reason or await copying.holds_data(store.database)):
-            raise StoreError(f"{address} is not empty; nothing was changed")
+            raise StoreError(f"{shown(address)} is not empty; nothing was changed")
         await store.registry.put(CLOSED, _FILLING)
         await copying.clear(store.database, layout(MIGRATIONS))
         yield store

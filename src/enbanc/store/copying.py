@@ -15,7 +15,7 @@ CLOSED = "closed"
 
 _SESSIONS_AT_ONCE = 200
 _ROWS_AT_ONCE = 2000
-_OUTSIDE_DIRECTORY = ("live", "pages", "sessions", "coordinators", "uptime")
+_OUTSIDE_DIRECTORY = ("live", "pages", "sessions", "coordinators", "uptime", "search_words", "search_blocks")
 _MERGED = {
     "users": "DO NOTHING",
     "keys": "(id) DO UPDATE SET revoked_at = coalesce(keys.revoked_at, excluded.revoked_at)",
@@ -28,6 +28,10 @@ _MERGED = {
 """What a newer copy does to a row that is there already. It replaces the directory's other tables whole."""
 _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
+_CUT_SHORT = "('cancelled', 'failed')"
+"""The ends that a resumed session would not come to again by itself."""
+_ENDING = "id TEXT, finish_reason TEXT, failure TEXT"
+_BLANK = {"TEXT": "''", "FLOAT": "0", "{blob}": "{no_bytes}"}
 
 
 async def copy_sessions(
@@ -74,6 +78,40 @@ async def copy_directory(source: Database, target: Database, tables: Layout) -> 
                 await _copy_matching(source, target, tables["users"], "id", [row[1] for row in rows])
             await _write(target, table, rows)
     await target.write("UPDATE rosters SET retired_at = retired_at")  # ends the retired rosters' sessions
+
+
+async def copy_endings(source: Database, target: Database, tables: Layout) -> None:
+    """Copies each session that was cut short, but only as its id and how it ended."""
+    blanks = {
+        name: _BLANK[tables["sessions"].columns[name]]
+        for name in ("user_id", "roster", "matter", "created_at", "words", "request")
+        if name in tables["sessions"].columns  # schema 1 has `words`
+    }
+    select = f"""SELECT id, finish_reason, failure, number FROM sessions
+                 WHERE number > $1 ORDER BY number LIMIT {_ROWS_AT_ONCE}"""
+    after = 0
+    while rows := await source.read(select, after):
+        await target.write(
+            f"""INSERT INTO sessions (id, finish_reason, failure, {", ".join(blanks)})
+                SELECT id, finish_reason, failure, {", ".join(blanks.values())} FROM {{batch}}
+                WHERE finish_reason IN {_CUT_SHORT}""",
+            batch=Batch(_ENDING, [row[:-1] for row in rows]),
+        )
+        after = rows[-1][-1]
+
+
+async def repeat_endings(source: Database, target: Database) -> None:
+    """Ends the target's open sessions that the source, a later state, knows to have been cut short."""
+    endings = await source.read(
+        f"""SELECT id, finish_reason, failure FROM sessions
+            WHERE id IN (SELECT id FROM {{batch}}) AND finish_reason IN {_CUT_SHORT}""",
+        batch=_batch("id TEXT", await target.read("SELECT id FROM live")),
+    )
+    await target.write(
+        """UPDATE live SET finish_reason = batch.finish_reason, failure = batch.failure
+           FROM {batch} WHERE live.id {is_batch_id}""",
+        batch=_batch(_ENDING, endings),
+    )
 
 
 async def holds_data(database: Database) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from pathlib import Path
 
+from enbanc.store.address import is_postgres, is_replicated, shown, sqlite_path
 from enbanc.store.base import Store
 from enbanc.store.copying import CLOSED
 from enbanc.store.database import Database
@@ -21,7 +22,7 @@ async def open_store(address: str | Path, *, patience_s: float = 0) -> Store:
                 await migrate(database)
                 store = Store(database)
                 if reason := await store.registry.get(CLOSED):
-                    raise StoreError(f"{address} cannot be used: {reason.decode()}")
+                    raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")
                 return store
             except Unavailable:
                 if time.monotonic() >= deadline:
@@ -35,15 +36,14 @@ async def open_store(address: str | Path, *, patience_s: float = 0) -> Store:
 def connect(address: str | Path) -> Database:
     if (path := sqlite_path(address)) is not None:
         return SqliteDatabase(path)
-    if str(address).startswith("postgres://"):
-        from enbanc.store.postgres.database import PostgresDatabase
-        from enbanc.store.postgres.servers import Servers, parse_address
+    if not is_postgres(address := str(address)):
+        raise StoreError(
+            "a store's address is a path, or starts with sqlite://, postgresql:// or postgres://"
+        )
+    from enbanc.store.postgres.database import PostgresDatabase
+    from enbanc.store.postgres.ordinary import OrdinaryServers
+    from enbanc.store.postgres.servers import Servers, parse_address
 
-        return PostgresDatabase(Servers(*parse_address(str(address))))
-    raise StoreError("a store's address is a path, or starts with sqlite:// or postgres://")
-
-
-def sqlite_path(address: str | Path) -> Path | None:
-    if isinstance(address, Path) or "://" not in address:
-        return Path(address)
-    return Path(address.removeprefix("sqlite://")) if address.startswith("sqlite://") else None
+    return PostgresDatabase(
+        Servers(*parse_address(address)) if is_replicated(address) else OrdinaryServers(address)
+    )

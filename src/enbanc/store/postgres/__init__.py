@@ -1,1 +1,1 @@
-"""The store on three machines, as its clients see it."""
+"""The store on PostgreSQL, as its clients see it: the replicated one, or the consortium's own."""

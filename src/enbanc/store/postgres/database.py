@@ -1,4 +1,4 @@
-"""Replicated PostgreSQL as a `Database`."""
+"""PostgreSQL as a `Database`."""
 
 import asyncio
 import functools
@@ -9,7 +9,7 @@ import asyncpg
 from enbanc.store.database import Batch, Definition, DropTrigger, Row, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.postgres.pool import Pool
-from enbanc.store.postgres.servers import LOST, Connection, Servers, fetch
+from enbanc.store.postgres.servers import LOST, Connection, Nodes, fetch
 
 PATIENCE_S = 15.0
 
@@ -23,11 +23,14 @@ _DIALECT = {
     # Only an index look-up can serve this. Given `=`, a plan made while `live` was nearly empty
     # scans the whole batch for each of its rows.
     "is_batch_id": "= ANY (ARRAY[batch.id])",
+    "position": "strpos",
     "for_share": "FOR SHARE",
     "rewritten_often": "WITH (fillfactor = 30)",
 }
 _BARRIER = "SELECT pg_logical_emit_message(true, 'enbanc', '')"
 """The smallest write. It commits only once a standby holds everything that came before it."""
+_OWN_SCHEMA = "DO $$ BEGIN IF to_regnamespace('enbanc') IS NULL THEN CREATE SCHEMA enbanc; END IF; END $$"
+"""IF NOT EXISTS would need the right to create schemas even when an administrator has made this one."""
 
 _Work = Callable[[Connection], Awaitable[Sequence[Row]]]
 
@@ -41,7 +44,7 @@ class PostgresDatabase:
     server has not been deposed.
     """
 
-    def __init__(self, servers: Servers, patience_s: float = PATIENCE_S) -> None:
+    def __init__(self, servers: Nodes, patience_s: float = PATIENCE_S) -> None:
         self._servers = servers
         self._patience_s = patience_s
         self._pool = Pool(servers)
@@ -51,7 +54,7 @@ class PostgresDatabase:
         self._closed = False
 
     async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
-        script = ";".join(["SELECT pg_advisory_xact_lock(0)", "CREATE SCHEMA IF NOT EXISTS enbanc"])
+        script = ";".join(["SELECT pg_advisory_xact_lock(0)", _OWN_SCHEMA])
         script += "".join(f";{_definition(each).format(**_DIALECT)}" for each in statements)
 
         async def work(connection: Connection) -> Sequence[Row]:
@@ -90,7 +93,7 @@ class PostgresDatabase:
                     await asyncio.sleep(_RETRY_S)
         except TimeoutError:
             trouble += self._servers.report()
-            raise Unavailable(f"no two store nodes answered in {patience_s:g} s ({trouble})") from None
+            raise Unavailable(f"{self._servers.silence} in {patience_s:g} s ({trouble})") from None
 
     async def _start(self, work: _Work, slots: asyncio.Semaphore) -> asyncio.Task[Sequence[Row] | Exception]:
         await slots.acquire()

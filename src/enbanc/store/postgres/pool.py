@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from enbanc.store.postgres.servers import Connection, Primary, Servers, dial
+from enbanc.store.postgres.servers import Connection, Nodes, Primary, Unfit
 
 _SLOW_S = 0.4
 
@@ -12,9 +12,10 @@ _SLOW_S = 0.4
 class Pool:
     """A statement that waits for long may be on a deposed primary, so it starts a search for a newer one."""
 
-    def __init__(self, servers: Servers) -> None:
+    def __init__(self, servers: Nodes) -> None:
         self._servers = servers
         self.primary: Primary | None = None
+        self._unfit: Unfit | None = None
         self._found = asyncio.Event()
         self._search: asyncio.Task[None] | None = None
         self._idle: list[Connection] = []
@@ -26,6 +27,8 @@ class Pool:
         """Returns when `primary` may have changed."""
         self._start_search()
         await self._found.wait()
+        if self._unfit:
+            raise self._unfit
 
     @contextlib.asynccontextmanager
     async def borrow(self) -> AsyncIterator[Connection]:
@@ -59,7 +62,7 @@ class Pool:
         self._adopt(None)
 
     async def _dial(self, primary: Primary) -> Connection:
-        dialling = asyncio.create_task(dial(primary.node, self._servers.identity))
+        dialling = asyncio.create_task(self._servers.dial(primary.node))
         self._dialling.add(dialling)
         await asyncio.wait([dialling])
         self._dialling.discard(dialling)
@@ -76,7 +79,10 @@ class Pool:
 
     def _start_search(self) -> None:
         async def search() -> None:
-            primary = await self._servers.find_primary(self.primary.timeline if self.primary else 0)
+            try:
+                primary = await self._servers.find_primary(self.primary.timeline if self.primary else 0)
+            except Unfit as error:
+                primary, self._unfit = None, error
             self._search = None
             self._adopt(primary)
 

@@ -1,5 +1,6 @@
-"""The address of a replicated store, and finding its primary."""
+"""Connecting to PostgreSQL and finding its primary, and the address of the replicated store."""
 
+import abc
 import asyncio
 import socket
 import ssl
@@ -29,6 +30,11 @@ _SETTINGS = {
     "application_name": "enbanc",
     "synchronous_commit": "on",
     "statement_timeout": "0",
+    # What the statements assume, whatever defaults a server's owner has chosen.
+    "search_path": "enbanc",
+    "default_transaction_isolation": "read committed",
+    "lock_timeout": "0",
+    "client_min_messages": "warning",
     # Every statement is a look-up by key. Plans must stay so when a table grows after being analysed.
     "enable_seqscan": "off",
     "jit": "off",
@@ -48,7 +54,8 @@ def parse_address(text: str) -> tuple[list[str], Path]:
         [identity] = parse_qs(query.replace("+", "%2B"))["identity"]
     except (ValueError, KeyError):
         raise StoreError(
-            "write a replicated store's address as postgres://host:port,host:port,host:port?identity=FOLDER"
+            "write a replicated store's address as postgres://host:port,host:port,host:port?identity=FOLDER, "
+            "and that of your own database as postgresql://user@host/database"
         ) from None
     return nodes.split(","), Path(identity)
 
@@ -65,8 +72,22 @@ def tls(identity: Path, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.S
 
 
 async def dial(node: str, identity: Path, user: str = "enbanc") -> Connection:
+    """Connects to a node of the replicated store."""
+    host, port = address.split(node)
+    return await connect(
+        host=host,
+        port=port,
+        user=user,
+        password="",
+        database=user,
+        ssl=tls(identity),
+        direct_tls=False,  # This would otherwise come from the environment.
+    )
+
+
+async def connect(**options: object) -> Connection:
     """asyncpg leaks when it is cancelled while connecting, so an unwanted attempt is left to finish."""
-    attempt = asyncio.create_task(_connect(node, identity, user))
+    attempt = asyncio.create_task(_connect({"timeout": _CONNECT_S, "target_session_attrs": "any", **options}))
     try:
         await asyncio.wait([attempt])
     except asyncio.CancelledError:
@@ -80,21 +101,10 @@ def _discard(attempt: asyncio.Task[Connection]) -> None:
         attempt.result().terminate()
 
 
-async def _connect(node: str, identity: Path, user: str) -> Connection:
-    host, port = address.split(node)
-    connection = await asyncpg.connect(
-        host=host,
-        port=port,
-        user=user,
-        password="",
-        database=user,
-        ssl=tls(identity),
-        timeout=_CONNECT_S,
-        server_settings=_SETTINGS,
-        direct_tls=False,  # These two would otherwise come from the environment.
-        target_session_attrs="any",
-    )
-    if sys.platform == "linux" and (link := connection._transport.get_extra_info("socket")):
+async def _connect(options: dict[str, object]) -> Connection:
+    connection = await asyncpg.connect(**options, server_settings=_SETTINGS)
+    link = connection._transport.get_extra_info("socket")
+    if sys.platform == "linux" and link and link.family != socket.AF_UNIX:
         link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
@@ -127,31 +137,48 @@ class Primary(NamedTuple):
     timeline: int
 
 
-class Servers:
-    def __init__(self, nodes: Sequence[str], identity: Path) -> None:
-        tls(identity)
-        self.identity = identity
+class Unfit(StoreError):
+    """The server or its address is wrong in a way that only its operator can mend."""
+
+
+class Nodes(abc.ABC):
+    """The servers of one database, at most one of which is its primary."""
+
+    silence: str
+    """What to say when no statement succeeds."""
+
+    def __init__(self, nodes: Sequence[str]) -> None:
         self._troubles = dict.fromkeys(nodes, "no answer yet")
+        self._has_served = False
+
+    @abc.abstractmethod
+    async def dial(self, node: str) -> Connection: ...
 
     def report(self) -> str:
         return "; ".join(f"{node}: {trouble}" for node, trouble in self._troubles.items())
 
     async def find_primary(self, newer_than: int = 0) -> Primary:
-        """Asks all nodes at once, for as long as it takes, so that a frozen one delays nothing."""
+        """Asks all nodes at once, for as long as it takes, so that a frozen one delays nothing.
+
+        Raises `Unfit` only at the start: to a running node, that is one more outage to wait out.
+        """
         searches = [asyncio.create_task(self._await_primary(node, newer_than)) for node in self._troubles]
         try:
             found, _ = await asyncio.wait(searches, return_when=asyncio.FIRST_COMPLETED)
-            return found.pop().result()
+            primary = found.pop().result()
+            self._has_served = True
+            return primary
         finally:
             for search in searches:
-                search.cancel()
+                if not search.cancel():
+                    search.exception()
 
     async def _await_primary(self, node: str, newer_than: int) -> Primary:
         question = f"SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE {TIMELINE} END"
         while True:
             connection = None
             try:
-                connection = await dial(node, self.identity)
+                connection = await self.dial(node)
                 while True:
                     [timeline] = await glance(connection, question, _CONNECT_S)
                     self._troubles[node] = "the primary" if timeline else "a standby"
@@ -159,8 +186,24 @@ class Servers:
                         return Primary(node, timeline)
                     await asyncio.sleep(_POLL_S)
             except (*LOST, StoreError) as error:
+                if isinstance(error, Unfit) and not self._has_served:
+                    raise
                 self._troubles[node] = str(error) or "no answer"
             finally:
                 if connection:
                     connection.terminate()
             await asyncio.sleep(2 * _POLL_S)
+
+
+class Servers(Nodes):
+    """The replicated store's."""
+
+    silence = "no two store nodes answered"
+
+    def __init__(self, nodes: Sequence[str], identity: Path) -> None:
+        super().__init__(nodes)
+        tls(identity)
+        self._identity = identity
+
+    async def dial(self, node: str) -> Connection:
+        return await dial(node, self._identity)

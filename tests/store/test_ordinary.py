@@ -1,0 +1,159 @@
+"""The consortium's own PostgreSQL."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from urllib.parse import quote
+
+import pytest
+
+from enbanc.client import Client
+from enbanc.lab.cluster import Cluster, ClusterError
+from enbanc.store import Store, StoreError, Unavailable, backups, open_store
+from enbanc.store.address import is_replicated, shown
+from tests.gateway.rig import issue_certificate, until
+from tests.store.samples import ROSTER, append, create, tokens
+from tests.store.server import PASSWORD, Server
+
+heavy = pytest.mark.heavy
+
+
+@pytest.fixture
+def server() -> Iterator[Server]:
+    with Server() as started:
+        yield started
+
+
+async def refusal(address: str) -> str:
+    with pytest.raises(StoreError) as caught:
+        await open_store(address)
+    assert not isinstance(caught.value, Unavailable)
+    return str(caught.value)
+
+
+async def write_through(store: Store, fault: Callable[[], None]) -> None:
+    """Sessions commit before, during and after the fault. No append is refused, and all of them are kept."""
+    await store.rosters.add(ROSTER)
+    sessions, count = [await create(store) for _ in range(20)], 0
+
+    async def commit() -> None:
+        nonlocal count
+        receipt = await store.ledger.append([append(each, count, [count]) for each in sessions])
+        assert not receipt.refused
+        count += 1
+
+    for _ in range(50):
+        await commit()
+    striking = asyncio.create_task(asyncio.to_thread(fault))
+    while not striking.done():
+        await commit()
+    await striking
+    await commit()
+    assert [await tokens(store, each) for each in sessions] == [list(range(count))] * len(sessions)
+
+
+def test_addresses_are_told_apart_and_shown_without_passwords() -> None:
+    assert is_replicated("postgres://a:1,b:2?identity=/keys/a@b")
+    assert not any(map(is_replicated, ["postgres://u@a:1", "postgres://a/db", "postgresql://a:1", "a.db"]))
+    assert shown("postgresql://u:p@ss@a:1/db?sslpassword=x&sslmode=require") == (
+        "postgresql://u:***@a:1/db?sslpassword=***&sslmode=require"
+    )
+
+
+@heavy
+async def test_passwords_and_tls_follow_libpq(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PGPASSFILE", str(passwords := tmp_path / "pgpass"))
+    verified = f"sslmode=verify-full&sslrootcert={server.root}/ca.pem&connect_timeout=5&keepalives=1"
+    await (await open_store(server.address(query=verified))).close()
+    assert "password authentication failed" in await refusal(server.address(password="wrong"))
+    assert "no encryption" in await refusal(server.address(query="sslmode=disable"))
+    assert "sslmodee" in await refusal(server.address(query="sslmodee=require"))
+    issue_certificate(tmp_path)
+    assert "verify failed" in await refusal(
+        server.address(query=f"sslmode=verify-ca&sslrootcert={tmp_path}/cert.pem")
+    )
+    passwords.write_text(f"127.0.0.1:{server.port}:*:drafting:{PASSWORD}\n")
+    passwords.chmod(0o600)
+    await (await open_store(server.address(password=None))).close()
+    passwords.unlink()
+    for name, value in {"PGPASSWORD": PASSWORD, "PGHOST": "127.0.0.1", "PGPORT": str(server.port)}.items():
+        monkeypatch.setenv(name, value)
+    await (await open_store("postgresql://drafting@/postgres")).close()
+
+
+@heavy
+async def test_a_server_that_can_lose_a_commit_is_refused(server: Server) -> None:
+    for setting in "fsync", "full_page_writes":
+        server.crash()
+        server.start(**{setting: "off"})
+        assert f"{setting} = off" in await refusal(server.address())
+
+
+@heavy
+async def test_a_crash_loses_no_commit_whatever_the_servers_defaults(server: Server) -> None:
+    def crash() -> None:
+        server.crash()
+        server.start()
+
+    server.sql(
+        "REVOKE CREATE ON DATABASE postgres FROM drafting",
+        "CREATE SCHEMA enbanc AUTHORIZATION drafting",
+        "ALTER ROLE drafting SET synchronous_commit = off",
+        "ALTER ROLE drafting SET statement_timeout = 1",
+    )
+    async with await open_store(server.address()) as store:
+        await write_through(store, crash)
+
+
+@heavy
+async def test_a_promoted_standby_takes_over_with_every_commit(server: Server) -> None:
+    def fail_over() -> None:
+        server.crash()
+        standby.promote()
+
+    with Server(server) as standby:
+        server.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+        await until(lambda: server.sql("SELECT sync_state FROM pg_stat_replication") == "sync\n")
+        async with await open_store(standby.address(server)) as store:
+            await write_through(store, fail_over)
+
+
+@heavy
+async def test_it_takes_a_move_and_gives_a_backup(server: Server, tmp_path: Path) -> None:
+    async with await open_store(tmp_path / "old.db") as old:
+        await old.rosters.add(ROSTER)
+        session = await create(old)
+        await old.ledger.append([append(session, 0, [7, 8])])
+    await backups.move(f"{tmp_path}/old.db", server.address())
+    await backups.back_up(server.address(), tmp_path / "backup")
+    with pytest.raises(StoreError, match=r"drafting:\*\*\*@.* is not empty"):
+        await backups.restore(tmp_path / "backup", server.address(), removals=None)
+    server.sql("DROP SCHEMA enbanc CASCADE")
+    await backups.restore(tmp_path / "backup", server.address(), removals=None)
+    async with await open_store(server.address()) as restored:
+        assert await tokens(restored, session) == [7, 8]
+
+
+@heavy
+def test_a_cluster_moves_onto_it_and_writes_through_its_crash(
+    start_cluster: Callable[..., Cluster], server: Server
+) -> None:
+    cluster = start_cluster()
+    settings = {"seed": 1, "max_tokens": 1500, "ignore_eos": True}
+    before = Client(cluster.url, cluster.manifest.user_key).generate("The Licensee", **settings)
+    cluster.stop()
+    cluster.options = ["--store", server.address()]
+    with pytest.raises(ClusterError, match="lacks the data"):
+        cluster.start()
+    asyncio.run(backups.move(f"{cluster.directory}/nodes/store/store.db", server.address()))
+    client = Client(cluster.start().url, cluster.manifest.user_key)
+    session = client.start("The Licensee", **settings)
+    next(events := client.stream(session.id))
+    server.crash()
+    server.start()
+    list(events)
+    assert client.get(session.id).tokens == client.get(before.id).tokens == before.tokens
+    logs = [*cluster.directory.glob("logs/*"), cluster.directory / "up.log"]
+    assert not any(quote(PASSWORD, safe="") in log.read_text() for log in logs)
