@@ -124,14 +124,13 @@ class Puppet:
         transcript = await self.store.sessions.read(session_id)
         session = transcript.session
         text = TextStream(self.tokenizer, session.prompt, session.settings)
-        before = text.feed(transcript.tokens).text
-        taken, released = text.feed(tokens)
+        text.feed(transcript.tokens)
+        taken, _ = text.feed(tokens)
         append = Append(
             *(session_id, session.epoch, session.count, tokens[:taken]),
             servers=bytes([server]) * (taken * len(self.roster.members)),
             dropped=0.25 * taken,
             finish_reason=text.finish_reason,
-            text=before + released + text.held,
         )
         assert (await self.store.ledger.append([append])).committed
         commit = Commit(session_id, session.count, tokens[:taken], text.finish_reason is not None)

@@ -184,9 +184,9 @@ async def test_a_write_that_is_given_up_on_is_undone_when_the_store_is_back(
         return (await user.get("/v1/sessions"))["data"] == []
 
     monkeypatch.setattr(rig.store.sessions, "create", lose_the_answer)
-    assert (await user.call("POST", "/v1/sessions", 503, json={"prompt": "The"}))["error"][
+    assert (await user.call("POST", "/v1/sessions", 504, json={"prompt": "The"}))["error"][
         "code"
-    ] == "store_unavailable"
+    ] == "outcome_unknown"
     await until(gone)
 
 
@@ -262,6 +262,6 @@ async def test_a_refused_session_is_removed_even_if_its_write_shows_late(
     monkeypatch.setattr(sessions, "create", give_up)
     monkeypatch.setattr(sessions, "by_idempotency_key", outlast)
     user = await rig.client("Ada", await rig.gateway(store_wait_s=0))
-    await user.call("POST", "/v1/sessions", 503, json={"prompt": "The"})
+    await user.call("POST", "/v1/sessions", 504, json={"prompt": "The"})
     await until(lambda: landed)
     await until(lambda: sessions.deleted_at(landed[0]))

@@ -143,7 +143,7 @@ def one_request_makes_one_session_or_none(record: Record) -> Iterator[str]:
     for entry in record.kinds["start"] + record.kinds["completion"]:
         statuses[entry["request"]["matter"]].add(entry["status"])
     for label, ids in sessions.items():
-        if len(ids) > 1 or not statuses[label] & {0, 200, 201}:
+        if len(ids) > 1 or not statuses[label] & {0, 200, 201, 504}:
             yield f"{label}: was answered {sorted(statuses[label])} and made {sorted(ids)}"
 
 
@@ -171,7 +171,7 @@ def removals_and_keys_last(record: Record) -> Iterator[str]:
 def answers_are_the_documented_ones(record: Record) -> Iterator[str]:
     for entry in record.entries:
         if status := entry.get("status"):
-            if status not in STATUSES.get(entry["kind"], {200}) | {503}:
+            if status not in STATUSES.get(entry["kind"], {200}) | {503, 504}:
                 yield f"{entry['route']} at {entry['sent']:.2f}: {status} {entry.get('body')}"
             elif status >= 400 and entry["body"]["error"].keys() != {"message", "type", "code", "param"}:
                 yield f"{entry['route']}: the error has the wrong shape"

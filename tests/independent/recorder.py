@@ -14,7 +14,7 @@ import aiohttp
 
 from tests.independent.record import Entry, now
 
-RETRY = {0, 429, 503}  # 0 stands for no answer
+RETRY = {0, 429, 503, 504}  # 0 stands for no answer
 LOST = (aiohttp.ClientError, TimeoutError)
 WORKER = operator.itemgetter("firm", "server", "model", "weight")
 SILENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=8)  # a quiet stream has a heartbeat every 5 s
@@ -114,7 +114,7 @@ class Recorder:
         label = next(self.labels)
         request = ("start", "POST /v1/sessions", key, body | {"matter": label})
         entry = await self.call(*request, label=label)
-        if entry["status"] == 0 or (entry["status"] == 201 and self.rng.random() < 0.1):
+        if entry["status"] in (0, 504) or (entry["status"] == 201 and self.rng.random() < 0.1):
             entry = await self.insist(*request, label=label)
         if entry["status"] != 201:
             return None

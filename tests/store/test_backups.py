@@ -25,7 +25,7 @@ async def furnish(store: Store) -> tuple[list[str], str]:
                 for n, each in enumerate(sessions[1:])
             ]
         )
-    await asyncio.gather(*(store.sessions.cancel(each.id, text="the end") for each in sessions[100:]))
+    await asyncio.gather(*(store.sessions.cancel(each.id) for each in sessions[100:]))
     once, _ = await store.sessions.create(request(), idempotency_key="once")
     await store.accounts.add_user("admin", "", admin=True)
     key = await store.accounts.add_key((await store.accounts.add_user("ann", "firm-00")).id)
@@ -41,7 +41,7 @@ async def contents(store: Store) -> list[object]:
         [replace(session, owner=None, epoch=0) for session in sessions],
         transcripts,
         [await store.sessions.provenance(session.id) for session in sessions[::10]],
-        len(await store.sessions.history("ann", limit=1000, search="clause end")),
+        [each.session for each in await store.search.unread(None, 1000)],
         (await store.sessions.by_idempotency_key("ann", "once")).id,
         await store.uptime.minutes(),
         await store.sessions.delete_older(500),
@@ -95,6 +95,37 @@ async def test_a_restore_repeats_later_removals(store: Store, address: str, tmp_
         assert await restored.sessions.deleted_at(ids[5]) == await store.sessions.deleted_at(ids[5])
         assert await restored.accounts.authenticate(key) is None
         assert await contents(restored) == await contents(store)
+
+
+@pytest.mark.parametrize("record", ["store", "full backup", "removals"])
+async def test_a_session_that_was_cut_short_after_the_backup_stays_ended(
+    store: Store, address: str, tmp_path: Path, record: str
+) -> None:
+    cancelled, failed, finished, running = sessions = [
+        await create(store, prompt_text="secret") for _ in range(4)
+    ]
+    await store.ledger.append([append(each, 0, [7, 8]) for each in sessions])
+    await backups.back_up(address, tmp_path / "backup")
+    await store.sessions.cancel(cancelled.id)
+    await store.ledger.append(
+        [
+            append(failed, 2, [], finish_reason="failed", failure="why"),
+            append(finished, 2, [9], finish_reason="stop"),
+        ]
+    )
+    await backups.back_up(address, later := tmp_path / "later", removals_only=record == "removals")
+    assert (b"secret" in later.read_bytes()) == (record != "removals")
+    await backups.restore(
+        tmp_path / "backup", f"{tmp_path}/new.db", removals=address if record == "store" else str(later)
+    )
+    async with await open_store(tmp_path / "new.db") as restored:
+        assert [lease.session for lease in await restored.ledger.leases()] == [finished.id, running.id]
+        ends = [await restored.sessions.get(each.id) for each in (cancelled, failed)]
+        assert [(each.finish_reason, each.failure) for each in ends] == [
+            ("cancelled", None),
+            ("failed", "why"),
+        ]
+        assert await tokens(restored, cancelled) == [7, 8]
 
 
 async def test_a_backup_taken_under_load_holds_whole_prefixes(

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from enbanc.domain.settings import Reconstruction, Settings
-from enbanc.store import RosterRetired, Store, open_store
+from enbanc.store import NoSuchSession, RosterRetired, Store, open_store
 from tests.store.samples import accepts, append, create, request, tokens
 
 
@@ -23,7 +23,8 @@ async def test_an_unknown_session_is_none_everywhere(store: Store) -> None:
     assert await store.sessions.get("no\0pe") is None
     assert await store.sessions.read("nope") is None
     assert await store.sessions.cancel("nope") is None
-    assert await store.sessions.provenance("nope") == []
+    with pytest.raises(NoSuchSession):
+        await store.sessions.provenance("nope")
     assert not await store.sessions.delete("nope")
 
 
@@ -54,25 +55,16 @@ async def test_history_is_private_and_paged_from_the_newest(store: Store) -> Non
     assert [session.id for session in await store.sessions.history("ann", before=first[-1].id)] == newest[3:]
 
 
-async def test_search_takes_every_word_literally_in_any_case(store: Store) -> None:
-    lease = await create(store, prompt_text="The STRASSE lease, 100% paid", matter="Énergie")
-    loan = await create(store, prompt_text="A loan of 1000, paid", matter="Bank")
-    await create(store, prompt_text="paid", user="bob")
-    await store.ledger.append([append(loan, 0, [7], finish_reason="stop", text="with Interest")])
-    await store.sessions.cancel(lease.id, text="the tenant")
-    cases = {
-        "PAID": [loan, lease],
-        "straße éNERGIE": [lease],
-        "100%": [lease],
-        "1_0": [],
-        "interest loan": [loan],
-        "tenant": [lease],
-        "tenant loan": [],
-        "' OR 1=1 ! \\": [],
-    }
-    for search, expected in cases.items():
-        found = await store.sessions.history("ann", search=search)
-        assert [session.id for session in found] == [session.id for session in expected], search
+async def test_a_session_with_no_tokens_has_no_spans_whether_open_or_ended(store: Store) -> None:
+    session = await create(store)
+    assert await store.sessions.provenance(session.id) == []
+    await store.sessions.cancel(session.id)
+    assert await store.sessions.provenance(session.id) == []
+
+
+async def test_history_is_filtered_by_matter(store: Store) -> None:
+    await create(store, matter="Énergie")
+    loan = await create(store, matter="Bank")
     assert [session.id for session in await store.sessions.history("ann", matter="Bank")] == [loan.id]
     assert await store.sessions.matters("ann") == ["Bank", "Énergie"]
 

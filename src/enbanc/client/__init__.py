@@ -4,6 +4,7 @@ from enbanc.client.api import Client
 from enbanc.client.errors import ApiError, ClientError, Unreachable
 from enbanc.client.shapes import Options, Session, Span, Summary, Worker
 from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
+from enbanc.domain.search import Match
 from enbanc.domain.turn import Turn
 
 __all__ = [
@@ -13,6 +14,7 @@ __all__ = [
     "Commit",
     "Done",
     "Event",
+    "Match",
     "Options",
     "Paused",
     "Resumed",

@@ -72,8 +72,12 @@ class Client:
             body = msgspec.json.encode({field: prompt, **options})
         except UnicodeEncodeError:
             raise ClientError("the request holds bytes that are not valid Unicode text") from None
-        once = {"Idempotency-Key": idempotency_key or secrets.token_hex(16)}
-        return _decode(self._retried("POST", "/v1/sessions", body, once), Session)
+        key = idempotency_key or secrets.token_hex(16)
+        try:
+            return _decode(self._retried("POST", "/v1/sessions", body, {"Idempotency-Key": key}), Session)
+        except ClientError as error:
+            error.idempotency_key = key if error.outcome_unknown else None
+            raise
 
     def stream(self, session: str, after: int = 0) -> Iterator[Event]:
         """The events from output token `after` to `Done`, with no token missed or repeated.
@@ -135,13 +139,15 @@ class Client:
     def _retried(
         self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None
     ) -> bytes:
-        patience = self._patience()
+        patience, unsettled = self._patience(), None
         while True:
             try:
                 with self._transport.open(method, path, body, headers, timeout_s=self._timeout_s) as response:
                     return response.read()
             except ClientError as error:
-                patience.endure(error)
+                if method != "GET" and error.outcome_unknown:
+                    unsettled = error
+                patience.endure(error, unsettled)
 
     def _patience(self) -> Patience:
         return Patience(self._transport, self._patience_s, self._on_retry)

@@ -6,9 +6,21 @@ from enbanc.errors import Explained
 class ClientError(Explained):
     """The base of every error here. It is raised itself for faults that no retry can cure."""
 
+    idempotency_key: str | None = None
+    """Set if `start` may have made a session after all. Starting again with this key settles it."""
+
+    @property
+    def outcome_unknown(self) -> bool:
+        """Whether the request may have taken effect."""
+        return False
+
 
 class Unreachable(ClientError):
     """No gateway answered for as long as the client's patience lasted."""
+
+    @property
+    def outcome_unknown(self) -> bool:
+        return True
 
 
 class ApiError(ClientError):
@@ -22,3 +34,7 @@ class ApiError(ClientError):
         self.code = code
         self.param = param
         self.retry_after_s = retry_after_s
+
+    @property
+    def outcome_unknown(self) -> bool:
+        return self.status in (500, 502, 504)

@@ -5,6 +5,7 @@ from typing import TypedDict
 
 import msgspec
 
+from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, State
 from enbanc.domain.turn import Turn
 
@@ -64,6 +65,7 @@ class Session(_Overview, frozen=True, kw_only=True):
 
 class Summary(_Overview, frozen=True, kw_only=True):
     preview: str
+    match: Match | None = None
 
 
 class Worker(msgspec.Struct, frozen=True, gc=False):

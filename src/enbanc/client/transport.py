@@ -109,8 +109,11 @@ class Patience:
         self._deadline: float | None = None
         self._delay_s = _FIRST_DELAY_S
 
-    def endure(self, error: ClientError) -> None:
-        """Wait until the next attempt is due, or raise `error` if there should be none."""
+    def endure(self, error: ClientError, unsettled: ClientError | None = None) -> None:
+        """Wait until the next attempt is due, or raise `error` if there should be none.
+
+        `unsettled` is an attempt that may have taken effect. A later refusal does not undo that.
+        """
         if isinstance(error, ApiError) and error.status in _PASSING:
             wait_s = max(self._delay_s, error.retry_after_s)
         elif isinstance(error, Unreachable):
@@ -121,7 +124,7 @@ class Patience:
         if self._deadline is None:
             self._deadline = now + self._limit_s
         if now + wait_s > self._deadline:
-            raise error
+            raise unsettled or error
         if self._on_retry is not None:
             self._on_retry(error)
         time.sleep(wait_s * random.uniform(1, 1.3))

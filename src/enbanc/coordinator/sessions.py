@@ -39,7 +39,6 @@ class _Draft:
     started: float
     stream: TextStream
     tokens: list[int]
-    text: list[str]
     sent: int
     servers: bytearray = field(default_factory=bytearray)
     dropped: float = 0.0
@@ -73,7 +72,8 @@ class Sessions:
             return
         self.drop([session.id])
         stream = TextStream(panel.tokenizer, session.prompt, session.settings)
-        draft = _Draft(session, panel, started, stream, tokens, [stream.feed(tokens).text], len(tokens))
+        stream.feed(tokens)
+        draft = _Draft(session, panel, started, stream, tokens, len(tokens))
         self.held[session.id] = draft
         self.counters["opened"] += 1
         if session.settings.rule == RULE:
@@ -103,9 +103,8 @@ class Sessions:
         tokens = decided.tokens
         if decided.start != len(draft.tokens):
             raise AssertionError(f"tokens decided at {decided.start}, after {len(draft.tokens)}")
-        taken, text = draft.stream.feed(tokens)
+        taken = draft.stream.feed(tokens).taken
         draft.tokens += tokens[:taken]
-        draft.text.append(text)
         draft.servers += decided.servers[: taken * len(draft.panel.firms)]
         draft.dropped += sum(decided.dropped[:taken])
         self.unsaved[decided.session] = draft
@@ -138,7 +137,6 @@ class Sessions:
         """Everything unsaved, as one batch. Pass its receipt to `saved` before asking again."""
         appends = []
         for name, draft in self.unsaved.items():
-            text = "".join(draft.text) + draft.stream.held if draft.finish_reason else ""
             start, draft.sent = draft.sent, len(draft.tokens)
             appends.append(
                 Append(
@@ -150,7 +148,6 @@ class Sessions:
                     dropped=draft.dropped,
                     finish_reason=draft.finish_reason,
                     failure=draft.failure,
-                    text=text,
                 )
             )
             draft.servers.clear()

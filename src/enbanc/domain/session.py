@@ -28,6 +28,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """The session that this one continues or retries."""
     clause_start: int = 0
     """How many characters of the prompt are precedent. The clause's own words follow them."""
+    request_digest: bytes = b""
+    """Identifies the body that came with its idempotency key, if it had one."""
 
 
 class Session(NewSession, frozen=True, kw_only=True):

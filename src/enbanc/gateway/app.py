@@ -6,12 +6,13 @@ from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
 from enbanc.gateway import admin, monitoring, native, page, rosters
-from enbanc.gateway.context import GATEWAY, Gateway
+from enbanc.gateway.context import CALLER, GATEWAY, Gateway
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
-from enbanc.gateway.replies import ApiError, draining
+from enbanc.gateway.replies import ApiError, StoreAway, draining, no_such_session, outcome_unknown
 from enbanc.gateway.status import routes as status
+from enbanc.store import NoSuchSession
 
 
 def build(gateway: Gateway) -> web.Application:
@@ -41,6 +42,8 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
         return await handler(request)
     except ApiError as error:
         return error.response()
+    except NoSuchSession:
+        return no_such_session().response()
     except RequestError as error:
         return ApiError(400, error.code, str(error), error.param).response()
     except web.HTTPClientError as error:
@@ -73,7 +76,12 @@ async def _turn_away(request: web.Request, handler: Handler) -> web.StreamRespon
 @web.middleware
 async def _outwait_store(request: web.Request, handler: Handler) -> web.StreamResponse:
     """A handler is run again if the store fails it, so it must be safe to repeat."""
-    return await outwait(lambda: handler(request), request.app[GATEWAY].config.store_wait_s)
+    try:
+        return await outwait(lambda: handler(request), request.app[GATEWAY].config.store_wait_s)
+    except StoreAway:
+        if request.method in ("GET", "HEAD") or CALLER not in request:
+            raise
+        raise outcome_unknown() from None
 
 
 async def _protect(request: web.Request, response: web.StreamResponse) -> None:

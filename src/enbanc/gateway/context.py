@@ -13,6 +13,7 @@ from enbanc.domain.request import RequestError, convert, parse_object
 from enbanc.gateway.admission import Admission
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.history import History
 from enbanc.gateway.hub import Hub
 from enbanc.gateway.intake import Intake
 from enbanc.gateway.metrics import Metrics
@@ -25,6 +26,8 @@ from enbanc.store.accounts import key_id
 _MAX_BODY = 1 << 20
 ID = "{id:[0-9A-Za-z_-]+}"
 """An id in a route's path."""
+CALLER = web.RequestKey("caller", User)
+"""Set once the key has been checked. Until then, the request has changed nothing."""
 _BODY = web.RequestKey("body", bytes)
 _UPLOAD_S = 60.0
 _WHOLE_NUMBER = re.compile(r"[0-9]{1,15}")
@@ -45,6 +48,7 @@ class Gateway:
         self.coordinators = Coordinators(store, self.catalog, self.hub, config.identity)
         self.admission = Admission(config, store)
         self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
+        self.history = History(store, self.sessions)
         self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission)
         self.intake = Intake(
             config, store, self.catalog, self.coordinators, self.admission, self.sessions, self.metrics
@@ -67,6 +71,7 @@ async def caller(request: web.Request) -> User:
     user = await request.app[GATEWAY].store.accounts.authenticate(bearer(request))
     if user is None:
         raise invalid_key()
+    request[CALLER] = user
     return user
 
 

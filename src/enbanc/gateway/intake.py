@@ -9,10 +9,13 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve, tidied
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import NewSession, Session
+from enbanc.gateway import idempotency
 from enbanc.gateway.admission import Admission
 from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.coordinators import Coordinators
@@ -60,18 +63,22 @@ class Intake:
             raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
         earlier, roster = await asyncio.gather(self._earlier(user, key), self._store.rosters.current())
         if earlier:
+            idempotency.require_same(request, earlier)
             return earlier, False
         self._admission.refuse_if_full(user.id)  # before paying to tokenize
-        began = time.monotonic()
+        began, digest = time.monotonic(), idempotency.digest(request) if key else b""
         new = await self._draw_up(user, request, roster)
         queued = not self._admission.has_room(user.id)
         async with self._admission.place(user.id):
             if queued and await self._outdated(new):
                 new = await self._draw_up(user, request)
-            while not (started := await self._save(user, new, key)):
+            while not (started := await self._save(user, replace(new, request_digest=digest), key)):
                 new = await self._draw_up(user, request)
         self._metrics.start_seconds.observe(time.monotonic() - began)
-        return started
+        session, created = started
+        if not created:  # another request with this key was saved while this one waited
+            idempotency.require_same(request, session)
+        return session, created
 
     def abandon(self, user: User, session_id: str) -> None:
         """Cancel a session soon, whatever becomes of the request that asks."""

@@ -38,15 +38,14 @@ async def create(request: web.Request) -> web.Response:
 async def history(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     limit = whole_number("limit", request.query.get("limit", "50"), 1, 200)
-    found = await gateway.store.sessions.history(
-        user.id,
-        limit=limit + 1,
-        before=query_text(request, "before"),
-        search=query_text(request, "q") or "",
-        matter=query_text(request, "matter"),
-    )
-    page = [views.summary(session, gateway.coordinators.waiting_for(session)) for session in found[:limit]]
-    return reply(views.Page(page, page[-1].id if len(found) > limit else None))
+    query, before, matter = (query_text(request, name) for name in ("q", "before", "matter"))
+    found = [
+        views.summary(session, gateway.coordinators.waiting_for(session), match)
+        async for session, match in gateway.history.find(
+            user.id, query or "", limit + 1, before=before, matter=matter
+        )
+    ]
+    return reply(views.Page(found[:limit], found[limit - 1].id if len(found) > limit else None))
 
 
 @routes.get(_SESSION)

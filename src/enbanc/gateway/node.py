@@ -53,6 +53,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.hub.repair(),
         gateway.admission.count(),
         gateway.key_watch.poll(),
+        gateway.history.index(),
         retention.count_minutes(store),
         retention.enforce(store),
         return_freed_memory(),

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import structlog
 
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.replies import StoreAway
 from enbanc.store import Unavailable
 
 _RETRY_S = 0.2
@@ -23,5 +23,5 @@ async def outwait(attempt: Callable[[], Awaitable[_Result]], patience_s: float) 
         except Unavailable as error:
             if time.monotonic() > deadline:
                 structlog.get_logger().warning("the store is unavailable", reason=str(error))
-                raise ApiError(503, "store_unavailable", "the store is unavailable", retry_after=5) from None
+                raise StoreAway from None
         await asyncio.sleep(_RETRY_S)

@@ -10,6 +10,7 @@ _TYPES = {
     429: "rate_limit_error",
     500: "server_error",
     503: "service_unavailable_error",
+    504: "server_error",
 }
 
 
@@ -59,3 +60,18 @@ def invalid_key() -> ApiError:
 
 def draining() -> ApiError:
     return ApiError(503, "draining", "this gateway is shutting down; send the request again", retry_after=1)
+
+
+class StoreAway(ApiError):
+    """A request gave up on the store. One that may have changed something is told `outcome_unknown`."""
+
+    def __init__(self) -> None:
+        super().__init__(503, "store_unavailable", "the store is unavailable", retry_after=5)
+
+
+def outcome_unknown() -> ApiError:
+    message = (
+        "the store stopped answering, so this request may or may not take effect; "
+        "send it again, with the same Idempotency-Key if it had one"
+    )
+    return ApiError(504, "outcome_unknown", message, retry_after=1)

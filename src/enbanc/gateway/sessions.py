@@ -47,9 +47,8 @@ class Sessions:
         return stream.feed(transcript.tokens).text + ("" if transcript.session.open else stream.held)
 
     async def cancel(self, user: User, session_id: str) -> None:
-        transcript = await self.read(user, session_id)
-        if transcript.session.open:
-            await self._store.sessions.cancel(session_id, text=await self.text(transcript))
+        if (await self.get(user, session_id)).open:
+            await self._store.sessions.cancel(session_id)
             self._closed(session_id)
 
     async def delete(self, session_id: str) -> None:

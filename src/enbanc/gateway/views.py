@@ -7,6 +7,7 @@ import msgspec
 
 from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
+from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, Session, Span, State
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.turn import Turn
@@ -53,6 +54,8 @@ class Summary(Overview, kw_only=True):
     """A session in a list. `preview` is its prompt from `clause_start` on, or its last instruction."""
 
     preview: str
+    match: Match | None
+    """In a search, the passage that it found. Null if the words are only in the matter."""
 
 
 class Page(msgspec.Struct):
@@ -121,10 +124,10 @@ def session_view(session: Session, waiting_for: list[str], tokens: list[int], te
     )
 
 
-def summary(session: Session, waiting_for: list[str]) -> Summary:
+def summary(session: Session, waiting_for: list[str], match: Match | None) -> Summary:
     instructions = [message.content for message in session.messages if message.role == "user"]
     text = instructions[-1] if instructions else session.prompt_text[session.clause_start :]
-    return Summary(**_overview(session, waiting_for), preview=text[:_PREVIEW])
+    return Summary(**_overview(session, waiting_for), preview=text[:_PREVIEW], match=match)
 
 
 def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:

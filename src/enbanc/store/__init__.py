@@ -2,7 +2,7 @@
 
 from enbanc.store.accounts import Key, User
 from enbanc.store.base import Store
-from enbanc.store.errors import RosterRetired, StoreError, Unavailable
+from enbanc.store.errors import NoSuchSession, RosterRetired, StoreError, Unavailable
 from enbanc.store.ledger import Append, Committed, Lease, Receipt
 from enbanc.store.opening import open_store
 from enbanc.store.registry import Coordinator
@@ -14,6 +14,7 @@ __all__ = [
     "Coordinator",
     "Key",
     "Lease",
+    "NoSuchSession",
     "Receipt",
     "RosterRecord",
     "RosterRetired",

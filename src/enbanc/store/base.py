@@ -10,6 +10,7 @@ from enbanc.store.database import Database
 from enbanc.store.ledger import Ledger
 from enbanc.store.registry import Registry
 from enbanc.store.rosters import Rosters
+from enbanc.store.search import SearchIndex
 from enbanc.store.sessions import Sessions
 from enbanc.store.uptime import Uptime
 
@@ -22,6 +23,7 @@ class Store:
         self.accounts = Accounts(database)
         self.rosters = Rosters(database)
         self.sessions = Sessions(database)
+        self.search = SearchIndex(database)
         self.ledger = Ledger(database, self.sessions)
         self.registry = Registry(database)
         self.uptime = Uptime(database)

@@ -13,3 +13,7 @@ class Unavailable(StoreError):
 
 class RosterRetired(StoreError):
     """The roster is retired or was never added."""
+
+
+class NoSuchSession(StoreError):
+    """The session was deleted, perhaps since the caller last read it, or never existed."""

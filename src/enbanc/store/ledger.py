@@ -11,7 +11,7 @@ from enbanc.domain.session import FinishReason, Session
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database
 from enbanc.store.errors import Unavailable
-from enbanc.store.sessions import Sessions, searchable
+from enbanc.store.sessions import Sessions
 
 _RETRY_S = 0.1
 
@@ -39,8 +39,6 @@ class Append(msgspec.Struct, frozen=True):
     """The weighted dropped mass, summed over these tokens."""
     finish_reason: FinishReason | None = None
     failure: str | None = None
-    text: str = ""
-    """With `finish_reason`: the session's whole output, for searching."""
 
 
 class Committed(Append, frozen=True):
@@ -105,11 +103,11 @@ class Ledger:
 
 
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
-                     finish_reason TEXT, failure TEXT, words TEXT"""
+                     finish_reason TEXT, failure TEXT"""
 _APPEND = """
     UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {blob}),
                     dropped = live.dropped + batch.dropped,
-                    finish_reason = batch.finish_reason, failure = batch.failure, words = batch.words
+                    finish_reason = batch.finish_reason, failure = batch.failure
     FROM {batch} WHERE live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start
     RETURNING live.id
 """
@@ -124,7 +122,7 @@ def _reflects(session: Session, append: Append) -> bool:
     )
 
 
-def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None, str]:
+def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None]:
     return (
         append.session,
         append.epoch,
@@ -134,5 +132,4 @@ def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, 
         float(append.dropped),
         append.finish_reason,
         append.failure,
-        searchable(append.text) if append.finish_reason else "",
     )

@@ -1,7 +1,6 @@
-"""Sessions as their users see them: create, read, search, cancel and delete."""
+"""Sessions as their users see them: create, read, list, cancel and delete."""
 
 import hashlib
-import re
 import secrets
 import time
 from collections import defaultdict
@@ -12,7 +11,7 @@ import msgspec
 from enbanc.domain.session import FinishReason, NewSession, Session, Span, Transcript
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database, Row, Value
-from enbanc.store.errors import RosterRetired
+from enbanc.store.errors import NoSuchSession, RosterRetired
 from enbanc.store.lookups import Lookups
 from enbanc.store.uptime import MINUTES
 
@@ -27,8 +26,12 @@ _OUTPUT = """
     WHERE s.id = batch.id AND pages.session = s.number AND pages.stop > $1
     UNION ALL
     SELECT live.id, live.sealed, live.tail FROM {batch} CROSS JOIN live WHERE live.id {is_batch_id}
+    UNION ALL
+    SELECT s.id, s.count, {no_bytes} FROM {batch} CROSS JOIN sessions AS s
+    WHERE s.id = batch.id AND s.finish_reason IS NOT NULL
     ORDER BY 2
 """
+"""Every session that exists has a last row, from `live` or from `sessions`, even if it has no tokens."""
 
 
 class Sessions:
@@ -50,12 +53,12 @@ class Sessions:
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
         if await self._database.write(
             f"""INSERT INTO sessions
-                (id, user_id, roster, once, request, matter, words, created_at, owner, minute)
-                SELECT $1, $2, id, $4, $5, $6, $7, $8, $9, ({MINUTES}) FROM rosters
+                (id, user_id, roster, once, request, matter, created_at, owner, minute)
+                SELECT $1, $2, id, $4, $5, $6, $7, $8, ({MINUTES}) FROM rosters
                 WHERE id = $3 AND retired_at IS NULL {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             *(session_id, new.user, new.roster, once, msgspec.msgpack.encode(new), new.matter),
-            *(searchable(f"{new.matter}\n{new.prompt_text}"), now, owner),
+            *(now, owner),
         ):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         for session in await self._find("s.id = $1 OR s.once = $2", session_id, once):
@@ -108,9 +111,10 @@ class Sessions:
         return transcripts
 
     async def provenance(self, session: str) -> list[Span]:
-        """Which servers produced each committed token."""
-        _, data = (await self._output([session], 0)).get(session, (0, b""))
-        return segments.spans(data)
+        """Which servers produced each committed token. Raises `NoSuchSession`."""
+        if (output := (await self._output([session], 0)).get(session)) is None:
+            raise NoSuchSession(f"there is no session {session}")
+        return segments.spans(output[1])
 
     async def history(
         self,
@@ -118,21 +122,14 @@ class Sessions:
         *,
         limit: int = 50,
         before: str | None = None,
-        search: str = "",
         matter: str | None = None,
     ) -> list[Session]:
-        """A user's sessions, newest first. `before` is the id of the previous page's last one.
-
-        Each word of `search` must occur, in any case, in the matter, the prompt or the finished text.
-        """
+        """A user's sessions, newest first. `before` is the id of the previous page's last one."""
         conditions: list[tuple[str, Value]] = [("s.user_id = ?", user)]
         if before is not None:
-            conditions.append((_BEFORE, before))
+            conditions.append((f"s.number < {number_of('?')}", before))
         if matter is not None:
             conditions.append(("s.matter = ?", matter))
-        for word in searchable(search).split()[:_MAX_SEARCH_WORDS]:
-            literal = re.sub(r"[%_!]", r"!\g<0>", word[:_MAX_WORD_LENGTH])
-            conditions.append(("s.words LIKE ? ESCAPE '!'", f"%{literal}%"))
         where = " AND ".join(sql.replace("?", f"${n}") for n, (sql, _) in enumerate(conditions, 2))
         return await self._find(
             f"{where} ORDER BY s.number DESC LIMIT $1", limit, *(value for _, value in conditions)
@@ -147,11 +144,9 @@ class Sessions:
         )
         return [matter for (matter,) in rows]
 
-    async def cancel(self, session: str, *, text: str = "") -> Session | None:
-        """Ends the session if it is open, whoever owns it. `text` is its output, for searching."""
-        await self._database.write(
-            "UPDATE live SET finish_reason = 'cancelled', words = $2 WHERE id = $1", session, searchable(text)
-        )
+    async def cancel(self, session: str) -> Session | None:
+        """Ends the session if it is open, whoever owns it."""
+        await self._database.write("UPDATE live SET finish_reason = 'cancelled' WHERE id = $1", session)
         return await self.get(session)
 
     async def delete(self, session: str) -> bool:
@@ -197,14 +192,12 @@ class Sessions:
         return {name: (rows[0][1], b"".join(row[2] for row in rows)) for name, rows in pages.items()}
 
 
-def searchable(text: str) -> str:
-    return text.casefold().replace("\0", " ")
+def number_of(session: str) -> str:
+    """SQL for the place in history of the session, deleted or not, whose id is the SQL `session`."""
+    return f"""(SELECT number FROM sessions WHERE id = {session}
+                UNION ALL SELECT number FROM tombstones WHERE id = {session} LIMIT 1)"""
 
 
-_MAX_SEARCH_WORDS = 16
-_MAX_WORD_LENGTH = 200
-_BEFORE = """s.number < (SELECT number FROM sessions WHERE id = ?
-                         UNION ALL SELECT number FROM tombstones WHERE id = ? LIMIT 1)"""
 _BURY = "INSERT INTO tombstones (id, number, deleted_at) SELECT id, number, $1 FROM sessions"
 _PROGRESS = ("id", "created_at", "count", "dropped", "owner", "epoch", "finish_reason", "failure")
 _decode = msgspec.msgpack.Decoder(NewSession).decode

@@ -43,7 +43,7 @@ GROUPS: dict[str, list[Operation]] = {
             views.SessionView,
             SessionRequest,
             201,
-            headers={"Idempotency-Key": ("string", "The same key gives the same session.")},
+            headers={"Idempotency-Key": ("string", "The same key and body give the same session.")},
         ),
         Operation(
             "GET /v1/sessions",
@@ -52,7 +52,7 @@ GROUPS: dict[str, list[Operation]] = {
             query={
                 "limit": ("integer", "1 to 200. By default 50."),
                 "before": ("string", "The previous page's `next`."),
-                "q": ("string", "Words that must all occur in the matter, the prompt or the finished text."),
+                "q": ("string", "Words that must all occur in the matter, the prompt or the text."),
                 "matter": ("string", "Only sessions with this label."),
             },
         ),

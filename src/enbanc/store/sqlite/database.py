@@ -21,6 +21,7 @@ _DIALECT = {
     "no_bytes": "x''",
     "serial": "INTEGER PRIMARY KEY AUTOINCREMENT",
     "is_batch_id": "= batch.id",
+    "position": "instr",
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
 }

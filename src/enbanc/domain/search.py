@@ -1,0 +1,69 @@
+"""What a search means: which spellings count as the same, and where a text matches."""
+
+import re
+import unicodedata
+
+import msgspec
+
+MOST_WORDS = 16
+_LONGEST_WORD = 200
+_CONTEXT = 80
+"""Characters shown on each side of a match."""
+_IGNORED = re.compile("[\0\u00ad\u0300-\u036f\u200b-\u200f\u202a-\u202e\u2060-\u2069\ufe00-\ufe0f\ufeff]")
+"""Accents, once decomposed, and characters that take no room on a page."""
+_PLAIN = {"'": "‘’‚‛ʼ′`", '"': "“”„‟«»", "-": "‐‒–—―−"}
+_AROUND_WORDS = ".,;:!?'\"()[]{}、。"
+
+
+class Match(msgspec.Struct, frozen=True):
+    """A word that a search found, with what stands on either side of it."""
+
+    before: str
+    text: str
+    after: str
+
+
+def fold(text: str) -> str:
+    """One spelling for all that read alike. `fold(a + b)` is as long as `fold(a) + fold(b)`."""
+    text = _IGNORED.sub("", unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", text).casefold()))
+    for plain, others in _PLAIN.items():
+        for other in others:
+            text = text.replace(other, plain)
+    return text
+
+
+def query_words(query: str) -> list[str]:
+    """The folded words that a text must hold, each anywhere inside one of its own words."""
+    words = fold(query).split()
+    bare = [stripped for word in words if (stripped := word.strip(_AROUND_WORDS))]
+    return list(dict.fromkeys(word[:_LONGEST_WORD] for word in bare or words))[:MOST_WORDS]
+
+
+def distinct_words(text: str) -> str:
+    """A short form of `text` that holds a word of a query exactly when `fold(text)` does."""
+    return " ".join(dict.fromkeys(fold(text).split()))
+
+
+def first_match(text: str, words: list[str]) -> Match | None:
+    """Where `text` first holds the first of `words` that it holds at all."""
+    folded = fold(text)
+    for word in words:
+        if (at := folded.find(word)) >= 0:
+            start, stop = _unfolded(text, at), _unfolded(text, at + len(word))
+            stop = max(stop, start + 1)  # the word may be part of what one character folds to
+            return Match(
+                text[max(0, start - _CONTEXT) : start], text[start:stop], text[stop : stop + _CONTEXT]
+            )
+    return None
+
+
+def _unfolded(text: str, length: int) -> int:
+    """How many characters of `text`, at most, fold to no more than `length`."""
+    low, high = 0, len(text)
+    while low < high:
+        middle = (low + high + 1) // 2
+        if (folded := len(fold(text[low:middle]))) <= length:
+            low, length = middle, length - folded
+        else:
+            high = middle - 1
+    return low

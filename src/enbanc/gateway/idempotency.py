@@ -1,0 +1,35 @@
+"""Whether a request that repeats an `Idempotency-Key` is the one that first used it."""
+
+import hashlib
+
+import msgspec
+
+from enbanc.domain.request import SessionRequest
+from enbanc.domain.session import NewSession
+from enbanc.gateway.replies import ApiError
+
+_BLANK = msgspec.structs.asdict(SessionRequest())
+
+
+def digest(request: SessionRequest) -> bytes:
+    """Blind to the order of fields and to those at their defaults, so a later version gives the same."""
+    given = {name: value for name, value in msgspec.structs.asdict(request).items() if value != _BLANK[name]}
+    return hashlib.sha256(msgspec.msgpack.encode(given, order="sorted")).digest()[:16]
+
+
+def require_same(request: SessionRequest, earlier: NewSession) -> None:
+    if not (digest(request) == earlier.request_digest if earlier.request_digest else _fits(request, earlier)):
+        message = "this Idempotency-Key was used with another body; a new request needs a new key"
+        raise ApiError(422, "idempotency_key_reused", message, "Idempotency-Key")
+
+
+def _fits(request: SessionRequest, earlier: NewSession) -> bool:
+    """A session stored by version 0.1 has no digest, so the request is compared with what it became."""
+    became = msgspec.structs.asdict(earlier) | msgspec.structs.asdict(earlier.settings)
+    asked = msgspec.structs.asdict(request) | {"matter": request.matter.strip()}
+    if isinstance(request.stop, str):
+        asked["stop"] = (request.stop,)
+    prompt = asked.pop("prompt")
+    return prompt in (earlier.prompt_text, earlier.prompt, earlier.prompt[1:]) and all(
+        value is None or value == became.get(name, _BLANK[name]) for name, value in asked.items()
+    )

@@ -1,0 +1,89 @@
+"""Searching one's own history."""
+
+import unicodedata
+
+import pytest
+from msgspec.structs import replace
+
+from enbanc.config import GatewayConfig
+from enbanc.domain.search import Match, first_match, query_words
+from enbanc.gateway.context import Gateway
+from tests.gateway.rig import Rig
+from tests.store.samples import request
+
+
+async def index(rig: Rig) -> None:
+    await Gateway(GatewayConfig(store="given"), rig.store).history.index_unread()
+    assert await rig.store.search.unread(None, 1) == []
+
+
+@pytest.mark.parametrize("indexed", [False, True])
+async def test_a_search_finds_what_a_reader_would(rig: Rig, indexed: bool) -> None:
+    user, roster = (await rig.user.get("/v1/me"))["id"], rig.puppet.roster
+    # Stored directly, as sessions were before prompts were tidied.
+    text = unicodedata.normalize(
+        "NFD", "The Supplier’s STRASSE lease, 100% war\u00adranted by Müller 株式会社"
+    )
+    untidy, _ = await rig.store.sessions.create(
+        request(user=user, roster=roster.id, prompt_text=text, matter="Énergie")
+    )
+    lease, split, retired = (
+        untidy.id,
+        await rig.user.create("A loan of 1000 to the License"),
+        await rig.user.create("A will"),
+    )
+    await (await rig.client("Grace")).create("The Supplier's loan")
+    await rig.puppet.commit(
+        split, [*map(rig.puppet.tokenizer.pieces.index, (b"e", b"'", b"s")), *rig.spell("heirs")]
+    )
+    await rig.puppet.commit(retired, rig.spell("bequeaths it"))
+    await rig.store.rosters.add(replace(roster, context=4096))
+    await rig.store.rosters.retire(roster.id)
+    if indexed:
+        await index(rig)
+    for query, expected in {
+        "supplier's": [lease],
+        "Licensee’s": [split],
+        "Müller straße éNERGIE": [lease],
+        "muller": [lease],
+        "warranted": [lease],
+        "hei\u00adrs,": [split],
+        '"bequeaths."': [retired],
+        "会社": [lease],
+        "100": [split, lease],
+        "100%": [lease],
+        "1_0": [],
+        "lease loan": [],
+        "' OR 1=1 ! \\ {batch} $1": [],
+    }.items():
+        assert [each["id"] for each in (await rig.user.get("/v1/sessions", q=query))["data"]] == expected, (
+            query
+        )
+    [found] = (await rig.user.get("/v1/sessions", q="licensee"))["data"]
+    assert found["match"] == {"before": "A loan of 1000 to the ", "text": "Licensee", "after": "'s heirs"}
+    assert (await rig.user.get("/v1/sessions", q="energie"))["data"][0]["match"] is None
+
+
+@pytest.mark.parametrize("query", ["", "odd"])
+async def test_pages_have_no_gap_and_no_repeat(rig: Rig, query: str) -> None:
+    made = [await rig.user.create("An odd one" if n % 2 else "An even one") for n in range(70)]
+    for session in made[:50]:
+        await rig.store.sessions.cancel(session)
+    await index(rig)
+    page, seen = await rig.user.get("/v1/sessions", q=query, limit=31), []
+    while seen.extend(each["id"] for each in page["data"]) or page["next"]:
+        page = await rig.user.get("/v1/sessions", q=query, limit=31, before=page["next"])
+    assert seen == made[:: -2 if query else -1]
+
+
+@pytest.mark.parametrize(
+    ("text", "query", "match"),
+    [
+        ("ﬁrst Straße in\u00adde\u00admnity.", "INDEMN", Match("ﬁrst Straße ", "in\u00adde\u00admn", "ity.")),
+        ("a Cafe\u0301 bar", "café", Match("a ", "Cafe\u0301", " bar")),
+        ("x" * 99 + "㍿y", "会", Match("x" * 80, "㍿", "y")),
+        ("a loan", "lease", None),
+    ],
+)
+def test_a_match_shows_the_text_as_it_was_written(text: str, query: str, match: Match | None) -> None:
+    assert first_match(text, query_words(query)) == match
