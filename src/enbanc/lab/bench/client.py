@@ -52,6 +52,18 @@ class Record(msgspec.Struct, kw_only=True):
         """Whether the client had all that it wanted, and so did not wait for the session's end."""
         return self.counted == self.stop_at
 
+    def receive(self, tokens: list[int], now: float, window: tuple[float, float]) -> None:
+        """Note one commit."""
+        if self.last is None:
+            self.first = now
+        else:
+            self.longest_pause = max(self.longest_pause, now - self.last)
+        self.last, start = now, len(self.tokens)
+        self.tokens += tokens
+        self.marks += [now] * (self.counted // MARK_EVERY - len(self.marks))
+        if window[0] <= now < window[1]:
+            self.in_window += self.counted - start
+
 
 class _Event(msgspec.Struct, gc=False):
     start: int = 0
@@ -162,16 +174,7 @@ class Client:
         if event.start != len(record.tokens):
             self._end(record, "wrong", f"a commit began at {event.start} after {len(record.tokens)} tokens")
             return
-        now = self.now()
-        if record.last is None:
-            record.first = now
-        else:
-            record.longest_pause = max(record.longest_pause, now - record.last)
-        record.last = now
-        record.tokens += event.tokens
-        record.marks += [now] * (record.counted // MARK_EVERY - len(record.marks))
-        if self._window[0] <= now < self._window[1]:
-            record.in_window += record.counted - event.start
+        record.receive(event.tokens, self.now(), self._window)
         if record.stopped:
             self._end(record, "finished", "cancelled at its drawn length")
 
