@@ -19,6 +19,8 @@ def _help(text: str, **limits: Any) -> Meta:
 
 
 DEFAULT_MAX_ENTRIES = 128
+DEFAULT_CACHE_TOKENS = 500_000
+DEFAULT_CACHE_MIB = 4096
 
 _ADDRESS = {"kind": "address"}
 _PATH = {"kind": "path"}
@@ -85,6 +87,10 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
         int, _help("The most distinct tokens to disclose for one session and position.", ge=1, lt=2**31)
     ] = DEFAULT_MAX_ENTRIES
     audits: Annotated[bool, _help("Whether to answer audits: true or false.")] = True
+    cache_tokens: Annotated[
+        int, _help("The most tokens to keep for ended sessions and published precedents.", ge=0, le=10**9)
+    ] = DEFAULT_CACHE_TOKENS
+    cache_mib: Annotated[int, _help("The most memory that those may take, in MiB.", ge=0)] = DEFAULT_CACHE_MIB
     record: Annotated[str | None, _help("A file to note what was disclosed in.", extra=_PATH)] = None
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0

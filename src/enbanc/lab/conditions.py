@@ -9,6 +9,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from enbanc.config import DEFAULT_CACHE_TOKENS
 from enbanc.domain.roster import MAX_FIRMS
 from enbanc.errors import Explained
 
@@ -41,7 +42,7 @@ class Firm(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
 class Conditions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     firms: Annotated[tuple[Firm, ...], msgspec.Meta(min_length=1, max_length=MAX_FIRMS)]
     ingress_mbit_s: _Positive | None = None
-    cache_tokens: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = 500_000
+    cache_tokens: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = DEFAULT_CACHE_TOKENS
     """The most tokens that one server may keep for ended sessions and published precedents."""
     faults: Any = None
     """A fault schedule may travel in the same file. It is not a condition."""

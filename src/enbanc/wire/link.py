@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from enbanc.domain.roster import Vocabulary
 from enbanc.wire.frames import LANES
+from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 
 MAX_MESSAGE = 1 << 20
 MAX_REQUEST = 1 << 30
@@ -27,6 +28,8 @@ class Offer(msgspec.Struct, frozen=True):
     context: _Count
     probe: _Name
     """A digest of its scores for fixed prefixes."""
+    open_tokens: _Count | None = None
+    """How many tokens of this coordinator's open sessions the model can hold, if there is a limit."""
 
 
 class Hello(msgspec.Struct, tag=1):
@@ -49,6 +52,7 @@ class Report(msgspec.Struct, tag=2):
     """On the server's own clock."""
     quickest_s: Annotated[float, Meta(ge=0, le=3600)] | None = None
     """Its shortest round trip on this link plus its shortest pass: what an empty round would take."""
+    cache: CacheUse = CacheUse()
 
 
 class Serve(msgspec.Struct, tag=3):
@@ -96,5 +100,5 @@ class Echo(msgspec.Struct, tag=9):
     sent_at: float
 
 
-FromWorker = Hello | Report | Enrol
-ToWorker = Serve | Release | Notice | Certificate | Revocations | Echo
+FromWorker = Hello | Report | Enrol | Reused
+ToWorker = Serve | Release | Notice | Certificate | Revocations | Echo | CacheNews

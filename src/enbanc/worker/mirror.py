@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import I32, I64, Flags, Records
+from enbanc.decoding.arrays import I64, Flags, Records
 from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.wire import varint
@@ -82,13 +82,6 @@ class Mirror:
     def handles(self) -> I64:
         slots = self.forest.slots
         return np.asarray(slots["handle"][slots["size"] > 0])
-
-    def cached(self, handle: int) -> I32:
-        """What the model has read of a session here, which may be nothing."""
-        slots = self.forest.slots
-        for slot in np.flatnonzero((slots["handle"] == handle) & (slots["size"] > 0)).tolist():
-            return self.forest.trunk(slot)[: slots[slot]["read"]]
-        return self.forest.tokens[:0]
 
     def unread(self) -> I64:
         """For each slot, the tokens to read before its root can be scored, unless they can wait."""

@@ -8,6 +8,7 @@ import math
 import sys
 import time
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -37,6 +38,8 @@ from enbanc.wire.link import (
     Serve,
     ToWorker,
 )
+from enbanc.wire.reuse import Erased, Published, Reused, Tagged
+from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
@@ -56,9 +59,10 @@ class Worker:
         self.config = config
         self.credentials = credentials
         self.models = {model.fingerprint: model for model in models}
-        offers = [Offer(model.fingerprint, model.vocabulary, model.context, probe(model)) for model in models]
+        offers = [_offer(model, len(set(config.coordinators))) for model in models]
         self.hello = Hello(config.firm, config.server, offers, config.max_entries, config.audits)
-        self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits)
+        self.caches = Caches(Bounds(config.cache_tokens, config.cache_mib << 20))
+        self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits, caches=self.caches)
         self.feed_ids = itertools.count()
         self.routes: dict[int, tuple[Uplink, int, str]] = {}
         """Where each of the scorer's feeds leads: a connection, a lane and the model that serves it."""
@@ -96,9 +100,9 @@ class Worker:
                     await asyncio.wait_for(self.asked.wait(), wait_s)
             started = self._pacer.now()
             work = self.scorer.next_pass(time.monotonic())
+            self._report_reuse()
             if work is None:
-                self.asked.clear()
-                await self.asked.wait()
+                await self._idle(started)
                 continue
             for answer in await self._pacer.run(work.run, work.tokens, started):
                 if route := self.routes.get(answer.feed):
@@ -113,11 +117,35 @@ class Worker:
             await asyncio.sleep(0)
             await asyncio.sleep(0)
 
+    async def _idle(self, started: float) -> None:
+        """Do some of the prefix cache's own work, or else wait to be asked."""
+        read = self.caches.read_precedents(0)
+        if chores := self.caches.take_chores():
+            run = partial(run_chores, chores)
+            await (self._pacer.run(run, read, started) if read else self._pacer.aside(run))
+            self._report.read += read
+        else:
+            self.asked.clear()
+            await self.asked.wait()
+
+    def _report_reuse(self) -> None:
+        for feed, tokens in self.caches.take_reused().items():
+            self.routes[feed][0].send(Reused(tokens))
+
     async def _reports(self) -> NoReturn:
         while True:
+            self.caches.tick(time.monotonic())
+            if self.caches.has_chores:
+                self.asked.set()
             await asyncio.sleep(_REPORT_S)
+            self._report.cache = self.caches.use
             for uplink in self._uplinks():
                 uplink.report(self._report, self._pacer.shortest_s)
+
+
+def _offer(model: Model, coordinators: int) -> Offer:
+    share = None if model.open_tokens is None else model.open_tokens // coordinators
+    return Offer(model.fingerprint, model.vocabulary, model.context, probe(model), open_tokens=share)
 
 
 class Uplink(Channel[ToWorker]):
@@ -167,6 +195,14 @@ class Uplink(Channel[ToWorker]):
                 _log.info("attached", to=self.identity.name, model=model)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
+            case Tagged():
+                worker.caches.hear(message)
+            case Erased():
+                worker.caches.hear(message)
+                worker.asked.set()
+            case Published(lane) if lane in self._feeds:
+                worker.caches.publish(self._feeds[lane], worker.scorer.model(self._feeds[lane]), message)
+                worker.asked.set()
             case Echo(sent_at):
                 self._round_trip_s = min(self._round_trip_s, max(time.monotonic() - sent_at, 0))
             case Notice(reason):

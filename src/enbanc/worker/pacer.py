@@ -48,6 +48,10 @@ class Pacer:
             self._freeze()
         return result
 
+    async def aside(self, work: Callable[[], None]) -> None:
+        """Do work that runs no token through the model, on the thread that the passes use."""
+        await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
     async def stall_at_random(self) -> None:
         """Freeze `stalls_per_s` times a second on average, busy or idle."""
         due = time.monotonic()

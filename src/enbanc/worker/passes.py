@@ -7,6 +7,7 @@ from enbanc.decoding.arrays import I32, I64
 from enbanc.models.base import Model
 from enbanc.wire.scores import Columns, Head, encode
 from enbanc.worker import containment
+from enbanc.worker.cache import Chore, run_chores
 from enbanc.worker.disclosure import Disclosure, Questions
 
 
@@ -32,7 +33,7 @@ class Share(NamedTuple):
 @dataclass(slots=True)
 class Pass:
     disclosure: Disclosure
-    forgets: list[tuple[Model, int]] = field(default_factory=list)
+    chores: list[Chore] = field(default_factory=list)
     reads: list[tuple[Model, int, I32]] = field(default_factory=list)
     shares: list[Share] = field(default_factory=list)
     read: int = 0
@@ -46,8 +47,7 @@ class Pass:
         return self.read + self.scored
 
     def run(self) -> list[Answer]:
-        for model, handle in self.forgets:
-            containment.forget(model, handle)
+        run_chores(self.chores)
         for model, handle, prefix in self.reads:
             containment.read(model, handle, prefix)
         answers = []

@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from enbanc.decoding.arrays import Flags
+from enbanc.worker.cache import Caches
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 
@@ -17,7 +18,8 @@ The same wait slows a short session more, but a long one should not wait without
 
 
 class Reader:
-    def __init__(self) -> None:
+    def __init__(self, caches: Caches) -> None:
+        self._caches = caches
         self.scored = 0
         """The tokens that the last pass scored."""
         self._total = 0
@@ -40,6 +42,8 @@ class Reader:
         most = min((mirror.model.read_tokens for mirror in mirrors.values()), default=0)
         allowance = self._allowance(most, token_s)
         for *_, feed, slot, left in sorted(waiting):
+            if not (left := left - self._caches.lend(mirrors[feed], slot)):
+                continue
             size, forest = min(left, allowance - work.read), mirrors[feed].forest
             if size == 0:
                 break

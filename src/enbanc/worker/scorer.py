@@ -10,7 +10,7 @@ from enbanc.models.flat import FlatModel
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
 from enbanc.wire.work import Terms, Work
-from enbanc.worker.caches import Caches
+from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
@@ -20,12 +20,12 @@ from enbanc.worker.reading import Reader
 
 
 class Scorer:
-    def __init__(self, *, max_entries: int, audits: bool) -> None:
+    def __init__(self, *, max_entries: int, audits: bool, caches: Caches | None = None) -> None:
         self._disclosure = Disclosure(max_entries=max_entries, audits=audits)
         self._models: dict[int, Model] = {}
         self._mirrors: dict[int, Mirror] = {}
-        self._caches = Caches()
-        self._reader = Reader()
+        self.caches = caches or Caches()
+        self._reader = Reader(self.caches)
         self._gathering = Gathering()
         self._meter = Meter()
         self._running: tuple[Pass, float] | None = None
@@ -34,9 +34,13 @@ class Scorer:
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
 
+    def model(self, feed: int) -> Model:
+        return self._models[feed]
+
     def detach(self, feed: int) -> None:
         self._orphan(feed)
         self._models.pop(feed, None)
+        self.caches.release(feed)
 
     def receive(self, feed: int, payload: bytes) -> None:
         work = Work.decode(payload)
@@ -45,7 +49,6 @@ class Scorer:
             self._mirrors[feed] = Mirror(self._models[feed], work.mirror, work.serial)
         if (mirror := self._mirrors.get(feed)) is None:
             raise ProtocolError("edits came before a snapshot")
-        before = mirror.forest.slots["size"] > 0
         try:
             mirror.follow(work)
         except ProtocolError:
@@ -55,10 +58,8 @@ class Scorer:
             self._gathering.note(feed, work)
         else:
             self._gathering.leave(feed)
-        slots = mirror.forest.slots[: len(before)]
-        self._caches.close(mirror.model, slots["handle"][before & (slots["size"] == 0)])
+        self.caches.follow(feed, mirror)
         for opening in work.opens:
-            self._caches.inherit(mirror, opening.slot, self._mirrors.values())
             self._reader.enqueue(mirror, opening.slot)
 
     def linger(self, now: float) -> float:
@@ -73,7 +74,8 @@ class Scorer:
         self._recovering = work is not None
         work = work or self._usual(self._gathering.begin()) or self._usual(set())
         if work:
-            self._running, work.forgets = (work, now), self._caches.expire(self._mirrors.values())
+            work.read += self.caches.read_precedents(max(work.tokens, 1))
+            self._running, work.chores = (work, now), self.caches.take_chores()
         return work
 
     def _usual(self, left_out: set[int]) -> Pass | None:
@@ -121,7 +123,7 @@ class Scorer:
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)
         if mirror := self._mirrors.pop(feed, None):
-            self._caches.orphan(mirror)
+            self.caches.orphan(mirror)
 
 
 def warm() -> None:

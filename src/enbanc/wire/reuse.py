@@ -1,0 +1,58 @@
+"""The prefix cache's messages on a firm's link. They change when an answer comes, never what it says."""
+
+import hashlib
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from enbanc.wire.work import Count, Int64
+
+IDLE_S = 1800.0
+"""How long a server keeps an ended session that nothing reuses, and how often tags change."""
+
+
+def handle_of(session: str) -> int:
+    """The name by which servers know a session."""
+    return int.from_bytes(hashlib.sha256(session.encode()).digest()[:8], "little", signed=True)
+
+
+class Tagged(msgspec.Struct, tag=20):
+    """This session may reuse, and be reused by, those with which it has a tag in common."""
+
+    handle: Int64
+    tags: Annotated[list[Int64], Meta(max_length=2)]
+
+
+class Erased(msgspec.Struct, tag=21):
+    """These sessions were deleted: keep nothing of them."""
+
+    handles: list[Int64]
+
+
+class Published(msgspec.Struct, tag=22):
+    """A text to keep read for every session of this lane's model. With no tokens, it is withdrawn."""
+
+    lane: Count
+    precedent: Annotated[str, Meta(max_length=64)]
+    tokens: bytes = b""
+
+
+class Reused(msgspec.Struct, tag=23):
+    """For some handles, the tokens that the server did not have to read. It precedes their first answer."""
+
+    tokens: dict[Int64, Count]
+
+
+class CacheUse(msgspec.Struct, frozen=True):
+    """A server's prefix cache. The counts are of tokens, with a shared start counted once."""
+
+    kept: Count = 0
+    """For ended sessions and published precedents together."""
+    published: Count = 0
+    warm_precedents: Count = 0
+    cold_precedents: Count = 0
+    """Those that it has yet to read, or has no room for."""
+
+
+CacheNews = Tagged | Erased | Published

@@ -1,0 +1,203 @@
+"""Follows the sessions of every mirror, and spares a new one whatever this server has read already.
+
+A new session can take over the model's cache of its own handle, or borrow from a published precedent,
+or from an open or ended session that has one of its tags. A slot's `read` rises only together with a
+chore that puts those tokens in the model's cache.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import I32, Flags
+from enbanc.models.base import Model
+from enbanc.wire.arena import grown
+from enbanc.wire.prefixes import shared_length
+from enbanc.wire.reuse import CacheUse, Erased, Published, Tagged
+from enbanc.worker.cache.chores import Chore, restore, save
+from enbanc.worker.cache.library import Library
+from enbanc.worker.cache.shelf import Bounds, Entry, Shelf
+from enbanc.worker.cache.tags import Tags
+from enbanc.worker.mirror import Mirror
+
+ORPHAN_S = 120.0
+"""How long the model's cache of a session outlives its coordinator's connection."""
+LEAST_LOAN = 16
+"""Fewer tokens are read again, since a loan copies the states of the whole prefix."""
+_LIBRARY_SHARE = 8
+"""A busy pass may grow by one part in this many to read published precedents."""
+
+
+class _Place(NamedTuple):
+    mirror: Mirror
+    slot: int
+
+    @property
+    def row(self) -> np.void:
+        row: np.void = self.mirror.forest.slots[self.slot]
+        return row
+
+    @property
+    def cached(self) -> I32:
+        """What the model has read. It stays valid just after the slot has closed."""
+        return self.mirror.forest.tokens[self.row["start"] :][: self.row["read"]]
+
+
+@dataclass(slots=True)
+class _Session:
+    feed: int
+    first_size: int
+    """Of its trunk. Once that has grown, there is nothing left to borrow."""
+    borrowed: int = 0
+
+
+class Caches:
+    """It has no clock: `tick` tells it the time."""
+
+    def __init__(self, bounds: Bounds | None = None) -> None:
+        self._now = 0.0
+        self._chores: list[Chore] = []
+        self._shelf = Shelf(bounds or Bounds(), self._chores)
+        self._library = Library(self._shelf, self._chores)
+        self._tags = Tags()
+        self._in_use: dict[Mirror, Flags] = {}
+        self._open: dict[tuple[Model, int], dict[_Place, _Session]] = {}
+        """A session is in two places while it moves between coordinators."""
+        self._orphans: dict[tuple[Model, int], tuple[float, I32]] = {}
+        self._reused: defaultdict[int, dict[int, int]] = defaultdict(dict)
+
+    @property
+    def use(self) -> CacheUse:
+        return CacheUse(self._shelf.tokens, self._shelf.published, self._library.warm, self._library.cold)
+
+    @property
+    def has_chores(self) -> bool:
+        return bool(self._chores)
+
+    def hear(self, news: Tagged | Erased) -> None:
+        if isinstance(news, Tagged):
+            self._tags.assign(news.handle, news.tags, self._now)
+            return
+        for handle in news.handles:
+            self._tags.erase(handle, self._now)
+            self._shelf.erase(handle)
+        erased = set(news.handles)
+        for model, handle in [key for key in self._orphans if key[1] in erased]:
+            self._end(model, handle, self._orphans.pop((model, handle))[1])
+
+    def publish(self, feed: int, model: Model, news: Published) -> None:
+        self._library.hear(feed, model, news)
+
+    def release(self, feed: int) -> None:
+        """The feed has gone for good."""
+        self._library.leave(feed, self._now)
+        self._reused.pop(feed, None)
+
+    def follow(self, feed: int, mirror: Mirror) -> None:
+        """Take note of the slots that the mirror's last edits opened or closed."""
+        in_use = mirror.forest.slots["size"] > 0
+        before = grown(self._in_use.get(mirror, in_use[:0]), len(in_use))[: len(in_use)]
+        self._in_use[mirror] = in_use
+        for slot in np.flatnonzero(in_use != before).tolist():
+            place = _Place(mirror, slot)
+            if in_use[slot]:
+                self._enter(place, feed)
+            elif key := self._leave(place):
+                self._end(*key, place.cached.copy())
+
+    def orphan(self, mirror: Mirror) -> None:
+        """The mirror's connection has gone. Its sessions will probably return on another."""
+        for slot in np.flatnonzero(self._in_use.pop(mirror, ())).tolist():
+            place = _Place(mirror, slot)
+            if key := self._leave(place):
+                self._orphans[key] = self._now, place.cached.copy()
+
+    def lend(self, mirror: Mirror, slot: int) -> int:
+        """Raise a slot's `read` to the most that it may borrow now, and return the rise.
+
+        Call it just before reading a prompt, so that sessions that arrive together read their start once.
+        """
+        place, model = _Place(mirror, slot), mirror.model
+        row = place.row
+        handle, read = int(row["handle"]), int(row["read"])
+        session = self._open[model, handle][place]
+        if not model.state_bytes or row["size"] > session.first_size or row["size"] - 1 - read < LEAST_LOAN:
+            return 0
+        wanted = mirror.forest.trunk(slot)[:-1]
+        shelved, entry = self._shelf.longest(model, wanted, self._tags.of(handle))
+        length, source = max(self._open_kin(model, handle, wanted), default=(0, handle))
+        if max(shelved, length) - read < LEAST_LOAN:
+            return 0
+        if entry and shelved >= length:
+            self._shelf.lend(entry, length := shelved, handle, self._now)
+        else:
+            self._chores.append(partial(_copy, model, source, handle, wanted[:length].copy()))
+        row["read"] = length
+        session.borrowed += length - read
+        self._reused[session.feed][handle] = session.borrowed
+        return length - read
+
+    def read_precedents(self, pass_tokens: int) -> int:
+        """Add some of the published texts to a pass of that many tokens, and return how many."""
+        return self._library.read(-(-pass_tokens // _LIBRARY_SHARE) or None, self._now)
+
+    def tick(self, now: float) -> None:
+        """Let whatever has been idle for too long expire."""
+        self._now = now
+        for key in [key for key, (since, _) in self._orphans.items() if now - since >= ORPHAN_S]:
+            self._end(*key, self._orphans.pop(key)[1])
+        self._tags.expire(now, {handle for _, handle in (*self._open, *self._orphans)})
+        self._shelf.expire(now)
+        self._library.expire(now)
+
+    def take_chores(self) -> list[Chore]:
+        """They must run in this order, before the model does anything else."""
+        chores, self._chores[:] = self._chores[:], []
+        return chores
+
+    def take_reused(self) -> dict[int, dict[int, int]]:
+        """For each feed, the handles that have borrowed since the last call, with their totals."""
+        reused, self._reused = self._reused, defaultdict(dict)
+        return reused
+
+    def _enter(self, place: _Place, feed: int) -> None:
+        mirror, slot = place
+        key, trunk = (mirror.model, int(place.row["handle"])), mirror.forest.trunk(slot)
+        places = self._open.setdefault(key, {})
+        own = [other.cached for other in places]
+        if orphan := self._orphans.pop(key, None):
+            own.append(orphan[1])
+        place.row["read"] = shared_length(trunk[:-1], max(own, key=len, default=trunk[:0]))
+        places[place] = _Session(feed, len(trunk))
+        self.lend(mirror, slot)
+
+    def _leave(self, place: _Place) -> tuple[Model, int] | None:
+        """The session's key, if that was its last place."""
+        key = place.mirror.model, int(place.row["handle"])
+        del self._open[key][place]
+        if self._open[key]:
+            return None
+        del self._open[key]
+        return key
+
+    def _end(self, model: Model, handle: int, cached: I32) -> None:
+        tags = self._tags.of(handle)
+        if tags and model.state_bytes and (length := self._shelf.fitting(model, cached)) >= LEAST_LOAN:
+            self._shelf.keep(Entry(model, handle, cached[:length], tags, self._now))
+        self._chores.append(partial(model.forget, handle))
+
+    def _open_kin(self, model: Model, handle: int, wanted: I32) -> Iterator[tuple[int, int]]:
+        """How much of `wanted` each other session with one of the handle's tags has read, and its handle."""
+        for other in self._tags.kin(handle):
+            for place in self._open.get((model, other), ()):
+                yield shared_length(wanted, place.cached), other
+            if orphan := self._orphans.get((model, other)):
+                yield shared_length(wanted, orphan[1]), other
+
+
+def _copy(model: Model, source: int, target: int, prefix: I32) -> None:
+    restore(model, target, prefix, [save(model, source, prefix, 0)])

@@ -1,0 +1,169 @@
+"""The saved states of ended sessions and published precedents, within a bound.
+
+An entry is one text. Its states are a chain of segments: first those of an earlier entry, as far as the
+two texts agree, and then one of its own. A segment is always cut to the longest part that an entry uses,
+so a shared start is held once, and dropping an entry drops exactly the tokens that no other has.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+from enbanc.config import DEFAULT_CACHE_MIB, DEFAULT_CACHE_TOKENS
+from enbanc.decoding.arrays import I32
+from enbanc.models.base import Model, States
+from enbanc.wire.prefixes import Prefixes
+from enbanc.wire.reuse import IDLE_S
+from enbanc.worker.cache.chores import Chore, restore, save
+
+_MOST_SESSIONS = 4096
+"""An entry that shares all its states still costs a copy of its tokens."""
+
+
+class Bounds(NamedTuple):
+    """The most that the shelf holds, for all models together."""
+
+    tokens: int = DEFAULT_CACHE_TOKENS
+    state_bytes: int = DEFAULT_CACHE_MIB << 20
+
+
+@dataclass(slots=True, eq=False)
+class _Segment:
+    size: int
+    used: dict["Entry", int] = field(default_factory=dict)
+    """How many of its leading tokens each entry uses. The greatest is `size`."""
+    states: States | None = None
+    """Only chores touch it."""
+    lost: bool = False
+    """Whether the model failed to save it."""
+
+    def fill(self, model: Model, handle: int, prefix: I32, start: int) -> None:
+        try:
+            self.states = save(model, handle, prefix, start)
+        finally:
+            self.lost = self.states is None
+
+    def trim(self, size: int) -> None:
+        self.states = self.states[:size].copy() if size and self.states is not None else None
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    model: Model
+    handle: int
+    tokens: I32
+    tags: frozenset[int] = frozenset()
+    """Who may reuse an ended session. A published text has none: it is for all, and is never evicted."""
+    used_at: float = 0.0
+    chain: list[_Segment] = field(default_factory=list)
+
+    def start(self, length: int) -> list[tuple[_Segment, int]]:
+        """The segments that hold the first `length` tokens, and how many of those each holds."""
+        parts = []
+        for segment in self.chain:
+            if size := min(segment.used[self], length):
+                parts.append((segment, size))
+                length -= size
+        return parts
+
+
+class Shelf:
+    def __init__(self, bounds: Bounds, chores: list[Chore]) -> None:
+        self.tokens = 0
+        self._bytes = 0
+        self._bounds = bounds
+        self._chores = chores
+        self._public: dict[Model, Prefixes[Entry]] = {}
+        self._private: dict[Model, dict[int, Prefixes[Entry]]] = {}
+        self._sessions: dict[int, Entry] = {}
+        """By handle, the least recently used first."""
+
+    @property
+    def published(self) -> int:
+        return sum(index.distinct for index in self._public.values())
+
+    def longest(self, model: Model, tokens: I32, tags: Iterable[int] = ()) -> tuple[int, Entry | None]:
+        """The most of `tokens` that a published text holds, or an ended session with one of the tags."""
+        indexes = self._public.get(model), *map(self._private.get(model, {}).get, tags)
+        best: tuple[int, Entry | None] = 0, None
+        for length, entry in (index.longest(tokens) for index in indexes if index):
+            if entry and length > best[0] and not any(segment.lost for segment in entry.chain):
+                best = length, entry
+        return best
+
+    def fitting(self, model: Model, tokens: I32) -> int:
+        """How much of `tokens` there is room for, if every ended session gave way."""
+        pinned_bytes = sum(index.distinct * each.state_bytes for each, index in self._public.items())
+        by_bytes = (self._bounds.state_bytes - pinned_bytes) // model.state_bytes
+        room = min(self._bounds.tokens - self.published, by_bytes)
+        return min(len(tokens), self.longest(model, tokens)[0] + room)
+
+    def lend(self, entry: Entry, length: int, handle: int, now: float) -> None:
+        """Give the cache of `handle` the entry's first `length` tokens."""
+        if entry.tags:
+            entry.used_at, self._sessions[entry.handle] = now, self._sessions.pop(entry.handle)
+        self._chores.append(
+            partial(_restore, entry.model, handle, entry.tokens[:length], entry.start(length))
+        )
+
+    def keep(self, entry: Entry) -> None:
+        """Save the entry's tokens from the cache of its handle. The idlest sessions make room for it."""
+        model, tokens = entry.model, entry.tokens
+        shared, elder = self.longest(model, tokens, entry.tags)
+        own = _Segment(len(tokens) - shared)
+        for segment, size in (*(elder.start(shared) if elder else ()), (own, own.size)):
+            segment.used[entry] = size
+            entry.chain.append(segment)
+        self._count(model, own.size)
+        for index in self._indexes(entry):
+            index.add(tokens, entry)
+        if entry.tags:
+            self.erase(entry.handle)
+            self._sessions[entry.handle] = entry
+        while self._sessions and self._overfull():
+            self.drop(next(iter(self._sessions.values())))
+        if own.size:
+            self._chores.append(partial(own.fill, model, entry.handle, tokens, shared))
+
+    def erase(self, handle: int) -> None:
+        if entry := self._sessions.get(handle):
+            self.drop(entry)
+
+    def expire(self, now: float) -> None:
+        while (idlest := next(iter(self._sessions.values()), None)) and now - idlest.used_at >= IDLE_S:
+            self.drop(idlest)
+
+    def drop(self, entry: Entry) -> None:
+        for index in self._indexes(entry):
+            index.remove(entry.tokens, entry)
+        if entry.tags:
+            del self._sessions[entry.handle]
+        for tag in entry.tags:
+            if not self._private[entry.model][tag]:
+                del self._private[entry.model][tag]
+        for segment in entry.chain:
+            del segment.used[entry]
+            if (size := max(segment.used.values(), default=0)) < segment.size:
+                self._count(entry.model, size - segment.size)
+                segment.size = size
+                self._chores.append(partial(segment.trim, size))
+
+    def _indexes(self, entry: Entry) -> list[Prefixes[Entry]]:
+        private = self._private.setdefault(entry.model, {})
+        tagged = [private.setdefault(tag, Prefixes()) for tag in entry.tags]
+        return tagged or [self._public.setdefault(entry.model, Prefixes())]
+
+    def _count(self, model: Model, tokens: int) -> None:
+        self.tokens += tokens
+        self._bytes += tokens * model.state_bytes
+
+    def _overfull(self) -> bool:
+        tokens, state_bytes = self._bounds
+        return self.tokens > tokens or self._bytes > state_bytes or len(self._sessions) > _MOST_SESSIONS
+
+
+def _restore(model: Model, handle: int, prefix: I32, parts: list[tuple[_Segment, int]]) -> None:
+    states = [segment.states[:size] for segment, size in parts if segment.states is not None]
+    if len(states) == len(parts):
+        restore(model, handle, prefix, states)
