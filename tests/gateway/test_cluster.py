@@ -35,7 +35,7 @@ async def test_prompt_and_output_read_as_one_sequence(
     user: Client, tokenizer: Tokenizer, prompt: str
 ) -> None:
     session = await write(user, prompt, temperature=1.2)
-    assert prompt + session["text"] == tokenizer.decode(tokenizer.encode(prompt) + session["tokens"])
+    assert prompt + session["text"] == tokenizer.decode(tokenizer.encode(prompt.rstrip()) + session["tokens"])
 
 
 async def test_an_accepted_block_never_overshoots_the_cap(user: Client) -> None:
