@@ -28,6 +28,17 @@ def code_of(probability: float) -> int:
     return min(max(int((bits + 0x1000) >> 13) - (_LOWEST_EXPONENT << 10), 0), MAX_CODE)
 
 
+def least_bits(code: int) -> int:
+    """The bits of the least float32 that has this code."""
+    return (code + (_LOWEST_EXPONENT << 10) << 13) - 0x1000
+
+
+@kernel
+def ulps_to_next_code(probability: np.float32) -> int:
+    """How many float32s lie between this one and the nearest place where rounding changes."""
+    return abs(int(np.float32(probability).view(np.int32) & 0x1FFF) - 0x1000)
+
+
 @kernel
 def mass_of(code: int) -> int:
     return ((1024 + (code & 1023)) << (code >> 10)) >> 10 if code else 0

@@ -1,18 +1,25 @@
 """The full blend, from whole rows. It is the definition that `exact` must reproduce."""
 
+import numpy as np
+
 from enbanc.decoding.arrays import F32, I32, I64
 from enbanc.decoding.blend import first_allowed
-from enbanc.decoding.codes import code_of, mass_of
+from enbanc.decoding.codes import UNIT, code_of, mass_of
 from enbanc.decoding.noise import boost, mix
-from enbanc.decoding.nucleus import restrict
+from enbanc.decoding.nucleus import ban, new_head, nucleus
 from enbanc.jit import kernel
 
 
 @kernel
 def add_row(sums: I64, row: F32, units: int, banned: I32, top_p: int) -> None:
-    restrict(row, banned, top_p)
-    for token in range(len(row)):
-        sums[token] += units * mass_of(code_of(row[token]))
+    ban(row, banned)
+    if top_p >= UNIT:
+        for token in range(len(row)):
+            sums[token] += units * mass_of(code_of(row[token]))
+        return
+    head = new_head(len(row))
+    for at in range(nucleus(head, row, np.arange(len(row), dtype=np.int32), top_p)):
+        sums[head.tokens[at]] += units * mass_of(code_of(head.probabilities[at]))
 
 
 @kernel

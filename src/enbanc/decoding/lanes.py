@@ -1,6 +1,7 @@
-"""Tests many tokens' noise at once, with the processor's vector instructions.
+"""Tests many tokens at once, with the processor's vector instructions.
 
 Numba's own vectoriser needs long loops and cannot make a bit mask, so this is spelled in LLVM's terms.
+Each array must be contiguous, with `LANES` items from `at` on. Nothing checks that.
 """
 
 from typing import Any
@@ -30,6 +31,10 @@ def _every_lane(builder: Any, value: Any) -> Any:
     return builder.shuffle_vector(builder.insert_element(empty, value, _WORD(0)), empty, _WORDS(None))
 
 
+def _mask(builder: Any, flags: Any) -> Any:
+    return builder.zext(builder.bitcast(flags, ir.IntType(LANES)), ir.IntType(64))
+
+
 def _lucky_lanes(_context: Any, tokens: Any, weights: Any, _at: Any, _position_key: Any, _odds: Any) -> Any:
     def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         at, key, odds = arguments[2:]
@@ -43,18 +48,27 @@ def _lucky_lanes(_context: Any, tokens: Any, weights: Any, _at: Any, _position_k
         for _ in range(2 if weights.dtype == uint8 else 0):
             weight = builder.fmul(weight, weight)
         limits = builder.fmul(weight, _every_lane(builder, odds))
-        lucky = builder.fcmp_ordered("<", builder.sitofp(draws, _FLOATS), limits)
-        return builder.zext(builder.bitcast(lucky, ir.IntType(LANES)), key.type)
+        return _mask(builder, builder.fcmp_ordered("<", builder.sitofp(draws, _FLOATS), limits))
 
     return int64(tokens, weights, int64, int64, float32), emit
 
 
 lucky_lanes = intrinsic(_lucky_lanes)
 """`(tokens, weights, at, position_key, odds)` has bit `i` set if the draw of `tokens[at + i]` is below
-`odds * weights[at + i]`. A weight of one byte stands for its fourth power.
+`odds * weights[at + i]`. A weight of one byte stands for its fourth power."""
 
-Both arrays must be contiguous, with `LANES` items from `at` on. Nothing checks that.
-"""
+
+def _lanes_between(_context: Any, words: Any, _at: Any, _low: Any, _high: Any) -> Any:
+    def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        values = _load(context, builder, words, *arguments[:2])
+        low, high = (_every_lane(builder, builder.trunc(limit, _WORD)) for limit in arguments[2:])
+        return _mask(builder, builder.icmp_unsigned("<", builder.sub(values, low), builder.sub(high, low)))
+
+    return int64(words, int64, int64, int64), emit
+
+
+lanes_between = intrinsic(_lanes_between)
+"""`(words, at, low, high)` has bit `i` set if `low <= words[at + i] < high`."""
 
 
 def _lowest_bit(_context: Any, _bits: Any) -> Any:

@@ -1,10 +1,36 @@
-"""What a firm does to its own row before anything is ranked: ban control tokens, apply top_p."""
+"""What a firm does to its own row before anything is ranked: ban control tokens, apply top_p.
+
+The nucleus is found from the top down. Tokens are collected in bands of probability until they have
+enough mass, and only the last band is searched for the place to cut.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32
-from enbanc.decoding.codes import UNIT, code_of, mass_of
-from enbanc.jit import lean_kernel
+from enbanc.decoding.arrays import F32, I32, I64
+from enbanc.decoding.codes import MAX_CODE, UNIT, code_of, least_bits, mass_of
+from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
+from enbanc.jit import kernel, lean_kernel
+
+BANDS = np.array([(1 << 31) - 1, *(least_bits(MAX_CODE - (octave << 10)) for octave in range(7, 23, 3)), 1])
+"""Band `b` is the float32s whose bits are below `BANDS[b]` and at least `BANDS[b + 1]`. Equal masses are
+in one band."""
+_TOKEN_BITS = 24
+
+
+class Head(NamedTuple):
+    """A row's likeliest tokens, in no order."""
+
+    tokens: I32
+    masses: I64
+    probabilities: F32
+    """Within the nucleus, once it is cut."""
+
+
+@kernel
+def new_head(size: int) -> Head:
+    return Head(np.empty(size + 1, np.int32), np.empty(size + 1, np.int64), np.empty(size, np.float32))
 
 
 def checked(row: F32, size: int) -> F32:
@@ -17,35 +43,89 @@ def checked(row: F32, size: int) -> F32:
 
 
 @lean_kernel
-def _mass_from(row: F32, least: int) -> int:
+def ban(row: F32, banned: I32) -> None:
+    for token in banned:
+        row[token] = 0
+
+
+@lean_kernel
+def total_mass(row: F32) -> int:
     total = 0
-    for token in range(len(row)):
-        mass = mass_of(code_of(row[token]))
-        total += mass if mass >= least else 0
+    for at in range(len(row)):
+        total += mass_of(code_of(row[at]))
     return total
 
 
 @lean_kernel
-def restrict(row: F32, banned: I32, top_p: int) -> None:
-    for token in banned:
-        row[token] = 0
-    if top_p >= UNIT:
-        return
-    needed = max((_mass_from(row, 0) * top_p + UNIT - 1) // UNIT, 1)
-    # Bisect for the mass of the last token kept. Masses are monotonic in codes.
-    low, high = 0, code_of(1.0)
-    while low < high:
-        middle = (low + high + 1) // 2
-        if _mass_from(row, mass_of(middle)) >= needed:
-            low = middle
-        else:
-            high = middle - 1
-    last = max(mass_of(low), 1)
-    above = _mass_from(row, last + 1)
-    ties = (needed - above + last - 1) // last
-    kept = above + ties * last
-    for token in range(len(row)):
-        mass = mass_of(code_of(row[token]))
-        if mass == last:
-            ties -= 1
-        row[token] = mass / kept if mass > last or (mass == last and ties >= 0) else 0
+def needed_mass(total: int, top_p: int) -> int:
+    return max((total * top_p + UNIT - 1) // UNIT, 1)
+
+
+@lean_kernel
+def collect(head: Head, count: int, row: F32, tokens: I32, band: int) -> int:
+    """Add those of `tokens` whose probability in `row` is in the band. Returns the new count."""
+    bits, low, high, whole = row.view(np.int32), BANDS[band + 1], BANDS[band], len(row) - len(row) % LANES
+    for first in range(0, len(row), LANES):
+        found = lanes_between(bits, first, low, high) if first < whole else 0
+        for lane in range(0 if first < whole else len(row) - whole):
+            found |= (low <= bits[first + lane] < high) << lane
+        while found:
+            at, found = np.uint32(first + lowest_bit(found)), found & found - 1
+            head.tokens[np.uint32(count)], head.masses[np.uint32(count)] = tokens[at], mass_of(code_of(row[at]))
+            count += 1
+    return count
+
+
+@lean_kernel
+def mass_from(masses: I64, least: int) -> int:
+    total = 0
+    for at in range(len(masses)):
+        total += masses[at] if masses[at] >= least else 0
+    return total
+
+
+@lean_kernel
+def _last_tied(tokens: I32, masses: I64, mass: int, ties: int) -> int:
+    """The token that is number `ties`, from 1 and by id, among those of exactly that mass."""
+    last = 0
+    for bit in range(_TOKEN_BITS - 1, -1, -1):
+        below = 0
+        for at in range(len(tokens)):
+            below += (masses[at] == mass) & (tokens[at] < last + (1 << bit))
+        last += (below < ties) << bit
+    return last
+
+
+@lean_kernel
+def cut(head: Head, start: int, count: int, needed: int) -> int:
+    """Keep just the nucleus, and return its size. Its last token is in the band from `start` to `count`."""
+    tokens, masses, above = head.tokens[start:count], head.masses[start:count], mass_from(head.masses[:start], 0)
+    code = 0  # of the last token kept; masses are monotonic in codes
+    for bit in range(15, -1, -1):
+        trial = code | 1 << bit
+        code = trial if trial <= MAX_CODE and above + mass_from(masses, mass_of(trial)) >= needed else code
+    last = max(mass_of(code), 1)
+    larger = mass_from(masses, last + 1)
+    ties = (needed - above - larger + last - 1) // last
+    splits_ties = mass_from(masses, last) - larger > ties * last
+    last_token, size = _last_tied(tokens, masses, last, ties) if splits_ties else 1 << 31, start
+    for at in range(len(tokens)):
+        token, mass = tokens[at], masses[at]
+        head.tokens[np.uint32(size)], head.masses[np.uint32(size)] = token, mass
+        size += (mass > last) | (mass == last) & (token <= last_token)
+    kept = above + larger + ties * last
+    for at in range(size):
+        head.probabilities[at] = head.masses[at] / kept
+    return size
+
+
+@lean_kernel
+def nucleus(head: Head, row: F32, tokens: I32, top_p: int) -> int:
+    """Write the nucleus of a whole row to `head`, and return its size."""
+    needed, start, count, mass = needed_mass(total_mass(row), top_p), 0, 0, 0
+    for band in range(len(BANDS) - 1):
+        start, count = count, collect(head, count, row, tokens, band)
+        mass += mass_from(head.masses[start:count], 0)
+        if mass >= needed:
+            break
+    return cut(head, start, count, needed)

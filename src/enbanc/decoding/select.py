@@ -13,7 +13,7 @@ import numpy as np
 from enbanc.decoding.arrays import F32, F64, I32, I64, Batch, Lists, Records, aligned
 from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
 from enbanc.decoding.noise import STRIDE, boost, mix, scramble
-from enbanc.decoding.nucleus import checked, restrict
+from enbanc.decoding.nucleus import Head, ban, checked, new_head, nucleus
 from enbanc.jit import kernel, lean_kernel
 
 _FINE, _COARSE = 4096, 256
@@ -36,6 +36,7 @@ class Scratch(NamedTuple):
     scores: F64
     spare: F64
     every_token: I32
+    head: Head
 
 
 def new_scratch(size: int) -> Scratch:
@@ -48,6 +49,7 @@ def new_scratch(size: int) -> Scratch:
         scores=np.empty(size),
         spare=np.empty(max(size, _FINE)),
         every_token=np.arange(size, dtype=np.int32),
+        head=new_head(size),
     )
 
 
@@ -243,8 +245,11 @@ def select_among(row: F32, tokens: I32, ask: np.void, scratch: Scratch, lists: L
 @lean_kernel
 def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lists, index: int) -> None:
     """Write list number `index` from a whole row, which this may overwrite."""
-    restrict(row, banned, ask["top_p"])
-    select_among(row, scratch.every_token, ask, scratch, lists, index)
+    ban(row, banned)
+    tokens, head = scratch.every_token, scratch.head
+    if ask["top_p"] < UNIT:
+        row, tokens = head.probabilities[: nucleus(head, row, tokens, ask["top_p"])], head.tokens
+    select_among(row, tokens, ask, scratch, lists, index)
 
 
 def select_rows(rows: Iterable[F32], asks: Records, banned: I32, size: int) -> Lists:

@@ -26,7 +26,7 @@ from enbanc.models.distilled.folder import PROBABILITIES, TOP_CODE, read_drafter
 from enbanc.models.distilled.table import ORDERS, Table, entries_of, find_rows, new_table
 from enbanc.models.distilled.tallies import Tallies, catch_up, cell_of, clear, first_cell, new_tallies
 from enbanc.models.ngram.folder import CONTEXT
-from enbanc.models.ngram.mixture import cache_share
+from enbanc.models.ngram.prefix import cache_share
 
 _ODDS = 16
 _RAREST = 5e-7

@@ -13,7 +13,7 @@ from enbanc.jit import kernel, kernel_threads
 from enbanc.models.distilled.count import SHARDS, count_shard
 from enbanc.models.distilled.fit import fit
 from enbanc.models.distilled.folder import write_drafter
-from enbanc.models.ngram.mixture import cache_share
+from enbanc.models.ngram.prefix import cache_share
 
 PROMPT_TOKENS, OUTPUT_TOKENS = 300, 1000
 """The shape of every sample. The prompt's BOS is counted."""

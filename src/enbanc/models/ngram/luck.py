@@ -1,8 +1,9 @@
-"""Which tokens a position's noise favours enough to matter on their unigram probability alone.
+"""Which tokens a position's noise favours enough to matter although no row names them.
 
 A token is *lucky* if its uniform draw is at most `ODDS` times its unigram. So about that many are,
-and one bound covers the scores of all the others. Luck depends on nothing but the position's key,
-so every node at that position shares it, in this pass and in later ones.
+and one bound covers the scores of all the others. That depends on nothing but the position's key,
+so every node at that position shares it, in this pass and in later ones. A token of the trunk is also
+lucky if its draw is below `_PREFIX_ODDS` times what the cache term gives it.
 """
 
 from typing import NamedTuple
@@ -11,11 +12,13 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, U16, Records, aligned
 from enbanc.decoding.codes import UNIT, WHOLE
+from enbanc.decoding.lanes import DRAWS, LANES, lowest_bit, lucky_lanes
 from enbanc.decoding.noise import STRIDE, scramble
 from enbanc.jit import lean_kernel
+from enbanc.models.ngram.prefix import Counts
 from enbanc.models.ngram.table import MAX_VOCABULARY
 
-ODDS = 64
+ODDS, _PREFIX_ODDS = 64, 1024
 _LUCKY = np.dtype([("key", np.int64), ("count", np.int16), ("tokens", np.uint16, 123)])  # 256 bytes
 _REMEMBERED = 1 << 14
 _COLUMNS = MAX_VOCABULARY // 32
@@ -67,20 +70,31 @@ def _sweep(luck: Luck, key: int, tokens: U16) -> int:
 
 
 @lean_kernel
-def lucky_at(luck: Luck, key: int) -> np.void:
-    """The `count` lucky `tokens` of a position. The count is 0 if they do not fit."""
+def lucky_tokens(luck: Luck, counts: Counts, each: np.float32, key: int, out: U16) -> int:
+    """Write a position's lucky tokens, some perhaps twice. Returns how many, or 0 if they do not fit."""
     lucky: np.void = luck.positions[key & _REMEMBERED - 1]
     if lucky["key"] != key or lucky["count"] == 0:
         lucky["key"], lucky["count"] = key, _sweep(luck, key, lucky["tokens"])
-    return lucky
+    found, odds = int(np.int64(lucky["count"])), np.float32(each * _PREFIX_ODDS * DRAWS)
+    for at in range(found):
+        out[at] = lucky["tokens"][at]
+    for first in range(0, counts.distinct[0] if found else 0, LANES):
+        lanes = lucky_lanes(counts.tokens, counts.weights, first, key, odds)
+        while lanes:
+            out[found], found, lanes = counts.tokens[first + lowest_bit(lanes)], found + 1, lanes & lanes - 1
+    return found
 
 
 @lean_kernel
-def unlucky_score(luck: Luck, base: np.float32, heat: int) -> float:
-    """A bound on the score of an unlucky token whose probability is `base` times its unigram.
+def unlucky_score(luck: Luck, base: np.float32, each: np.float32, heat: int) -> float:
+    """A bound on the score of an unlucky token that no row names.
 
-    Its noise exceeds `ODDS * unigram`, which is below 1. Up to a temperature of 1 the commonest such
-    token does best, and above it the rarest.
+    It has `base` times its unigram, and `each` for every time that it occurs in the trunk. Its noise exceeds
+    each part's limit, which is below 1. Up to a temperature of 1 the commonest such token does best, and
+    above it the rarest.
     """
-    best = 1.0 if heat <= UNIT else (ODDS * luck.rarest) ** (1 - heat / UNIT)
-    return float(_ROUNDING * WHOLE * base * best / ODDS)
+    common, cached = base / ODDS, 1 / _PREFIX_ODDS
+    if heat > UNIT:
+        common *= (ODDS * luck.rarest) ** (1 - heat / UNIT)
+        cached *= (_PREFIX_ODDS * each) ** (1 - heat / UNIT)
+    return float(_ROUNDING * WHOLE * (common + cached))

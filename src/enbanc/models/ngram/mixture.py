@@ -3,7 +3,8 @@
     p = (1 - c) * (public + adapted) / 2 + c * cache
 
 `public` is the base. `adapted` is the model's own rows, which back off to all of `public`. `cache`
-is the frequency of each token in the prefix. All of it is float32 arithmetic in a fixed order.
+is the frequency of each token in the prefix. All of it is float32 arithmetic in a fixed order: the
+unigram, the rows, and then one addition for each time that the token occurs in the prefix.
 
 A token that no row and no prefix names has just `base` times its unigram, so it is left implicit.
 """
@@ -13,14 +14,14 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, U16, Records
-from enbanc.jit import kernel, lean_kernel
+from enbanc.decoding.codes import ulps_to_next_code
+from enbanc.jit import lean_kernel, prefetch
 from enbanc.models.ngram.folder import Arrays
-from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find
+from enbanc.models.ngram.prefix import Counts, cache_share, count_branch
+from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find, home_slot
 
-_CACHE_ONE_IN = 10
-_CACHE_RAMP = 20  # a prefix of this many tokens gives the cache half of its full share
 _NO_CONTEXT = 0
-_UNNAMED = -1
+UNNAMED = -1
 
 
 class Mixture(NamedTuple):
@@ -29,19 +30,11 @@ class Mixture(NamedTuple):
     tokens: I32
     probabilities: F32
     sums: F32
-    """Working memory, by token."""
+    """Working memory, by token. Between positions it is all `UNNAMED`."""
 
 
 def new_mixture(size: int) -> Mixture:
-    return Mixture(
-        np.empty(size + 1, np.int32), np.empty(size, np.float32), np.full(size, _UNNAMED, np.float32)
-    )
-
-
-@kernel
-def cache_share(cached: int) -> np.float32:
-    """What each of the `cached` tokens of a prefix adds to its own probability."""
-    return np.float32(1 / (_CACHE_ONE_IN * (cached + _CACHE_RAMP)))
+    return Mixture(np.empty(size + 1, np.int32), np.empty(size, np.float32), np.full(size, UNNAMED, np.float32))
 
 
 @lean_kernel
@@ -61,13 +54,24 @@ def context_keys(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, i
     )
 
 
-@kernel
+@lean_kernel
+def expect(arrays: Arrays, contexts: tuple[int, int, int], soon: bool) -> None:
+    """Start loading the slots of some contexts or, `soon` before they are needed, their rows."""
+    for slots, entries in (arrays.public_slots, arrays.public_entries), (arrays.own_slots, arrays.own_entries):
+        for context in contexts:
+            if soon:
+                prefetch(entries, slots[find(slots, context)]["start"])
+            else:
+                prefetch(slots, home_slot(context, len(slots)))
+
+
+@lean_kernel
 def _rows(slots: Records, contexts: tuple[int, int, int]) -> tuple[np.void, np.void, np.void]:
     one, two, three = contexts
     return slots[find(slots, one)], slots[find(slots, two)], slots[find(slots, three)]
 
 
-@kernel
+@lean_kernel
 def _left_over(rows: tuple[np.void, np.void, np.void], share: np.float32) -> np.float32:
     for row in rows:
         share *= row["backoff"]
@@ -84,19 +88,45 @@ def _add(out: Mixture, count: int, unigram: F32, base: np.float32, token: int, a
 
 
 @lean_kernel
+def _cached(before: np.float32, each: np.float32, times: int, exact: bool) -> np.float32:
+    """`before` with `each` added that many times. Unless `exact`, only the result's code is right.
+
+    Each addition rounds by at most half an ulp, so one product will do unless it ends near another code.
+    """
+    after = before + each * np.float32(times)
+    if exact or ulps_to_next_code(after) <= times + 2:
+        after = before
+        for _ in range(times):
+            after += each
+    return after
+
+
+@lean_kernel
 def fill(
-    out: Mixture, arrays: Arrays, trunk: I32, branch: I32, also: U16, banned: I32, eos: int
+    out: Mixture,
+    arrays: Arrays,
+    counts: Counts,
+    prefix: tuple[I32, I32],
+    also: U16,
+    controls: tuple[I32, int],
+    exact: bool,
 ) -> tuple[int, np.float32]:
-    """Name the tokens of the rows, of the prefix and of `also`. Returns how many they are, and `base`."""
+    """Name the tokens of the rows, of the branch and of `also`. Returns how many they are, and `base`.
+
+    `prefix` is the trunk, which `counts` must hold, and the branch. `controls` is the banned tokens and EOS.
+    """
+    (trunk, branch), (banned, eos) = prefix, controls
     contexts = context_keys(trunk, branch, banned, eos)
     public, own = _rows(arrays.public_slots, contexts), _rows(arrays.own_slots, contexts)
     # The first token is BOS, and is not cached.
-    trunk, branch = (trunk[1:], branch) if len(trunk) else (trunk, branch[1:])
-    cached = len(trunk) + len(branch)
+    cached, branch = max(len(trunk) + len(branch) - 1, 0), branch if len(trunk) else branch[1:]
     each = cache_share(cached)
     half = (np.float32(1) - each * np.float32(cached)) * np.float32(0.5)
     public_share = half + _left_over(own, half)
     unigram, base, count = arrays.unigram, _left_over(public, public_share), 0
+    for control in banned:
+        count = _add(out, count, unigram, base, control, np.float32(0))
+    controlled = count
     for entries, rows, share in (
         (arrays.public_entries, public, public_share),
         (arrays.own_entries, own, half),
@@ -106,24 +136,24 @@ def fill(
             for at in range(len(seen)):
                 count = _add(out, count, unigram, base, seen[at]["token"], share * seen[at]["share"])
             share *= row["backoff"]
-    for tokens in trunk, branch:
-        for at in range(len(tokens)):
-            if np.uint32(tokens[at]) < len(unigram):
-                count = _add(out, count, unigram, base, tokens[at], each)
-    for token in also:
-        count = _add(out, count, unigram, base, token, np.float32(0))
-    for control in banned:
-        count = _add(out, count, unigram, base, control, np.float32(0))
-        out.sums[control] = 0
+    for token in branch:
+        if np.uint32(token) < len(unigram):
+            count = _add(out, count, unigram, base, token, np.float32(0))
+    for at in range(len(also)):
+        count = _add(out, count, unigram, base, also[at], np.float32(0))
+    count_branch(counts, branch, 1)
     for at in range(count):
         named = np.uint32(out.tokens[at])
-        out.probabilities[at], out.sums[named] = out.sums[named], _UNNAMED
+        out.probabilities[at] = _cached(out.sums[named], each, counts.by_token[named], exact)
+        out.sums[named] = UNNAMED
+    count_branch(counts, branch, -1)
+    out.probabilities[:controlled] = 0
     return count, base
 
 
 @lean_kernel
 def spread(row: F32, mixture: Mixture, count: int, unigram: F32, base: np.float32) -> None:
-    """Write out every token's probability."""
+    """Write out every token's probability. All of the prefix's tokens must have been named."""
     for token in range(len(row)):
         row[token] = base * unigram[token]
     for at in range(count):

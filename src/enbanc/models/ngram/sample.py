@@ -15,7 +15,8 @@ from enbanc.decoding.arrays import F64, I32, I64, Records
 from enbanc.decoding.noise import mix
 from enbanc.jit import kernel, lean_kernel, prefetch
 from enbanc.models.ngram.folder import read_model
-from enbanc.models.ngram.mixture import cache_share, context_keys
+from enbanc.models.ngram.mixture import context_keys
+from enbanc.models.ngram.prefix import cache_share
 from enbanc.models.ngram.table import SLOT, find, home_slot
 
 _ENTRY = np.dtype([("below", "<f4"), ("token", "<u2")])
