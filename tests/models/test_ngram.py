@@ -12,7 +12,8 @@ from enbanc.models.card import CARD, ModelError
 from enbanc.models.firms import load_model
 from enbanc.models.ngram.estimate import kneser_ney, witten_bell
 from enbanc.models.ngram.folder import write_model
-from enbanc.models.ngram.luck import lucky_at, new_luck, unlucky_score
+from enbanc.models.ngram.luck import lucky_tokens, new_luck, unlucky_score
+from enbanc.models.ngram.prefix import cache_share, count_trunk, new_counts
 from enbanc.models.ngram.table import hashed
 from enbanc.models.standins import standin_tokenizer
 
@@ -94,19 +95,24 @@ def test_a_list_found_among_few_tokens_is_the_whole_rows_list(folder, temperatur
 
 
 @pytest.mark.parametrize("temperature", [0, 0.8, 1, 2])
-def test_no_unlucky_token_scores_above_the_bound(temperature):
+@pytest.mark.parametrize("cached", [0, 3000])
+def test_no_unlucky_token_scores_above_the_bound(temperature, cached):
     unigram = np.random.default_rng(0).permutation(1 / np.arange(1, 32769))
     unigram, heat = (unigram / unigram.sum()).astype(np.float32), fixed(temperature)
-    luck, asks = new_luck(unigram), np.zeros(1, ASK)
-    asks["k"], asks["heat"], asks["top_p"] = 200, heat, UNIT
+    luck, asks, counts = new_luck(unigram), np.zeros(1, ASK), new_counts(len(unigram))
+    asks["k"], asks["heat"], asks["top_p"] = 600, heat, UNIT
+    count_trunk(counts, np.random.default_rng(1).choice(2000, cached + 1).astype(np.int32))
+    each, lucky = np.float32(cache_share(cached)), np.zeros(1000, np.uint16)
+    base = np.float32(1 - each * cached)
+    row = (base * unigram + each * counts.by_token).astype(np.float32)
     for seed in range(50):
         asks["key"] = seed
         key = position_key(asks[0])
-        lucky = lucky_at(luck, key)
-        best = select_rows([unigram], asks, np.zeros(0, np.int32), len(unigram)).entries.tolist()
-        unlucky = [entry for entry in best if entry >> 16 not in lucky["tokens"][: lucky["count"]]]
+        found = lucky[: lucky_tokens(luck, counts, each, key, lucky)]
+        best = select_rows([row], asks, np.zeros(0, np.int32), len(unigram)).entries.tolist()
+        unlucky = [entry for entry in best if entry >> 16 not in found]
         score = max(entry_mass(entry) * boost(key, entry >> 16, heat) for entry in unlucky)
-        assert score < unlucky_score(luck, np.float32(1), heat)
+        assert score < unlucky_score(luck, base, each, heat)
 
 
 def test_fingerprints_tell_models_apart(folder):

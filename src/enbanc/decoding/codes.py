@@ -23,7 +23,7 @@ def fixed(value: float) -> int:
 
 
 @kernel
-def code_of(probability: float) -> int:
+def code_of(probability: float | np.float32) -> int:
     bits = np.int64(np.float32(probability).view(np.int32))
     return min(max(int((bits + 0x1000) >> 13) - (_LOWEST_EXPONENT << 10), 0), MAX_CODE)
 

@@ -71,7 +71,10 @@ def collect(head: Head, count: int, row: F32, tokens: I32, band: int) -> int:
             found |= (low <= bits[first + lane] < high) << lane
         while found:
             at, found = np.uint32(first + lowest_bit(found)), found & found - 1
-            head.tokens[np.uint32(count)], head.masses[np.uint32(count)] = tokens[at], mass_of(code_of(row[at]))
+            head.tokens[np.uint32(count)], head.masses[np.uint32(count)] = (
+                tokens[at],
+                mass_of(code_of(row[at])),
+            )
             count += 1
     return count
 
@@ -99,7 +102,11 @@ def _last_tied(tokens: I32, masses: I64, mass: int, ties: int) -> int:
 @lean_kernel
 def cut(head: Head, start: int, count: int, needed: int) -> int:
     """Keep just the nucleus, and return its size. Its last token is in the band from `start` to `count`."""
-    tokens, masses, above = head.tokens[start:count], head.masses[start:count], mass_from(head.masses[:start], 0)
+    tokens, masses, above = (
+        head.tokens[start:count],
+        head.masses[start:count],
+        mass_from(head.masses[:start], 0),
+    )
     code = 0  # of the last token kept; masses are monotonic in codes
     for bit in range(15, -1, -1):
         trial = code | 1 << bit

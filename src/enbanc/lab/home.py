@@ -19,7 +19,7 @@ from enbanc.lab.conditions import Conditions, Firm, firm_name, plain
 from enbanc.lab.manifest import Manifest, write_json
 from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model
-from enbanc.models.standins import build_standins, standin_tokenizer
+from enbanc.models.standins import build_standins, distilled_drafter, standin_tokenizer
 from enbanc.store.accounts import new_key
 from enbanc.store.address import is_postgres, shown
 
@@ -139,13 +139,17 @@ class Home:
             standins = build_standins(firms, progress)
             for index in empty:
                 _copy_folder(standins.firms[index], self.model(index))
-            _copy_folder(standins.drafter, self.drafter)
+            self._install_drafter(progress)
         if new:
             tokenizer = self._first_tokenizer(max(len(own), 1))
             write_private(self.tokenizer, tokenizer.to_bytes())
             with contextlib.suppress(ModelError):  # without the stand-ins' packages there is no drafter
-                if not self.drafter.exists() and tokenizer.fingerprint == standin_tokenizer().fingerprint:
-                    _copy_folder(build_standins(firms, progress).drafter, self.drafter)
+                if tokenizer.fingerprint == standin_tokenizer().fingerprint:
+                    self._install_drafter(progress)
+
+    def _install_drafter(self, progress: Progress | None) -> None:
+        if not self.drafter.exists():
+            _copy_folder(distilled_drafter(progress), self.drafter)
 
     def _first_tokenizer(self, firms: int) -> Tokenizer:
         """The roster gets the conventions of the first model with a chat template, or else the first's."""

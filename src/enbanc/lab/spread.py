@@ -83,6 +83,7 @@ def running_host(
             with warming() as warm_model:
                 home.install(len(firms), (), progress)
                 warm_model(home.model(0))
+                warm_model(home.drafter)
         roster = home.roster([firm.weight for firm in firms])
         layout = Layout(home, spread.conditions, roster, spread.addresses, spread.drafting)
         supervisor = stack.enter_context(Supervisor(lock, parent))

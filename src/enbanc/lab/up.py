@@ -93,6 +93,7 @@ def running(
         with warming() as warm_model:
             home.install(len(conditions.firms), options.models, progress)
             warm_model(home.model(0))
+            warm_model(home.drafter)
             roster = home.roster([firm.weight for firm in conditions.firms])
             layout = Layout(home, conditions, roster, addresses, options.drafting, links)
             supervisor = stack.enter_context(Supervisor(lock, parent))

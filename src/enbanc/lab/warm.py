@@ -12,9 +12,9 @@ from enbanc.models.card import CARD
 _ROLES = ["enbanc.coordinator.engine", "enbanc.worker.scorer"]
 _PROBE = """
 import pathlib, sys
-from enbanc.models.firms import load_model
+from enbanc.models.drafters import open_any
 from enbanc.models.probe import probe
-probe(load_model(pathlib.Path(sys.argv[1])))
+probe(open_any(pathlib.Path(sys.argv[1])))
 """
 
 

@@ -18,12 +18,15 @@ from enbanc.models.ngram.model import NgramModel
 _LONGEST_WAIT_S = 0.3
 
 
+def open_any(folder: Path) -> Model:
+    """Any model can draft, and a distilled one can do nothing else."""
+    return DistilledDrafter(folder) if backend_of(folder) == DISTILLED else load(folder)
+
+
 def load_drafter(folder: Path) -> Model:
     """The drafter in `folder`. Raises ModelError."""
-    if backend_of(folder) == DISTILLED:
-        return DistilledDrafter(folder)
-    model = load(folder)
-    return model if isinstance(model, NgramModel) else Hurried(model)
+    model = open_any(folder)
+    return model if isinstance(model, NgramModel | DistilledDrafter) else Hurried(model)
 
 
 class Hurried(Model):

@@ -93,8 +93,8 @@ def unlucky_score(luck: Luck, base: np.float32, each: np.float32, heat: int) -> 
     each part's limit, which is below 1. Up to a temperature of 1 the commonest such token does best, and
     above it the rarest.
     """
-    common, cached = base / ODDS, 1 / _PREFIX_ODDS
+    common, cached = float(base) / ODDS, 1 / _PREFIX_ODDS
     if heat > UNIT:
         common *= (ODDS * luck.rarest) ** (1 - heat / UNIT)
-        cached *= (_PREFIX_ODDS * each) ** (1 - heat / UNIT)
+        cached *= (_PREFIX_ODDS * float(each)) ** (1 - heat / UNIT)
     return float(_ROUNDING * WHOLE * (common + cached))

@@ -34,7 +34,9 @@ class Mixture(NamedTuple):
 
 
 def new_mixture(size: int) -> Mixture:
-    return Mixture(np.empty(size + 1, np.int32), np.empty(size, np.float32), np.full(size, UNNAMED, np.float32))
+    return Mixture(
+        np.empty(size + 1, np.int32), np.empty(size, np.float32), np.full(size, UNNAMED, np.float32)
+    )
 
 
 @lean_kernel
@@ -57,7 +59,10 @@ def context_keys(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, i
 @lean_kernel
 def expect(arrays: Arrays, contexts: tuple[int, int, int], soon: bool) -> None:
     """Start loading the slots of some contexts or, `soon` before they are needed, their rows."""
-    for slots, entries in (arrays.public_slots, arrays.public_entries), (arrays.own_slots, arrays.own_entries):
+    for slots, entries in (
+        (arrays.public_slots, arrays.public_entries),
+        (arrays.own_slots, arrays.own_entries),
+    ):
         for context in contexts:
             if soon:
                 prefetch(entries, slots[find(slots, context)]["start"])

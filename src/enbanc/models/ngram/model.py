@@ -64,7 +64,9 @@ def _score(
 
 
 @lean_kernel
-def _whole_row(arrays: Arrays, controls: tuple[I32, int], prefix: I32, mixture: Mixture, counts: Counts, row: F32) -> None:
+def _whole_row(
+    arrays: Arrays, controls: tuple[I32, int], prefix: I32, mixture: Mixture, counts: Counts, row: F32
+) -> None:
     count_trunk(counts, prefix)
     also = counts.tokens[: counts.distinct[0]]
     count, base = fill(mixture, arrays, counts, (prefix, prefix[:0]), also, controls, True)
@@ -75,7 +77,9 @@ class _PerThread(threading.local):
     def __init__(self, unigram: F32) -> None:
         size = len(unigram)
         row, lucky = aligned(size).view(np.float32), np.empty(2 * size, np.uint16)
-        self.space = _Workspace(new_mixture(size), new_counts(size), new_luck(unigram), new_scratch(size), row, lucky)
+        self.space = _Workspace(
+            new_mixture(size), new_counts(size), new_luck(unigram), new_scratch(size), row, lucky
+        )
 
 
 class NgramModel(Model):

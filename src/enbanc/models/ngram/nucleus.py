@@ -41,7 +41,9 @@ def sparse_nucleus(
 ) -> int:
     """As `decoding.nucleus.nucleus`, for `count` named tokens that include all of the prefix's."""
     named, row, marks = mixture.tokens[:count], mixture.probabilities[:count], mixture.sums
-    needed = needed_mass(total_mass(row) + _unnamed_mass(ranking, named, unigram, base, head.probabilities), top_p)
+    needed = needed_mass(
+        total_mass(row) + _unnamed_mass(ranking, named, unigram, base, head.probabilities), top_p
+    )
     start = size = mass = value = ranked = 0
     for band in range(len(BANDS) - 1):
         start, size = size, collect(head, size, row, named, band)
