@@ -33,6 +33,16 @@ class Stale(Sound):
     def probabilities(self, handle, prefix):
         return super().probabilities(handle, np.append(prefix, self.seen.setdefault(handle, prefix[1])))
 
+class Lossy(Sound):
+    state_bytes = 4
+    def probabilities(self, handle, prefix):
+        known = self.seen.get(handle, prefix[:0])
+        return super().probabilities(handle, np.append(known, prefix[len(known) :]))
+    def save(self, handle, prefix, start):
+        return prefix[start:] & ~1
+    def restore(self, handle, prefix, states):
+        self.seen[handle] = np.concatenate(states)
+
 class Unsteady(Sound):
     fingerprint = str(os.getpid())
 """
@@ -56,7 +66,7 @@ def failures(tmp_path, monkeypatch):
 
 
 def test_a_standin_passes():
-    assert [finding.passed for finding in check(build_standins(3).firms[0])] == [True] * 7
+    assert [finding.passed for finding in check(build_standins(3).firms[0])] == [True] * 8
 
 
 @pytest.mark.parametrize(
@@ -66,6 +76,7 @@ def test_a_standin_passes():
         ("Logits", {"gives probabilities"}),
         ("Noisy", {"same in one batch of draft trees", "same after a rollback"}),
         ("Stale", {"same after a rollback"}),
+        ("Lossy", {"same from a shared prefix"}),
         ("Unsteady", {"same after a restart"}),
     ],
 )

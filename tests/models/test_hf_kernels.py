@@ -23,15 +23,24 @@ def test_functions_are_as_good_as_float32_allows(function, exact, reach):
     np.testing.assert_allclose(out, exact(values.astype(np.float64)), rtol=0, atol=1.2e-7)
 
 
-def test_a_row_of_a_product_does_not_depend_on_the_other_rows():
+def product(left, right):
+    packed, left = panels(right), np.ascontiguousarray(left)
+    out = np.empty((len(left), 64), np.float32)
+    lefts, outs = (np.array([row.ctypes.data for row in array]) for array in (left, out))
+    for index, lines in enumerate(packed.lines):
+        tables = (lefts.ctypes.data, 0, outs.ctypes.data, index * 128)
+        multiply(*tables, len(left), lines.ctypes.data, len(right), packed.narrow, False)
+    return out[:, : packed.columns]
+
+
+@pytest.mark.parametrize("narrow", [False, True])
+def test_a_row_of_a_product_does_not_depend_on_the_other_rows(narrow):
     random = np.random.default_rng(0)
-    left, right = (random.standard_normal(shape, np.float32) for shape in [(11, 77), (77, 45)])
-
-    def product(rows):
-        out = np.empty((len(rows), 64), np.float32)
-        multiply(rows, panels(right), out, 77, 0, 2)
-        return out[:, :45]
-
-    np.testing.assert_allclose(product(left), left @ right, atol=1e-4)
-    for row in range(11):
-        np.testing.assert_array_equal(product(left[row : row + 1])[0], product(left)[row])
+    left, right = (random.standard_normal(shape, np.float32) for shape in [(30, 77), (77, 45)])
+    if narrow:
+        right = (right.view(np.uint32) & 0xFFFF0000).view(np.float32)
+    assert panels(right).lines.nbytes == 77 * 64 * (2 if narrow else 4)
+    whole = product(left, right)
+    np.testing.assert_allclose(whole, left @ right, atol=1e-4)
+    for start in range(30):
+        np.testing.assert_array_equal(product(left[start:], right), whole[start:])

@@ -10,6 +10,7 @@ from enbanc.decoding.arrays import ASK, Batch
 from enbanc.models.card import ModelError
 from enbanc.models.check import check
 from enbanc.models.firms import load_model
+from enbanc.models.hf.machine import Machine
 from tests.models.tiny import save_tiny
 
 torch = pytest.importorskip("torch")
@@ -25,6 +26,7 @@ TEXT = np.random.default_rng(0).integers(2, 600, 700, np.int32)
         ("qwen3", {}),
         ("gemma", {}),
         ("gpt2", {}),
+        ("nemotron", {"hidden_size": 96}),
         ("gpt_neox", {"rotary_pct": 0.5}),
         ("mistral", {"sliding_window": 320}),
     ],
@@ -67,30 +69,59 @@ def test_random_trees_rollbacks_and_evictions_never_change_a_bit(tmp_path, monke
             np.testing.assert_array_equal(rows[position], fresh.probabilities(0, batch.prefix(position)))
 
 
-def test_an_accepted_draft_is_not_run_again(tmp_path):
-    save_tiny(tmp_path)
-    model, tokens_run = load_model(tmp_path), []
-    hook = torch.nn.modules.module.register_module_forward_hook(
-        lambda module, inputs, _: (
-            tokens_run.append(inputs[0].numel()) if type(module) is torch.nn.Embedding else None
-        )
+@pytest.fixture
+def tokens_run(monkeypatch):
+    """How many tokens each forward pass had."""
+    counts, run = [], Machine.run
+    monkeypatch.setattr(
+        Machine, "run", lambda self, rows, wanted: counts.append(len(rows)) or run(self, rows, wanted)
     )
-    asks = np.zeros(3, ASK)
+    return counts
+
+
+def test_neither_an_accepted_draft_nor_a_shared_prefix_is_run_again(tmp_path, tokens_run):
+    save_tiny(tmp_path)
+    model, asks = load_model(tmp_path), np.zeros(3, ASK)
     asks[["trunk_size", "branch", "branch_size"]] = [(100, 500, 2), (100, 100, 1), (100, 100, 3)]
-    with hook:
-        model.read(0, TEXT[:100])
-        list(model.rows(Batch(TEXT, asks)))
-        model.probabilities(0, TEXT[:104])
-    assert tokens_run == [100, 5, 1]
+    tokens_run.clear()
+    model.read(0, TEXT[:100])
+    list(model.rows(Batch(TEXT, asks)))
+    model.restore(1, TEXT[:70], [model.save(0, TEXT[:33], 0), model.save(0, TEXT[:70], 33)])
+    np.testing.assert_array_equal(model.probabilities(0, TEXT[:104]), model.probabilities(1, TEXT[:104]))
+    assert tokens_run == [100, 5, 1, 34]
+
+
+def test_no_cache_is_dropped_within_the_declared_space(tmp_path, monkeypatch, tokens_run):
+    monkeypatch.setenv("ENBANC_KV_CACHE_MIB", "1")
+    save_tiny(tmp_path)
+    model = load_model(tmp_path)
+    sessions = model.open_tokens // 101
+    for size in (100, 101):
+        tokens_run.clear()
+        for handle in range(sessions):
+            model.probabilities(handle, TEXT[:size])
+    assert tokens_run == [1] * 14
+
+
+def test_the_number_of_threads_changes_no_bit(tmp_path, monkeypatch):
+    save_tiny(tmp_path, "qwen3")
+    rows = set()
+    for threads in ("1", "3", "7"):
+        monkeypatch.setenv("ENBANC_THREADS", threads)
+        model = load_model(tmp_path)
+        rows.add(b"".join(model.probabilities(0, TEXT[:size]).tobytes() for size in range(300, 700, 13)))
+    assert len(rows) == 1
 
 
 def test_it_passes_the_worker_check(tmp_path):
     save_tiny(tmp_path)
-    assert [finding.passed for finding in check(tmp_path)] == [True] * 7
+    findings = {finding.name: finding.passed for finding in check(tmp_path)}
+    assert list(findings.values()) == [True] * 8
+    assert "same from a shared prefix" in findings
 
 
 def test_another_instruction_set_gives_the_same_fingerprint_and_bits(tmp_path):
-    save_tiny(tmp_path, "gpt2")
+    save_tiny(tmp_path, "qwen3", rope_parameters={"rope_type": "default", "rope_theta": 1e6}, head_dim=128)
     script = """
 import numpy as np, pathlib
 from enbanc.models.firms import load_model
@@ -102,6 +133,25 @@ print(model.fingerprint, model.probabilities(0, np.arange(300, dtype=np.int32)).
     model = load_model(tmp_path)
     row = model.probabilities(0, np.arange(300, dtype=np.int32))
     assert printed.split() == [model.fingerprint, row.tobytes().hex()]
+
+
+@pytest.mark.parametrize("across", [lambda x: x - x[:, :1], lambda x: x * torch.arange(x.shape[1])[:, None]])
+def test_a_network_that_looks_across_a_pass_is_refused(tmp_path, monkeypatch, across):
+    norm = type(save_tiny(tmp_path).model.norm)
+    monkeypatch.setattr(norm, "forward", lambda self, x: across(x))
+    with pytest.raises(ModelError, match="no repeatable form"):
+        load_model(tmp_path)
+
+
+def test_scores_that_are_not_numbers_fail_only_their_own_prefix(tmp_path):
+    network = save_tiny(tmp_path)
+    network.model.embed_tokens.weight[599] = torch.nan
+    network.save_pretrained(tmp_path)
+    model, prefix = load_model(tmp_path), np.array([5, 6, 7], np.int32)
+    before = model.probabilities(0, prefix)
+    with pytest.raises(ModelError, match="not numbers"):
+        model.probabilities(0, np.array([5, 599, 7], np.int32))
+    np.testing.assert_array_equal(model.probabilities(0, prefix), before)
 
 
 def test_weights_and_configuration_are_in_the_fingerprint(tmp_path):

@@ -3,8 +3,8 @@ import re
 import pytest
 
 from enbanc.lab.cluster import fetch
-from enbanc.lab.conditions import Conditions, Firm
-from tests.models.tiny import save_tiny
+from enbanc.lab.conditions import Conditions, Firm, plain
+from tests.models.tiny import add_conventions, save_tiny
 from tests.promises.witness import Witness, request, until
 
 pytest.importorskip("torch")
@@ -32,3 +32,22 @@ async def test_a_cluster_of_networks_equals_the_reference_also_through_a_lost_ca
         await user.assert_right(transcripts)
     metrics = fetch(f"{cluster.url}/metrics", cluster.manifest.admin_key).decode()
     assert re.search(r"^enbanc_engine_accepted_total\S* [1-9]", metrics, re.MULTILINE)
+
+
+async def test_a_base_and_an_instruct_model_blend_under_the_rosters_conventions(tmp_path, start_cluster):
+    base, instruct = tmp_path / "base", tmp_path / "instruct"
+    save_tiny(base, seed=0)
+    save_tiny(instruct, seed=1)
+    add_conventions(instruct)
+    flags = ["--model", str(base), "--model", str(instruct), "--drafter", str(base)]
+    cluster = start_cluster(plain(2), *flags)
+    messages = [{"role": "user", "content": "Draft <end> a clause"}, {"role": "assistant", "content": "The "}]
+    long = {"temperature": 2, "max_tokens": 900, "ignore_eos": False}
+    bodies = [request(seed, prompt=None, messages=messages, **long) for seed in range(6)]
+    bodies.append(request(0, reconstruction="uniform", k=32, **long))
+    async with Witness(cluster) as user:
+        transcripts = await user.begin(bodies)
+        await user.finish()
+        await user.assert_right(transcripts)
+        assert {0, 1} <= {transcript.tokens[-1] for transcript in transcripts}
+        assert (await user.session(transcripts[0]))["messages"] == messages

@@ -99,6 +99,31 @@ class _Bench:
         self._pass([(handle, _Session(own.trunk[:-1], [(), own.trunk[1:2]])) for handle, own in sessions])
         return self._pass(sessions)
 
+    def restored(self) -> _Scores:
+        """Each cache is put together from the states of two others, which are gone by then."""
+        model, sessions = self._model, []
+        for session in self._sessions:
+            trunk, (longer, other, joined) = (
+                np.array(session.trunk, np.int32),
+                itertools.islice(self._handles, 3),
+            )
+            cut, end = len(trunk) // 3, len(trunk) - 1
+            self._pass([(longer, session)])
+            states = [model.save(longer, trunk[: cut + 1], 0)[:cut], model.save(other, trunk[:end], cut)]
+            if sum(part.nbytes for part in states) != end * model.state_bytes:
+                raise ValueError("a token's state is not of the size that `state_bytes` gives")
+            kept = [part.copy() for part in states]
+            self.compare(self._truth | self._pass([(longer, session)]))
+            model.forget(longer)
+            model.forget(other)
+            model.restore(joined, trunk[:end], states)
+            self._pass([(joined, session)])
+            if not all(map(np.array_equal, states, kept)):
+                raise ValueError("saved states were changed afterwards")
+            model.restore(joined, trunk[:end], states)
+            sessions.append((joined, session))
+        return self._pass(sessions)
+
     def _pass(self, sessions: Sequence[tuple[int, _Session]]) -> _Scores:
         tokens: list[int] = []
         places = []
@@ -128,6 +153,10 @@ def check(folder: Path) -> Iterator[Finding]:
         yield _attempt("same in one batch of draft trees", lambda: bench.compare(bench.batched()))
         yield _attempt("same when read in pieces", lambda: bench.compare(bench.cut()))
         yield _attempt("same after a rollback", lambda: bench.compare(bench.rolled_back()))
+        if model.state_bytes:
+            yield _attempt("same from a shared prefix", lambda: bench.compare(bench.restored()))
+        else:
+            yield Finding("shares no prefixes", True, "so it reads every prompt anew")
         yield _attempt("same after a restart", lambda: bench.compare(_restarted(folder, model.fingerprint)))
 
 

@@ -1,5 +1,10 @@
 """The back end for Hugging Face Transformers causal models on CPU.
 
-Transformers supplies the architecture and the weights. Every operation whose last bit could depend
-on the batch or the processor is replaced by one with a fixed order of arithmetic.
+Transformers supplies the architecture and the weights, and runs once, when the model loads:
+
+    trace.py, operations.py   record what the network does to one token, as a graph (graph.py)
+    program.py                orders the graph into stages, and gives each value its memory
+    machine.py                runs the stages for a pass's tokens on several threads
+
+Every operation has one fixed order of arithmetic, so no bit depends on the batch, threads or processor.
 """

@@ -4,157 +4,131 @@ Every token has a slot, and a slot comes after its parent's. So a path visits it
 of their positions, whichever other drafts lie between them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, I64
-from enbanc.jit import kernel
-from enbanc.models.hf.maths import softmax
-from enbanc.models.hf.matmul import PANEL, multiply
+from enbanc.decoding.arrays import F32, I32, I64, Records
+from enbanc.models.hf.attention import PAGE, ROW, exchange_states, head_floats
+from enbanc.models.hf.graph import Layer
+from enbanc.models.hf.native import aligned
 
-_QUERIES = 16  # that share one sweep over the keys
+
+class Shape(NamedTuple):
+    """What a network keeps of each token."""
+
+    layers: I64
+    page_floats: int
+    state_floats: int
+    """Of one token, without a page's padding."""
+
+    @staticmethod
+    def of(layers: Sequence[Layer]) -> "Shape":
+        states = sum(layer.shared_heads * (layer.key_size + layer.value_size) for layer in layers)
+        return Shape(np.array(layers, np.int64), page_floats(layers), states)
+
+
+def page_floats(layers: Sequence[Layer]) -> int:
+    return sum(layer.shared_heads * head_floats(layer.key_size, layer.value_size) for layer in layers)
+
+
+class _Draft(NamedTuple):
+    parent: int
+    token: int
+    position: int
 
 
 class Cache:
-    def __init__(self) -> None:
-        self.tokens: list[int] = []
-        self.parents: list[int] = []
-        self.positions: list[int] = []
-        self.trunk = 0
-        """The leading slots, which every draft continues."""
+    def __init__(self, shape: Shape) -> None:
         self.computed = 0
         """The leading slots whose keys and values are known."""
+        self._shape = shape
+        self._trunk = np.zeros(0, np.int32)
+        self._drafts: list[_Draft] = []
         self._children: dict[tuple[int, int], int] = {}
-        self._layers: dict[int, tuple[F32, F32]] = {}
+        self._pages: list[F32] = []
+        # Kernels find these two by their addresses.
+        self._table = self._parents = np.zeros(0, np.int64)
 
-    @property
-    def nbytes(self) -> int:
-        return sum(keys.nbytes + values.nbytes for keys, values in self._layers.values())
+    def __len__(self) -> int:
+        return len(self._trunk) + len(self._drafts)
+
+    def known(self, prefix: I32) -> int:
+        """How many leading tokens of `prefix` are computed as part of the trunk."""
+        return min(self._shared(prefix), self.computed)
 
     def reroot(self, trunk: I32) -> None:
         """Make `trunk` the trunk. Keep what is known of it and of the drafts that continue it."""
-        shared = min(self.trunk, len(trunk))
-        shared = int(np.argmin(np.append(trunk[:shared] == self.tokens[:shared], False)))
-        if shared == self.trunk == len(trunk):
+        shared, first = self._shared(trunk), len(self._trunk)
+        if shared == first == len(trunk):
             return
-        if shared < self.trunk:
-            self._keep(shared, [])
-        kept, tip = [], shared - 1
-        for token in trunk[shared:].tolist():
-            kept.append(tip := self._child(tip, token))
-        heirs = {tip}
-        for slot in range(tip + 1, len(self.tokens)):
-            if self.parents[slot] in heirs:
-                heirs.add(slot)
+        kept, tip, heirs = [], first - 1, {}
+        if shared == first:
+            for token in trunk[first : len(self)].tolist():
+                if (tip, token) not in self._children:
+                    break
+                kept.append(tip := self._children[tip, token])
+        if shared + len(kept) == len(trunk) and kept:
+            heirs[tip] = len(trunk) - 1
+        drafts, self._drafts, self._children, self._trunk = self._drafts, [], {}, trunk.copy()
+        for slot, draft in enumerate(drafts, first):
+            if draft.parent in heirs:
+                heirs[slot] = self._child(heirs[draft.parent], draft.token)
                 kept.append(slot)
-        self._keep(shared, kept)
-        self.trunk = len(trunk)
+        old = np.array([slot for slot in kept if slot < self.computed], np.int64)
+        new = shared + np.arange(len(old))
+        if (moving := old != new).any():
+            self.write(new[moving], self.states(old[moving]))
+        self.computed = min(self.computed, shared) + len(old)
+        del self._pages[len(self) // PAGE + 2 :]
 
     def slot(self, branch: Iterable[int]) -> int:
         """The slot of the last token of the trunk followed by `branch`. New tokens get new slots."""
-        slot = self.trunk - 1
+        slot = len(self._trunk) - 1
         for token in branch:
             slot = self._child(slot, token)
         return slot
 
-    def attend(self, layer: int, slots: I64, parents: I64, queries: F32, keys: F32, values: F32) -> F32:
-        """Store the keys and values of `slots`, and attend from each to its own path.
+    def rows(self, slots: I64) -> Records:
+        """The rows with which a pass computes these slots. They hold until this cache is next used."""
+        self._make_room()
+        parents, tokens, positions = np.array(self._drafts, np.int64).reshape(-1, 3).T
+        self._parents, first = parents.copy(), len(self._trunk)
+        rows, drafted = np.empty(len(slots), ROW), slots >= first
+        rows["token"], rows["position"] = self._trunk[np.minimum(slots, first - 1)], slots
+        drafts = slots[drafted] - first
+        rows["token"][drafted], rows["position"][drafted] = tokens[drafts], positions[drafts]
+        rows["slot"], rows["trunk"] = slots, first
+        rows["pages"], rows["parents"] = self._table.ctypes.data, self._parents.ctypes.data
+        return rows
 
-        The arrays are indexed by head, token and dimension. The result is by token, head and dimension.
-        """
-        known = self._room(layer, len(keys), keys.shape[2], values.shape[2])
-        _store(*known, slots, keys, values)
-        return _attend(*known, slots, parents, self.trunk, queries)[:, :, : values.shape[2]]
+    def states(self, slots: I64) -> F32:
+        """A copy of the keys and values of computed slots, a row for each."""
+        states = np.empty((len(slots), self._shape.state_floats), np.float32)
+        exchange_states(self._table.ctypes.data, slots, self._shape.layers, states.ctypes.data, False)
+        return states
+
+    def write(self, slots: I64, states: F32) -> None:
+        if states.shape != (len(slots), self._shape.state_floats) or slots.max(initial=-1) >= len(self):
+            raise ValueError("these are not the states of those tokens in this model")
+        self._make_room()
+        states = np.ascontiguousarray(states, np.float32)
+        exchange_states(self._table.ctypes.data, slots, self._shape.layers, states.ctypes.data, True)
+
+    def _shared(self, tokens: I32) -> int:
+        size = min(len(self._trunk), len(tokens))
+        return int(np.argmin(np.append(tokens[:size] == self._trunk[:size], False)))
 
     def _child(self, parent: int, token: int) -> int:
-        slot = self._children.setdefault((parent, token), len(self.tokens))
-        if slot == len(self.tokens):
-            self.tokens.append(token)
-            self.parents.append(parent)
-            self.positions.append(self.positions[parent] + 1 if parent >= 0 else 0)
+        slot = self._children.setdefault((parent, token), len(self))
+        if slot == len(self):
+            first = len(self._trunk)
+            before = parent if parent < first else self._drafts[parent - first].position
+            self._drafts.append(_Draft(parent, token, before + 1))
         return slot
 
-    def _keep(self, shared: int, kept: list[int]) -> None:
-        """Keep the first `shared` slots, and move the slots `kept` up behind them."""
-        moved = {old: new for new, old in enumerate(kept, shared)}
-        known = np.array([slot for slot in kept if slot < self.computed], np.int64)
-        for keys, values in self._layers.values():
-            _move(keys, values, known, shared)
-        self.computed = min(self.computed, shared) + len(known)
-        self.tokens[shared:] = [self.tokens[slot] for slot in kept]
-        self.positions[shared:] = [self.positions[slot] for slot in kept]
-        self.parents[shared:] = [moved.get(self.parents[slot], shared - 1) for slot in kept]
-        self._children = {(self.parents[slot], self.tokens[slot]): slot for slot in moved.values()}
-
-    def _room(self, layer: int, heads: int, key_size: int, value_size: int) -> tuple[F32, F32]:
-        """Both are laid out as the right-hand panels of their products."""
-        old = self._layers.get(layer)
-        if old is not None and old[1].shape[2] >= len(self.tokens):
-            return old
-        panels = len(self.tokens) * 5 // 4 // PANEL + 2
-        keys = np.zeros((heads, panels, key_size, PANEL), np.float32)
-        values = np.zeros((heads, -(-value_size // PANEL), panels * PANEL, PANEL), np.float32)
-        if old is not None:
-            keys[:, : old[0].shape[1]], values[:, :, : old[1].shape[2]] = old
-        self._layers[layer] = keys, values
-        return keys, values
-
-
-@kernel
-def _store(known_keys: F32, known_values: F32, slots: I64, keys: F32, values: F32) -> None:
-    for head in range(len(keys)):
-        for token, slot in enumerate(slots):
-            for at in range(keys.shape[2]):
-                known_keys[head, slot // PANEL, at, slot % PANEL] = keys[head, token, at]
-            for at in range(values.shape[2]):
-                known_values[head, at // PANEL, slot, at % PANEL] = values[head, token, at]
-
-
-@kernel
-def _move(keys: F32, values: F32, slots: I64, first: int) -> None:
-    for head in range(len(keys)):
-        for new, old in enumerate(slots, first):
-            for at in range(keys.shape[2]):
-                keys[head, new // PANEL, at, new % PANEL] = keys[head, old // PANEL, at, old % PANEL]
-            for at in range(values.shape[1] * PANEL):
-                values[head, at // PANEL, new, at % PANEL] = values[head, at // PANEL, old, at % PANEL]
-
-
-@kernel
-def _mask(scores: F32, slot: int, parents: I64, trunk: int) -> None:
-    """Hide every slot that is not on the path to `slot`."""
-    for other in range(len(scores) - 1, min(slot, trunk - 1), -1):
-        if other == slot:
-            slot = parents[slot]
-        else:
-            scores[other] = -np.inf
-
-
-@kernel
-def _attend(keys: F32, values: F32, slots: I64, parents: I64, trunk: int, queries: F32) -> F32:
-    """A hidden slot has weight 0, and adding its exact zeros leaves every sum as it was."""
-    heads, tokens, size = queries.shape
-    group = heads // len(keys)
-    out = np.empty((tokens, heads, values.shape[1] * PANEL), np.float32)
-    block = np.empty((_QUERIES, size), np.float32)
-    scores = np.empty((_QUERIES, values.shape[2]), np.float32)
-    mixed = np.empty((_QUERIES, out.shape[2]), np.float32)
-    for shared in range(len(keys)):
-        for first in range(0, tokens * group, _QUERIES):
-            count = min(_QUERIES, tokens * group - first)
-            seen = slots[(first + count - 1) // group] + 1
-            for row in range(count):
-                token, member = divmod(first + row, group)
-                for at in range(size):
-                    block[row, at] = queries[shared * group + member, token, at]
-            multiply(block[:count], keys[shared], scores, size, 0, -(-seen // PANEL))
-            for row in range(count):
-                _mask(scores[row, :seen], slots[(first + row) // group], parents, trunk)
-                softmax(scores[row, :seen])
-            multiply(scores[:count], values[shared], mixed, seen, 0, values.shape[1])
-            for row in range(count):
-                token, member = divmod(first + row, group)
-                for at in range(out.shape[2]):
-                    out[token, shared * group + member, at] = mixed[row, at]
-    return out
+    def _make_room(self) -> None:
+        if (lacking := -(-len(self) // PAGE) - len(self._pages)) > 0:
+            self._pages += [aligned(self._shape.page_floats) for _ in range(lacking)]
+            self._table = np.array([page.ctypes.data for page in self._pages], np.int64)

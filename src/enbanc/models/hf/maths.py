@@ -8,7 +8,8 @@ import math
 import numpy as np
 
 from enbanc.decoding.arrays import F32
-from enbanc.jit import kernel
+from enbanc.jit import lean_kernel
+from enbanc.models.hf.native import words
 
 _LN_2 = 0.6931471805599453
 _TAU = 6.283185307179586
@@ -17,11 +18,11 @@ _SINE_SERIES = tuple((-1) ** term / math.factorial(2 * term + 1) for term in ran
 _ERFC_FIT = (1.061405429, -1.453152027, 1.421413741, -0.284496736, 0.254829592)  # Abramowitz, Stegun 7.1.26
 _WHOLE = 2.0**40
 
-SIGMOID, TANH, SINE, COSINE, NORMAL = range(5)
+SIGMOID, TANH, SINE, COSINE, NORMAL, INVERSE_ROOT = range(6)
 """The functions that `apply` knows. NORMAL is the standard normal's cumulative distribution."""
 
 
-@kernel
+@lean_kernel
 def _polynomial(coefficients: tuple[float, ...], x: float) -> float:
     total = 0.0
     for coefficient in coefficients:
@@ -29,7 +30,7 @@ def _polynomial(coefficients: tuple[float, ...], x: float) -> float:
     return total
 
 
-@kernel
+@lean_kernel
 def _exp(x: float) -> float:
     x = min(max(x, -700.0), 700.0)
     octaves = np.floor(x * (1 / _LN_2) + 0.5)
@@ -37,20 +38,20 @@ def _exp(x: float) -> float:
     return float(_polynomial(_EXP_SERIES, x - octaves * _LN_2) * scale)
 
 
-@kernel
+@lean_kernel
 def _sine(turns: float) -> float:
     angle = (turns - np.floor(turns + 0.5)) * _TAU
     return float(angle * _polynomial(_SINE_SERIES, angle * angle))
 
 
-@kernel
+@lean_kernel
 def _normal(x: float) -> float:
     t = 1 / (1 + 0.3275911 * 0.7071067811865476 * abs(x))
     tail = t * _polynomial(_ERFC_FIT, t) * _exp(-x * x / 2) / 2
     return tail if x < 0 else 1 - tail
 
 
-@kernel
+@lean_kernel
 def apply(function: int, values: F32, out: F32) -> None:
     if function == SIGMOID:
         for at in range(len(values)):
@@ -58,6 +59,9 @@ def apply(function: int, values: F32, out: F32) -> None:
     elif function == TANH:
         for at in range(len(values)):
             out[at] = 1 - 2 / (1 + _exp(2 * np.float64(values[at])))
+    elif function == INVERSE_ROOT:
+        for at in range(len(values)):
+            out[at] = np.float32(1) / np.sqrt(values[at])
     elif function == NORMAL:
         for at in range(len(values)):
             out[at] = _normal(np.float64(values[at]))
@@ -66,21 +70,28 @@ def apply(function: int, values: F32, out: F32) -> None:
             out[at] = _sine(np.float64(values[at]) / _TAU + (0.25 if function == COSINE else 0.0))
 
 
-@kernel
-def means(rows: F32, out: F32) -> None:
-    for row in range(len(rows)):
-        total = 0.0
-        for value in rows[row]:
-            total += value
-        out[row] = total / rows.shape[1]
+@lean_kernel
+def mean(values: F32) -> float:
+    total = 0.0
+    for value in values:
+        total += value
+    return total / len(values)
 
 
-@kernel
+@lean_kernel
+def _largest(values: F32) -> float:
+    """Compilers vectorise a maximum only of integers, so this flips negative floats' bits to sort as such."""
+    bits, top = words(values.ctypes.data, len(values)), np.int32(-(2**31))
+    for at in range(len(bits)):
+        signed = np.int32(bits[at])
+        top = max(top, np.int32(signed ^ (signed >> 31 & 0x7FFFFFFF)))
+    return np.float64(np.int32(top ^ (top >> 31 & 0x7FFFFFFF)).view(np.float32))
+
+
+@lean_kernel
 def softmax(scores: F32) -> None:
     """In place. The total is an integer, so neither its order nor masked scores can change it."""
-    top = -np.inf
-    for score in scores:
-        top = max(top, score)
+    top = _largest(scores)
     for at in range(len(scores)):
         # Weights too small for the total become 0, which also keeps slow subnormals out of the products.
         gap = scores[at] - top

@@ -1,4 +1,4 @@
-"""A Transformers network as a Model: which tokens a pass must run, and whose caches to keep."""
+"""A Transformers network as a Model: which tokens a pass must run, and each session's cache."""
 
 import hashlib
 import itertools
@@ -9,127 +9,140 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from enbanc.decoding.arrays import ASK, F32, I32, Batch
-from enbanc.models.base import Model
-from enbanc.models.card import ModelError, format_1_tokenizer, load_tokenizer
-from enbanc.models.hf.cache import Cache
-from enbanc.models.hf.maths import softmax
-from enbanc.models.hf.network import Network
-from enbanc.models.hf.operations import Run, Unsupported
+from enbanc.decoding.arrays import F32, I32, Batch
+from enbanc.models.base import Model, States
+from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
+from enbanc.models.hf.attention import PAGE, ROW
+from enbanc.models.hf.cache import Cache, Shape
+from enbanc.models.hf.machine import ROWS, Machine
+from enbanc.models.hf.native import FLOAT
+from enbanc.models.hf.network import load_network
 
 ARITHMETIC = 1
 """Part of the fingerprint. It goes up whenever the same weights would give other probabilities."""
 
-_FORWARD_TOKENS = 256
-_CACHE_SETTING = "ENBANC_KV_CACHE_MIB"
-_PROFILE_HANDLE = -1
+_Asked = tuple[Cache, list[int]]
+"""A cache, and the slots whose probabilities are wanted."""
+
+
+class _Card(Card, frozen=True):
+    native_tables: bool = False
+    """Keep PyTorch's own rotary frequencies, as enbanc 0.1 did. It is off because they differ between
+    processors. Turn it on to finish or audit that release's sessions. See journal/transformers.md."""
 
 
 class TransformersModel(Model):
-    read_tokens = _FORWARD_TOKENS
+    read_tokens = ROWS
 
     def __init__(self, folder: Path) -> None:
+        self._folder = folder
         self.vocabulary = load_tokenizer(folder).vocabulary
-        self._budget = _cache_budget()
-        self._network = Network(folder)
+        budget = _setting("ENBANC_KV_CACHE_MIB", 4096) << 20
+        threads = _setting("ENBANC_THREADS", min(4, _cores()))
+        native_tables = (folder / CARD).exists() and read_json(folder / CARD, _Card).native_tables
+        network = load_network(folder, self.vocabulary.size, native_tables=native_tables)
+        self.context = network.context
+        self._machine = Machine(network.graph, self.vocabulary.size, max(threads, 1))
+        self._shape = shape = Shape.of(network.graph.layers)
         self._caches: dict[int, Cache] = {}  # the least recently used first
-        self.context = self._network.context
-        if self.vocabulary.size > self._network.size:
-            sizes = f"{self.vocabulary.size} tokens, but the model only {self._network.size}"
-            raise ModelError(f"the tokenizer in {folder} has {sizes}")
-        try:
-            profile = self._profile()
-        except Unsupported as error:
-            raise ModelError(
-                f"the model in {folder} uses {error}, which has no repeatable form here"
-            ) from None
-        except (AttributeError, RuntimeError, TypeError) as error:
-            raise ModelError(f"this back end cannot run the architecture in {folder}: {error}") from error
+        self.state_bytes = shape.state_floats * FLOAT
+        self.open_tokens = budget // (shape.page_floats * FLOAT) * PAGE
+        self._most_tokens = 2 * self.open_tokens
         # Conventions are the roster's and change no probability. Rosters know models by this form.
         vocabulary = format_1_tokenizer(folder).vocabulary
-        identity = (ARITHMETIC, vocabulary, self.context, self._network.digest, profile)
+        identity = (ARITHMETIC, vocabulary, self.context, network.digest, self._profile())
         self.fingerprint = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:16]
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
-        asks = np.zeros(1, ASK)
-        asks["handle"], asks["trunk_size"] = handle, len(prefix)
-        [row] = self.rows(Batch(prefix, asks))
-        return row
+        return self._answer([(self._rooted(handle, prefix), [len(prefix) - 1])])[0]
 
     def read(self, handle: int, prefix: I32) -> None:
-        if len(prefix):
-            self.probabilities(handle, prefix)
+        self._answer([(self._rooted(handle, prefix), [])])
 
     def forget(self, handle: int) -> None:
         self._caches.pop(handle, None)
 
+    def save(self, handle: int, prefix: I32, start: int) -> States:
+        if handle not in self._caches or self._caches[handle].known(prefix) < len(prefix):
+            self.read(handle, prefix)
+        return self._caches[handle].states(np.arange(start, len(prefix)))
+
+    def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
+        self.forget(handle)
+        cache = self._rooted(handle, prefix)
+        for part in states:
+            cache.write(cache.computed + np.arange(len(part)), part)
+            cache.computed += len(part)
+
     def rows(self, batch: Batch) -> Iterator[F32]:
         """Sessions share a forward pass while they fit in it."""
-        group: dict[int, tuple[Cache, list[int]]] = {}
-        tokens = 0
-        for (handle, start, size), asks in itertools.groupby(batch.asks, _session):
-            if handle in group or tokens >= _FORWARD_TOKENS:
+        group: dict[int, _Asked] = {}
+        tokens, fields = 0, ["handle", "trunk", "trunk_size", "branch", "branch_size"]
+        for (handle, start, size), asks in itertools.groupby(
+            batch.asks[fields].tolist(), lambda ask: ask[:3]
+        ):
+            if handle in group or tokens >= ROWS:
                 yield from self._answer(list(group.values()))
                 group, tokens = {}, 0
-            cache = self._caches.pop(handle) if handle in self._caches else Cache()
-            self._caches[handle] = cache
-            cache.reroot(batch.tokens[start : start + size])
-            slots = [cache.slot(batch.tokens[ask["branch"] :][: ask["branch_size"]].tolist()) for ask in asks]
+            cache = self._rooted(handle, batch.tokens[start : start + size])
+            slots = [cache.slot(batch.tokens[branch : branch + size].tolist()) for *_, branch, size in asks]
             group[handle] = cache, slots
-            tokens += max(len(slots), len(cache.tokens) - cache.computed)
+            tokens += max(len(slots), len(cache) - cache.computed)
         yield from self._answer(list(group.values()))
 
-    def _answer(self, sessions: Sequence[tuple[Cache, list[int]]]) -> list[F32]:
-        """Run every slot that is new or asked about. Running one again gives the same keys and values."""
-        asked = [(cache, slot) for cache, slots in sessions for slot in slots]
-        due = [
-            (cache, slot)
-            for cache, slots in sessions
-            for slot in sorted({*slots, *range(cache.computed, len(cache.tokens))})
-        ]
-        rows: dict[tuple[Cache, int], F32] = {}
-        wanted = set(asked)
-        for start in range(0, len(due), _FORWARD_TOKENS):
-            part = due[start : start + _FORWARD_TOKENS]
-            places = [place for place, token in enumerate(part) if token in wanted]
-            for place, logits in zip(places, self._network.logits(_runs(part), places), strict=True):
-                rows[part[place]] = row = logits[: self.vocabulary.size]
-                softmax(row)
-        for cache, _ in sessions:
-            cache.computed = len(cache.tokens)
-        self._evict(spare=len(sessions))
-        return [rows[token] for token in asked]
+    def _rooted(self, handle: int, trunk: I32) -> Cache:
+        cache = self._caches.pop(handle) if handle in self._caches else Cache(self._shape)
+        self._caches[handle] = cache
+        cache.reroot(trunk)
+        return cache
 
     def _evict(self, spare: int) -> None:
-        excess = sum(cache.nbytes for cache in self._caches.values()) - self._budget
+        """Workers keep within `open_tokens`, and so never reach this limit. A drafter has no other."""
+        excess = sum(map(len, self._caches.values())) - self._most_tokens
         while excess > 0 and len(self._caches) > spare:
-            excess -= self._caches.pop(next(iter(self._caches))).nbytes
+            excess -= len(self._caches.pop(next(iter(self._caches))))
+
+    def _answer(self, sessions: Sequence[_Asked]) -> list[F32]:
+        """Run every slot that is new or asked about. Running one again gives the same keys and values."""
+        parts, asked, first = [], [], 0
+        for cache, slots in sessions:
+            due = sorted({*slots, *range(cache.computed, len(cache))})
+            if due and due[0] < 0:
+                raise ValueError("a prefix needs at least one token")
+            if due:
+                parts.append(cache.rows(np.array(due, np.int64)))
+                asked += (first + np.searchsorted(due, slots)).tolist()
+                first += len(due)
+        answers: dict[int, F32] = {}
+        rows, wanted = (
+            np.concatenate(parts) if parts else np.zeros(0, ROW),
+            np.unique(np.array(asked, np.int64)),
+        )
+        for start in range(0, len(rows), ROWS):
+            own = wanted[(start <= wanted) & (wanted < start + ROWS)]
+            result = self._machine.run(rows[start : start + ROWS], own - start)
+            if np.isnan(result[:, 0]).any():
+                raise ModelError(f"the model in {self._folder} gives scores that are not numbers")
+            answers.update(zip(own.tolist(), result, strict=True))
+        for cache, _ in sessions:
+            cache.computed = len(cache)
+        self._evict(spare=len(sessions))
+        return [answers[row] for row in asked]
 
     def _profile(self) -> bytes:
         """The scores after fixed tokens. They show any change in the configuration or the libraries."""
         prefix = np.arange(min(48, self.context), dtype=np.int32) * 7919 % self.vocabulary.size
-        whole = self.probabilities(_PROFILE_HANDLE, prefix).tobytes()
-        self.read(_PROFILE_HANDLE, prefix[:3])
-        resumed = self.probabilities(_PROFILE_HANDLE, prefix).tobytes()
-        self.forget(_PROFILE_HANDLE)
-        if resumed != whole:
-            raise Unsupported("state other than keys and values")
-        return whole
+        profile = self.probabilities(0, prefix).tobytes()
+        self.forget(0)
+        return profile
 
 
-def _session(ask: np.void) -> tuple[int, int, int]:
-    return int(ask["handle"]), int(ask["trunk"]), int(ask["trunk_size"])
+def _cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
-def _runs(tokens: Sequence[tuple[Cache, int]]) -> list[Run]:
-    return [
-        Run(cache, np.array([slot for _, slot in own]), np.array(cache.parents))
-        for cache, own in itertools.groupby(tokens, lambda token: token[0])
-    ]
-
-
-def _cache_budget() -> int:
-    setting = os.environ.get(_CACHE_SETTING, "4096")
+def _setting(name: str, default: int) -> int:
+    setting = os.environ.get(name, str(default))
     if not setting.isdecimal():
-        raise ModelError(f"{_CACHE_SETTING} must be a whole number of MiB, not {setting!r}")
-    return int(setting) << 20
+        raise ModelError(f"{name} must be a whole number, not {setting!r}")
+    return int(setting)

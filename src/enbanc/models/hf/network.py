@@ -1,72 +1,107 @@
-"""Loads a Transformers folder, and runs one forward pass over tokens of many sessions."""
+"""Loads a Transformers folder, and traces its network. Nothing of PyTorch's is kept afterwards."""
 
+import contextlib
 import hashlib
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 import transformers
 
-from enbanc.decoding.arrays import F32
 from enbanc.models.card import ModelError
-from enbanc.models.hf.operations import Invariant, Run, attention, replace_linear_layers
+from enbanc.models.hf.graph import OUTPUT, POSITION, TOKEN, Graph, Place, Step, Unsupported
+from enbanc.models.hf.operations import Recorder, attention
+from enbanc.models.hf.trace import TOKENS, Trace
 
 _ATTENTION = "enbanc"
 
 
-class Network:
-    def __init__(self, folder: Path) -> None:
-        if not any(folder.glob("*.safetensors")):
-            raise ModelError(
-                f"{folder} has no .safetensors weights. Other formats can run code when loaded: "
-                "save the model again with save_pretrained()"
-            )
-        transformers.AttentionInterface.register(_ATTENTION, attention)
-        transformers.logging.disable_progress_bar()
-        torch.set_num_threads(1)  # what is left to torch is too small to share out
-        try:
-            self._network, report = transformers.AutoModelForCausalLM.from_pretrained(
-                folder,
-                use_safetensors=True,
-                trust_remote_code=False,
-                local_files_only=True,
-                dtype=torch.float32,
-                attn_implementation=_ATTENTION,
-                output_loading_info=True,
-            )
-        except Exception as error:  # Transformers and its parsers raise many kinds
-            raise ModelError(f"Transformers cannot load {folder}: {error}") from error
-        if missing := sorted(report["missing_keys"]):
-            raise ModelError(f"{folder} lacks the weights {missing[0]}: copy the model again")
-        config = self._network.requires_grad_(False).config
-        self.size: int = config.vocab_size
-        self.context = _context(config)
-        self.digest = self._digest()
-        """Of every weight, and of the tables that loading computed."""
-        replace_linear_layers(self._network)
+class Network(NamedTuple):
+    graph: Graph
+    context: int
+    digest: bytes
+    """Of every weight, and of the tables that loading computed."""
 
-    def logits(self, runs: Sequence[Run], wanted: Sequence[int]) -> F32:
-        """Fill the caches for all tokens of `runs`, and return a row for those numbered in `wanted`."""
-        tokens = [run.cache.tokens[slot] for run in runs for slot in run.slots]
-        positions = [run.cache.positions[slot] for run in runs for slot in run.slots]
-        inputs = {
-            "input_ids": torch.tensor([tokens]),
-            "position_ids": torch.tensor([positions]),
-            "logits_to_keep": torch.tensor(wanted, dtype=torch.long),
-        }
-        with torch.inference_mode(), Invariant():
-            logits: F32 = self._network(**inputs, use_cache=False, runs=runs).logits[0].numpy()
-        if not np.isfinite(logits).all():
-            raise ModelError(f"the model in {self._network.name_or_path} gives scores that are not numbers")
-        return logits
 
-    def _digest(self) -> bytes:
-        digest = hashlib.sha256()
-        tensors = dict([*self._network.named_parameters(), *self._network.named_buffers()])
-        for name in sorted(tensors):
-            digest.update(tensors[name].contiguous().numpy())
-        return digest.digest()
+class _RoundedPowers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Loading raises a base to powers for the table of rotary frequencies. PyTorch's last bit of those
+    depends on the processor, so they are worked out in float64 and then rounded."""
+
+    def __torch_function__(
+        self, function: Any, types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        if function.__name__ == "__rpow__" and args[0].dtype == torch.float32 and not args[0].is_meta:
+            base = float(np.float32(args[1]))
+            return torch.tensor([base**power for power in args[0].flatten().tolist()]).view(args[0].shape)
+        return function(*args, **(kwargs or {}))
+
+
+def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
+    """The network in `folder`, giving probabilities for the first `size` tokens."""
+    torch.set_num_threads(1)  # its work is too small to share out
+    with contextlib.nullcontext() if native_tables else _RoundedPowers():
+        network = _from_pretrained(folder)
+    if size > network.config.vocab_size:
+        raise ModelError(
+            f"the tokenizer in {folder} has {size} tokens, but the model only {network.config.vocab_size}"
+        )
+    try:
+        return Network(_graph(network, size), _context(network.config), _digest(network))
+    except Unsupported as error:
+        raise ModelError(f"the model in {folder} uses {error}, which has no repeatable form here") from None
+    except (AttributeError, RuntimeError, TypeError) as error:
+        raise ModelError(f"this back end cannot run the architecture in {folder}: {error}") from error
+
+
+def _from_pretrained(folder: Path) -> Any:
+    if not any(folder.glob("*.safetensors")):
+        raise ModelError(
+            f"{folder} has no .safetensors weights. Other formats can run code when loaded: "
+            "save the model again with save_pretrained()"
+        )
+    transformers.AttentionInterface.register(_ATTENTION, attention)
+    transformers.logging.disable_progress_bar()
+    try:
+        network, report = transformers.AutoModelForCausalLM.from_pretrained(
+            folder,
+            use_safetensors=True,
+            trust_remote_code=False,
+            local_files_only=True,
+            dtype=torch.float32,
+            attn_implementation=_ATTENTION,
+            output_loading_info=True,
+        )
+    except Exception as error:  # Transformers and its parsers raise many kinds
+        raise ModelError(f"Transformers cannot load {folder}: {error}") from error
+    if missing := sorted(report["missing_keys"]):
+        raise ModelError(f"{folder} lacks the weights {missing[0]}: copy the model again")
+    return network.requires_grad_(False)
+
+
+def _graph(network: Any, size: int) -> Graph:
+    trace, second = Trace(), np.arange(TOKENS) > 0
+    with torch.inference_mode():
+        tokens, positions = (
+            trace.standing_for(value, torch.zeros((1, TOKENS), dtype=torch.int64), second)
+            for value in (TOKEN, POSITION)
+        )
+        with Recorder(trace):
+            logits = network(input_ids=tokens, position_ids=positions, use_cache=False).logits[..., :size]
+        [place], _ = trace.vectors(logits)
+    if not trace.graph.layers:
+        raise Unsupported("state other than keys and values")
+    trace.graph.steps.append(Step(OUTPUT, size, Place(trace.graph.value(1)), (place,)))
+    return trace.graph
+
+
+def _digest(network: Any) -> bytes:
+    digest = hashlib.sha256()
+    tensors = dict([*network.named_parameters(), *network.named_buffers()])
+    for name in sorted(tensors):
+        digest.update(tensors[name].contiguous().numpy())
+    return digest.digest()
 
 
 def _context(config: transformers.PreTrainedConfig) -> int:

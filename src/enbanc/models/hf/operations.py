@@ -1,82 +1,56 @@
-"""Runs a Transformers network with only operations that give the same bits in any batch.
+"""The PyTorch operations that a network may use, and what each becomes in the graph.
 
-An operation is exact, or is replaced here, or stops the run. So an architecture that we have never
-seen is either invariant or refused.
+Any other stops the load. So an architecture that we have never seen is either invariant or refused.
 """
 
-import functools
-import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
-from transformers.pytorch_utils import Conv1D
+from torch.utils._pytree import tree_leaves, tree_map
 
-from enbanc.decoding.arrays import F32, I64
-from enbanc.models.hf import maths
-from enbanc.models.hf.cache import Cache
-from enbanc.models.hf.matmul import PANEL, multiply, panels
+from enbanc.models.hf import graph, maths
+from enbanc.models.hf.cache import page_floats
+from enbanc.models.hf.graph import Layer, Place, Step, Unsupported
+from enbanc.models.hf.trace import TOKENS, Trace
 
-_THREADS = min(4, os.cpu_count() or 1)
-_WORTH_A_THREAD = 1 << 22  # multiplications
-_pool = ThreadPoolExecutor(_THREADS, "matmul")
-
-# These move or compare values, or are one correctly rounded operation on each element.
-_EXACT_NAMES = """
-    __get__ __getitem__ __len__ dim size numel is_floating_point numpy contiguous clone to float type type_as
-    view reshape flatten transpose permute unsqueeze squeeze expand split chunk cat stack embedding dropout
-    __contains__ repeat_interleave arange tensor ones full_like zeros_like ones_like _set_grad_enabled
-    add __add__ __radd__ add_ sub __sub__ __rsub__ mul __mul__ __rmul__ mul_ div __truediv__ neg __neg__
-    relu square clamp clamp_ where eq ne
+_QUESTIONS = frozenset(
+    ["__len__", "dim", "size", "numel", "is_floating_point", "__contains__", "_set_grad_enabled"]
+)
+_MAKERS = frozenset(["arange", "tensor", "ones", "full_like", "zeros_like", "ones_like"])
+_CASTS = frozenset(["to", "float", "type", "type_as", "dropout"])
+_MOVE_NAMES = """
+    __get__ __getitem__ contiguous clone view reshape flatten transpose permute unsqueeze squeeze expand split
+    chunk cat stack repeat_interleave
 """
-_EXACT = frozenset(_EXACT_NAMES.split())
-
-
-class Unsupported(Exception):
-    """The network uses something whose bits we cannot vouch for."""
-
-
-class Run(NamedTuple):
-    """Adjacent tokens of a forward pass that belong to one session."""
-
-    cache: Cache
-    slots: I64
-    parents: I64
-
-
-def _array(tensor: Tensor) -> F32:
-    if tensor.dtype != torch.float32:
-        raise Unsupported(f"arithmetic in {tensor.dtype}")
-    array: F32 = tensor.contiguous().numpy()
-    return array
-
-
-def _each(function: int, x: Tensor) -> Tensor:
-    values = _array(x)
-    out = np.empty_like(values)
-    maths.apply(function, values.ravel(), out.ravel())
-    return torch.from_numpy(out)
-
-
-def _mean(x: Tensor, dim: int | None = None, keepdim: bool = False) -> Tensor:
-    if dim not in (-1, x.dim() - 1):
-        raise Unsupported("a mean across tokens")
-    out = np.empty((*x.shape[:-1], 1), np.float32)
-    maths.means(_array(x).reshape(-1, x.shape[-1]), out.ravel())
-    return torch.from_numpy(out if keepdim else out[..., 0])
-
-
-def _rsqrt(x: Tensor) -> Tensor:
-    return torch.from_numpy(1 / np.sqrt(_array(x)))
+_MOVES = frozenset(_MOVE_NAMES.split())
+# Each is one correctly rounded operation on each element.
+_PAIRS = {
+    **dict.fromkeys(["add", "__add__", "__radd__", "add_"], graph.ADD),
+    **dict.fromkeys(["sub", "__sub__", "__rsub__"], graph.SUBTRACT),
+    **dict.fromkeys(["mul", "__mul__", "__rmul__", "mul_"], graph.MULTIPLY),
+    **dict.fromkeys(["div", "__truediv__"], graph.DIVIDE),
+    "maximum": graph.MAXIMUM,
+    "minimum": graph.MINIMUM,
+}
+_FUNCTIONS = {"cos": maths.COSINE, "sin": maths.SINE, "rsqrt": maths.INVERSE_ROOT}
+_FUNCTIONS |= {
+    "sigmoid": maths.SIGMOID,
+    "tanh": maths.TANH,
+    "ndtr": maths.NORMAL,
+    "special_ndtr": maths.NORMAL,
+}
+_EXACT_ON_CONSTANTS = (
+    _CASTS | _MOVES | {*_PAIRS, "neg", "__neg__", "square", "where", "eq", "ne", "embedding"}
+)
 
 
 def _power(x: Tensor, exponent: float) -> Tensor:
     if exponent not in (2, 3, -0.5):
         raise Unsupported(f"a power of {exponent}")
-    return _rsqrt(x) if exponent < 0 else x * x if exponent == 2 else x * x * x
+    return x.rsqrt() if exponent < 0 else x * x if exponent == 2 else x * x * x
 
 
 def _layer_norm(
@@ -84,16 +58,16 @@ def _layer_norm(
 ) -> Tensor:
     if len(shape) != 1:
         raise Unsupported("a norm over several dimensions")
-    centred = x - _mean(x, -1, True)
-    out = centred * _rsqrt(_mean(centred * centred, -1, True) + eps)
+    centred = x - x.mean(-1, True)
+    out = centred * ((centred * centred).mean(-1, True) + eps).rsqrt()
     out = out if weight is None else out * weight
     return out if bias is None else out + bias
 
 
 def _gelu(x: Tensor, approximate: str = "none") -> Tensor:
     if approximate == "none":
-        return x * _each(maths.NORMAL, x)
-    return x * _each(maths.SIGMOID, 1.5957691216057308 * (x + 0.044715 * x * x * x))
+        return x * torch.special.ndtr(x)
+    return x * (1.5957691216057308 * (x + 0.044715 * x * x * x)).sigmoid()
 
 
 def _outer(left: Tensor, right: Tensor) -> Tensor:
@@ -102,62 +76,126 @@ def _outer(left: Tensor, right: Tensor) -> Tensor:
     return left * right
 
 
-_REPLACED: dict[str, Callable[..., Tensor]] = {
-    "cos": functools.partial(_each, maths.COSINE),
+def _clamp(x: Tensor, min: float | None = None, max: float | None = None) -> Tensor:
+    x = x if min is None else x.maximum(torch.tensor(float(min)))
+    return x if max is None else x.minimum(torch.tensor(float(max)))
+
+
+_COMPOSED: dict[str, Callable[..., Tensor]] = {
+    "addmm": lambda bias, x, matrix: torch.nn.functional.linear(x, matrix.T, bias),
+    "clamp": _clamp,
+    "clamp_": _clamp,
     "gelu": _gelu,
     "layer_norm": _layer_norm,
     "matmul": _outer,
-    "mean": _mean,
+    "neg": lambda x: x * -1,
+    "__neg__": lambda x: x * -1,
     "pow": _power,
-    "rsqrt": _rsqrt,
-    "sigmoid": functools.partial(_each, maths.SIGMOID),
-    "silu": lambda x, inplace=False: x * _each(maths.SIGMOID, x),
-    "sin": functools.partial(_each, maths.SINE),
-    "tanh": functools.partial(_each, maths.TANH),
+    "relu": lambda x, inplace=False: _clamp(x, 0),
+    "silu": lambda x, inplace=False: x * x.sigmoid(),
+    "square": lambda x: x * x,
 }
 
 
-class Invariant(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """While it is entered, this thread's torch operations are vetted and replaced."""
+class Recorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """While it is entered, this thread's torch operations are vetted, and recorded in the trace."""
+
+    def __init__(self, trace: Trace) -> None:
+        super().__init__()
+        self._trace = trace
 
     def __torch_function__(
         self, function: Any, types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
-        name, kwargs = function.__name__, kwargs or {}
-        if name in _EXACT and "alpha" not in kwargs:
+        name, kwargs, trace = function.__name__, kwargs or {}, self._trace
+        traced = any(trace.twin(item) is not None for item in tree_leaves((args, kwargs)))
+        if name in _QUESTIONS | _MAKERS or (
+            not traced and name in _EXACT_ON_CONSTANTS and "alpha" not in kwargs
+        ):
             return function(*args, **kwargs)
-        if name not in _REPLACED:
-            raise Unsupported(f"the operation `{name}`")
-        return _REPLACED[name](*args, **kwargs)
-
-
-class Linear(torch.nn.Module):  # type: ignore[misc]
-    def __init__(self, weight: F32, bias: Tensor | None) -> None:
-        super().__init__()
-        self._panels, self._columns = panels(weight), weight.shape[1]
-        self._bias = None if bias is None else bias.detach().numpy()
-
-    def forward(self, x: Tensor) -> Tensor:
-        count, depth, _ = self._panels.shape
-        rows = _array(x).reshape(-1, depth)
-        out = np.empty((len(rows), count * PANEL), np.float32)
-        threads = min(_THREADS, 1 + len(rows) * self._panels.size // _WORTH_A_THREAD)
-        cuts = [count * thread // threads for thread in range(threads + 1)]
-        part = functools.partial(multiply, rows, self._panels, out, depth)
-        others = _pool.map(part, cuts[1:-1], cuts[2:])
-        part(0, cuts[1])
-        list(others)
-        result = out[:, : self._columns] if self._bias is None else out[:, : self._columns] + self._bias
-        return torch.from_numpy(np.ascontiguousarray(result).reshape(*x.shape[:-1], self._columns))
-
-
-def replace_linear_layers(module: torch.nn.Module) -> None:
-    for name, child in list(module.named_children()):
-        if type(child) in (torch.nn.Linear, Conv1D):
-            weight = child.weight.detach().numpy()
-            setattr(module, name, Linear(weight if type(child) is Conv1D else weight.T, child.bias))
+        if function is attention:
+            return self._attend(*args)
+        if traced and name in _CASTS | _MOVES:
+            return self._move(function, args, kwargs)
+        if traced and name in ("embedding", "linear", "mean"):
+            return getattr(self, f"_{name}")(*args, **kwargs)
+        if traced and name in _FUNCTIONS:
+            return trace.each(_FUNCTIONS[name], torch.zeros(args[0].shape), args)
+        if name in _PAIRS and not kwargs:
+            dummy = getattr(torch.Tensor, name.removesuffix("_") if name[0] != "_" else name)(*args)
+            result = trace.each(_PAIRS[name], dummy, args[::-1] if name == "__rsub__" else args)
+        elif name in _COMPOSED:
+            with self:
+                result = _COMPOSED[name](*args, **kwargs)
         else:
-            replace_linear_layers(child)
+            raise Unsupported(f"the operation `{name}`")
+        if name in ("add_", "mul_", "clamp_") or kwargs.get("inplace"):
+            if (twin := trace.twin(args[0])) is None:
+                return trace.bind(args[0], trace.twin(result))
+            twin.copy_(trace.twin(result))  # and so its views too, which are views of the twin
+            return args[0]
+        return result
+
+    def _move(self, function: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+        trace, result = self._trace, function(*args, **kwargs)
+        if result is args[0] or not any(isinstance(item, Tensor) for item in tree_leaves(result)):
+            return result
+        sources = args[0] if isinstance(args[0], list | tuple) else args[:1]
+        if any(trace.twin(source) is None for source in sources):
+            if function.__name__ in _CASTS:  # only the other tensor's type was asked for
+                return result
+            raise Unsupported(f"`{function.__name__}` of a table and the tokens together")
+        if function.__name__ in _CASTS and (twin := trace.twin(args[0])) is not None:
+            if args[0].is_floating_point() and not result.is_floating_point():
+                raise Unsupported("rounding to whole numbers")
+            return trace.bind(result, twin.clone())
+        if any(trace.twin(item) is not None for item in tree_leaves((args[1:], kwargs))):
+            raise Unsupported("an index that depends on the tokens")
+        twins = function(tree_map(trace.twin, args[0]), *args[1:], **kwargs)
+        return tree_map(trace.bind, result, twins)
+
+    def _mean(self, x: Tensor, dim: int | None = None, keepdim: bool = False) -> Tensor:
+        if dim not in (-1, x.dim() - 1):
+            raise Unsupported("a mean across tokens")
+        result = self._by_vector(graph.MEAN, x, x.shape[-1], 1)
+        return result if keepdim else self._move(torch.Tensor.squeeze, (result, -1), {})
+
+    def _embedding(self, indices: Tensor, table: Tensor, *_: object, **options: object) -> Tensor:
+        column = self._move(torch.Tensor.unsqueeze, (indices, -1), {})
+        return self._by_vector(graph.LOOK_UP, column, table.shape[1], table.shape[1], table.T)
+
+    def _linear(self, x: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
+        result = self._by_vector(graph.LINEAR, x, x.shape[-1], len(weight), weight.T)
+        return result if bias is None else self._trace.each(graph.ADD, result.clone(), (result, bias))
+
+    def _by_vector(
+        self, operation: int, x: Tensor, size: int, width: int, matrix: Tensor | None = None
+    ) -> Tensor:
+        """Record an operation that makes `width` elements from each vector along the last dimension."""
+        trace = self._trace
+        places, second = trace.vectors(x)
+        if operation == graph.LINEAR and len(places) > 1:
+            raise Unsupported("a linear layer over each head")
+        value, weights = (
+            trace.graph.value(len(places) * width),
+            None if matrix is None else trace.weights(matrix),
+        )
+        for index, place in enumerate(places):
+            trace.graph.steps.append(Step(operation, size, Place(value, index * width), (place,), weights))
+        return trace.standing_for(value, torch.zeros((*x.shape[:-1], width)), second)
+
+    def _attend(self, query: Tensor, key: Tensor, value: Tensor) -> Tensor:
+        """The tensors are by batch, token, head and dimension."""
+        trace, layers = self._trace, self._trace.graph.layers
+        ([queries], second), ([keys], _), ([values], _) = (
+            trace.vectors(each, 2) for each in (query, key, value)
+        )
+        heads, size = query.shape[2], value.shape[3]
+        layers.append(Layer(heads, key.shape[2], key.shape[3], size, page_floats(layers)))
+        stored, out, layer = Place(trace.graph.value(1)), trace.graph.value(heads * size), len(layers) - 1
+        trace.graph.steps.append(Step(graph.STORE, 0, stored, (keys, values), layer=layer))
+        trace.graph.steps.append(Step(graph.ATTEND, 0, Place(out), (queries, stored), layer=layer))
+        return trace.standing_for(out, torch.zeros((1, TOKENS, heads, size)), second)
 
 
 def attention(
@@ -167,19 +205,12 @@ def attention(
     value: Tensor,
     attention_mask: Tensor | None,
     scaling: float | None = None,
-    *,
-    runs: Sequence[Run] = (),
     **options: Any,
 ) -> tuple[Tensor, None]:
-    """Transformers calls this with the pass's tokens as one row. Each sees only its own path."""
+    """Transformers calls this in place of its own attention. In a pass, each token sees only its own path."""
     extras = [name for name in ("softcap", "s_aux", "position_bias") if options.get(name) is not None]
-    if extras or attention_mask is not None or not runs:
+    if extras or attention_mask is not None:
         raise Unsupported(f"attention with {extras[0] if extras else 'its own mask'}")
     scaling = 1 / np.sqrt(query.shape[-1]) if scaling is None else scaling
-    heads = [_array(tensor)[0] for tensor in (query * scaling, key, value)]
-    parts, start = [], 0
-    for cache, slots, parents in runs:
-        own = (np.ascontiguousarray(array[:, start : start + len(slots)]) for array in heads)
-        parts.append(cache.attend(module.layer_idx, slots, parents, *own))
-        start += len(slots)
-    return torch.from_numpy(np.concatenate(parts)[None]), None
+    by_token = [each.transpose(1, 2) for each in (query * scaling, key, value)]
+    return torch.overrides.handle_torch_function(attention, by_token, *by_token), None

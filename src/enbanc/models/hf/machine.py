@@ -1,0 +1,154 @@
+"""Runs a program for the tokens of one forward pass, on several threads.
+
+A stage is cut into tasks, which threads claim by counting. No thread has a share of its own, so one that
+is late or has lost its core holds up at most the task that it has begun.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import F32, I64, Records
+from enbanc.jit import lean_kernel
+from enbanc.models.hf.attention import QUERIES, attend
+from enbanc.models.hf.graph import LINEAR, Graph
+from enbanc.models.hf.matmul import PANEL, multiply
+from enbanc.models.hf.native import FLOAT, aligned, count_of, count_up, floats, integers, sched_yield
+from enbanc.models.hf.program import Program, lay_out
+from enbanc.models.hf.steps import run_token
+
+ROWS = 256
+"""The most tokens of one forward pass."""
+_TASK_ROWS = 96  # of a matrix product
+_SPINS = 2000  # before a waiting thread offers its core to others
+_COUNTERS = 16  # words for each stage: tasks claimed and tasks done, a cache line apart
+
+
+class _Selection(NamedTuple):
+    """The rows of the pass that a stage works on."""
+
+    rows: I64
+    blocks: I64
+    """Where each run of `rows` that attends together starts, and then where the last one ends."""
+
+
+@lean_kernel
+def _tasks_of(instruction: np.void, layers: I64, chosen: _Selection) -> int:
+    if instruction["operation"] == LINEAR:
+        return int(-(-instruction["columns"] // PANEL) * -(-len(chosen.rows) // _TASK_ROWS))
+    return int(layers[instruction["layer"], 1] * (len(chosen.blocks) - 1))
+
+
+@lean_kernel
+def _linear(instruction: np.void, task: int, rows: I64, scratch: int) -> None:
+    parts = -(-len(rows) // _TASK_ROWS)
+    panel, part = divmod(task, parts)
+    own = rows[part * _TASK_ROWS :][:_TASK_ROWS]
+    table = integers(scratch, 2 * len(own))
+    for at, row in enumerate(own):
+        table[at] = instruction["first"][0] + row * instruction["first"][1]
+        table[len(own) + at] = instruction["out"][0] + row * instruction["out"][1]
+    depth, narrow = instruction["size"], instruction["narrow"] != 0
+    lines = instruction["weights"] + panel * depth * PANEL * (FLOAT // 2 if narrow else FLOAT)
+    multiply(scratch, 0, scratch + 8 * len(own), panel * PANEL * FLOAT, len(own), lines, depth, narrow, False)
+
+
+@lean_kernel
+def _attend(
+    instruction: np.void, task: int, layers: I64, rows: Records, chosen: _Selection, scratch: int
+) -> None:
+    head, block = divmod(task, len(chosen.blocks) - 1)
+    own = chosen.rows[chosen.blocks[block] : chosen.blocks[block + 1]]
+    attend(rows, own, layers[instruction["layer"]], head, instruction["first"], instruction["out"], scratch)
+
+
+@lean_kernel
+def _work(
+    program: Program,
+    rows: Records,
+    every: _Selection,
+    wanted: _Selection,
+    out: F32,
+    counters: I64,
+    thread: int,
+    scratch: int,
+) -> None:
+    """Each thread runs this. It returns when the whole pass is done."""
+    for stage in range(len(program.stages) - 1):
+        instructions = program.instructions[program.stages[stage] : program.stages[stage + 1]]
+        chosen = every if stage < program.storing else wanted
+        tasks = len(chosen.rows) if len(instructions) else 0
+        if stage % 2:
+            tasks = 0
+            for instruction in instructions:
+                tasks += _tasks_of(instruction, program.layers, chosen)
+        claimed = counters.ctypes.data + stage * _COUNTERS * 8
+        done = claimed + _COUNTERS * 4
+        at = first = 0  # the instruction that this thread has reached, and the number of its first task
+        while tasks:
+            task = count_up(claimed)
+            if task >= tasks:
+                break
+            if stage % 2:
+                while task >= first + _tasks_of(instructions[at], program.layers, chosen):
+                    first += _tasks_of(instructions[at], program.layers, chosen)
+                    at += 1
+                if instructions[at]["operation"] == LINEAR:
+                    _linear(instructions[at], task - first, chosen.rows, scratch)
+                else:
+                    _attend(instructions[at], task - first, program.layers, rows, chosen, scratch)
+            else:
+                index, result = chosen.rows[task], out.ctypes.data + task * out.shape[1] * FLOAT
+                run_token(instructions, program.layers, rows[index], index, thread, result)
+            count_up(done)
+        spins = 0
+        while count_of(done) < tasks:
+            spins += 1
+            if spins > _SPINS:
+                sched_yield()
+
+
+@lean_kernel
+def _fill_in(program: Program, rows: Records) -> None:
+    tokens, positions = program.inputs[0], program.inputs[1]
+    for index, row in enumerate(rows):
+        floats(tokens[0] + index * tokens[1], 1)[0] = row["token"]
+        floats(positions[0] + index * positions[1], 1)[0] = row["position"]
+
+
+class Machine:
+    def __init__(self, graph: Graph, size: int, threads: int) -> None:
+        self._program, self._memory = lay_out(graph, ROWS, threads)
+        self._size = size
+        self._group = max(layer.heads // layer.shared_heads for layer in graph.layers)
+        self._value_size = max(layer.value_size for layer in graph.layers)
+        self._scratch = [aligned(0)] * threads
+        self._helpers = ThreadPoolExecutor(max(threads - 1, 1), "model")
+
+    def run(self, rows: Records, wanted: I64) -> F32:
+        """Store the keys and values of all `rows`, and return the probabilities after those `wanted`.
+
+        The rows of one cache are adjacent and in order of slot, and `wanted` is in order too.
+        """
+        scratch = max(QUERIES, self._group) * (int(rows["slot"].max()) + self._value_size + 4 * PANEL)
+        if scratch > len(self._scratch[0]):
+            self._scratch = [aligned(2 * scratch) for _ in self._scratch]
+        out = np.empty((len(wanted), self._size), np.float32)
+        selections = self._select(rows, np.arange(len(rows))), self._select(rows, wanted)
+        # Each pass has its own counters, so a helper that starts after its end finds nothing to claim.
+        counters = aligned(len(self._program.stages) * _COUNTERS, np.int64)
+        shared = (self._program, rows, *selections, out, counters)
+        _fill_in(self._program, rows)
+        for thread in range(1, len(self._scratch)):
+            self._helpers.submit(_work, *shared, thread, self._scratch[thread].ctypes.data)
+        _work(*shared, 0, self._scratch[0].ctypes.data)
+        return out
+
+    def _select(self, rows: Records, chosen: I64) -> _Selection:
+        caches, most = rows["pages"][chosen].tolist(), max(QUERIES // self._group, 1)
+        starts: list[int] = []
+        for at, cache in enumerate(caches):
+            if not starts or cache != caches[at - 1] or at - starts[-1] == most:
+                starts.append(at)
+        return _Selection(chosen, np.array([*starts, len(caches)], np.int64))

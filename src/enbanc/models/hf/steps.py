@@ -1,0 +1,78 @@
+"""The instructions that work on one token."""
+
+import numpy as np
+
+from enbanc.decoding.arrays import I64, Records
+from enbanc.jit import lean_kernel
+from enbanc.models.hf import graph
+from enbanc.models.hf.attention import exchange
+from enbanc.models.hf.maths import apply, mean, softmax
+from enbanc.models.hf.matmul import column
+from enbanc.models.hf.native import copy, floats
+
+
+@lean_kernel
+def _combine(operation: int, first: int, second: int, target: int, size: int) -> None:
+    left, right, out = floats(first, size), floats(second, size), floats(target, size)
+    if operation == graph.MULTIPLY:
+        for at in range(size):
+            out[at] = left[at] * right[at]
+    elif operation == graph.ADD:
+        for at in range(size):
+            out[at] = left[at] + right[at]
+    elif operation == graph.SUBTRACT:
+        for at in range(size):
+            out[at] = left[at] - right[at]
+    elif operation == graph.DIVIDE:
+        for at in range(size):
+            out[at] = left[at] / right[at]
+    elif operation == graph.MAXIMUM:
+        for at in range(size):
+            out[at] = right[at] if left[at] < right[at] else left[at]
+    else:
+        for at in range(size):
+            out[at] = right[at] if left[at] > right[at] else left[at]
+
+
+@lean_kernel
+def _output(logits: int, target: int, size: int) -> None:
+    """A row that is no distribution begins with NaN."""
+    copy(logits, target, size)
+    row, faults = floats(target, size), 0
+    for at in range(size):
+        faults += not abs(row[at]) < np.inf
+    if faults:
+        row[0] = np.nan
+    else:
+        softmax(row)
+
+
+@lean_kernel
+def run_token(instructions: Records, layers: I64, row: np.void, index: int, thread: int, result: int) -> None:
+    """Take the pass's row number `index` through a stage. Its probabilities go to the address `result`."""
+    for instruction in instructions:
+        operation, size = instruction["operation"], instruction["size"]
+        out = instruction["out"][0] + index * instruction["out"][1] + thread * instruction["out"][2]
+        first = instruction["first"][0] + index * instruction["first"][1] + thread * instruction["first"][2]
+        second = (
+            instruction["second"][0] + index * instruction["second"][1] + thread * instruction["second"][2]
+        )
+        if graph.ADD <= operation <= graph.MINIMUM:
+            _combine(operation, first, second, out, size)
+        elif operation < graph.COPY:
+            apply(operation, floats(first, size), floats(out, size))
+        elif operation == graph.COPY:
+            copy(first, out, size)
+        elif operation == graph.FILL:
+            value, filled = floats(first, 1)[0], floats(out, size)
+            for at in range(size):
+                filled[at] = value
+        elif operation == graph.MEAN:
+            floats(out, 1)[0] = mean(floats(first, size))
+        elif operation == graph.LOOK_UP:
+            entry = min(max(int(floats(first, 1)[0]), 0), instruction["columns"] - 1)
+            column(instruction["weights"], size, instruction["narrow"] != 0, entry, out)
+        elif operation == graph.STORE:
+            exchange(row["pages"], row["slot"], layers[instruction["layer"]], first, second, True)
+        else:
+            _output(first, result, size)

@@ -1,0 +1,124 @@
+"""Records a network's forward pass as a graph of what it does to one token.
+
+The network runs on two tokens of dummy tensors. Each has a twin that says, element by element, which
+element of which value it stands for, and of which token. PyTorch itself applies views, slices and
+concatenations to the twins, so those cost nothing later. An operation that mixes the two tokens, or
+treats them differently, is refused: in a pass, neighbouring tokens belong to different drafts.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from enbanc.decoding.arrays import I64
+from enbanc.models.hf.graph import COPY, FILL, Graph, Place, Step, Unsupported
+from enbanc.models.hf.matmul import Panels, panels
+
+TOKENS = 2
+_SECOND = 1 << 32
+"""A twin's element is `value << 33 | token << 32 | offset`."""
+
+
+class Trace:
+    def __init__(self) -> None:
+        self.graph = Graph()
+        self._twins: dict[int, tuple[Tensor, Tensor]] = {}  # by id, which the dummy keeps in use
+        self._constants: dict[bytes, int] = {}
+        self._panels: dict[tuple[object, ...], tuple[Tensor, Panels]] = {}
+
+    def twin(self, item: object) -> Tensor | None:
+        """None unless `item` is a tensor that depends on the tokens."""
+        return self._twins.get(id(item), (None, None))[1]
+
+    def bind(self, dummy: Tensor, twin: Tensor) -> Tensor:
+        if dummy.dtype not in (torch.float32, torch.int64):  # whole numbers are small, and kept as floats
+            raise Unsupported(f"arithmetic in {dummy.dtype}")
+        self._twins[id(dummy)] = dummy, twin
+        return dummy
+
+    def standing_for(self, value: int, dummy: Tensor, second: Any) -> Tensor:
+        """Bind `dummy` to a value. `second` flags, or broadcasts to, the elements of the second token."""
+        second = np.broadcast_to(second, dummy.shape)
+        twin = np.empty(dummy.shape, np.int64)
+        twin[~second] = (value << 33) + np.arange(self.graph.sizes[value])
+        twin[second] = twin[~second] + _SECOND
+        return self.bind(dummy, torch.empty_like(dummy, dtype=torch.int64).copy_(torch.from_numpy(twin)))
+
+    def each(self, operation: int, dummy: Tensor, operands: Sequence[Any]) -> Tensor:
+        """Record an operation on each element of the broadcast operands. `dummy` stands for its result."""
+        twins = [self.twin(operand) for operand in operands]
+        second = next(twin for twin in twins if twin is not None).expand(dummy.shape).numpy() & _SECOND > 0
+        sources = []
+        for operand, twin in zip(operands, twins, strict=True):
+            if twin is None:
+                sources.append(self._constant(torch.as_tensor(operand).float().expand(dummy.shape), second))
+            else:
+                codes = _one_token(twin.expand(dummy.shape).numpy(), second)
+                sources.append(self._gathered(codes) if (np.diff(codes) == 0).any() else codes)
+        value = self.graph.value(len(sources[0]))
+        for start, size in _runs(np.all(np.diff(sources) == 1, axis=0)):
+            inputs = tuple(_place(codes[start]) for codes in sources)
+            self.graph.steps.append(Step(operation, size, Place(value, start), inputs))
+        return self.standing_for(value, dummy, second)
+
+    def vectors(self, tensor: Tensor, dimensions: int = 1) -> tuple[list[Place], Any]:
+        """Where one token's vectors lie, each whole. A vector spans the last `dimensions`.
+
+        Also returns which vectors are the second token's, in the form that `standing_for` takes.
+        """
+        if (twin := self.twin(tensor)) is None:
+            raise Unsupported("a product or sum over something other than the tokens")
+        codes = twin.numpy()
+        second = codes[(..., *[slice(1)] * dimensions)] & _SECOND > 0
+        own = _one_token(codes, np.broadcast_to(second, codes.shape))
+        vectors = own.reshape(-1, int(np.prod(codes.shape[-dimensions:])))
+        whole = [each if (np.diff(each) == 1).all() else self._gathered(each) for each in vectors]
+        return [_place(each[0]) for each in whole], second
+
+    def weights(self, matrix: Tensor) -> Panels:
+        """A right-hand matrix. One that is tied to an embedding shares its memory."""
+        if self.twin(matrix) is not None or matrix.dtype != torch.float32:
+            raise Unsupported("a matrix product outside linear layers and attention")
+        key = (matrix.data_ptr(), matrix.shape, matrix.stride())
+        if key not in self._panels:
+            self._panels[key] = matrix, panels(matrix.detach().numpy())
+        return self._panels[key][1]
+
+    def _constant(self, tensor: Tensor, second: Any) -> I64:
+        content = tensor.detach().numpy()
+        own = content[~second]
+        if own.tobytes() != content[second].tobytes():
+            raise Unsupported("a table that depends on a token's place in the pass")
+        if own.tobytes() not in self._constants:
+            value = self._constants[own.tobytes()] = self.graph.value(len(own))
+            self.graph.constants[value] = own
+        return (self._constants[own.tobytes()] << 33) + np.arange(len(own))
+
+    def _gathered(self, codes: I64) -> I64:
+        """The codes of a new value that holds these elements side by side."""
+        value, gaps = self.graph.value(len(codes)), np.diff(codes)
+        operation, gap = (FILL, 0) if (gaps == 0).any() else (COPY, 1)
+        for start, size in _runs(gaps == gap):
+            self.graph.steps.append(Step(operation, size, Place(value, start), (_place(codes[start]),)))
+        return (value << 33) + np.arange(len(codes))
+
+
+def _one_token(codes: I64, second: Any) -> I64:
+    own: I64 = codes[~second]
+    if (own & _SECOND).any() or not np.array_equal(own + _SECOND, codes[second]):
+        raise Unsupported("an operation across tokens")
+    return own
+
+
+def _place(code: int) -> Place:
+    return Place(int(code) >> 33, int(code) % _SECOND)
+
+
+def _runs(joined: Any) -> Iterator[tuple[int, int]]:
+    """The start and size of each run of elements. `joined[i]` says whether `i + 1` continues `i`."""
+    starts = [0, *(np.flatnonzero(~joined) + 1).tolist()]
+    for start, end in zip(starts, [*starts[1:], len(joined) + 1], strict=True):
+        yield start, end - start
