@@ -59,6 +59,8 @@ class GatewayConfig(Config, frozen=True, kw_only=True):
     tls_cert: Annotated[str | None, _help("A PEM certificate chain, for HTTPS.", extra=_PATH)] = None
     tls_key: Annotated[str | None, _help("Its PEM private key, with no passphrase.", extra=_PATH)] = None
     behind_proxy: Annotated[bool, _help("Whether a proxy in front provides HTTPS: true or false.")] = False
+    providers: Annotated[str | None, _help("A TOML file of the firms' OpenID providers.", extra=_PATH)] = None
+    cors_origins: Annotated[list[str], _help("A list of the sites whose pages may call the API.")] = []
 
 
 class CoordinatorConfig(Config, frozen=True, kw_only=True):
@@ -121,7 +123,7 @@ def load(kind: type[_Config], file: Path | None, flags: Mapping[str, Any] | None
     keys = describe(kind)
     values = {}
     if file is not None:
-        for key, value in _read(file).items():
+        for key, value in read_toml(file).items():
             if key not in keys:
                 close = difflib.get_close_matches(key, keys, n=1)
                 fix = f"did you mean {close[0]}?" if close else f"the keys are {', '.join(keys)}"
@@ -137,7 +139,7 @@ def load(kind: type[_Config], file: Path | None, flags: Mapping[str, Any] | None
     return kind(**values)
 
 
-def _read(file: Path) -> dict[str, Any]:
+def read_toml(file: Path) -> dict[str, Any]:
     try:
         return tomllib.loads(file.read_text(encoding="utf-8-sig"))
     except OSError as error:

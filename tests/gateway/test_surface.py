@@ -16,7 +16,7 @@ API = document.build()
 OPERATIONS = {
     (method.upper(), path): each for path, item in API["paths"].items() for method, each in item.items()
 }
-PAGES = {"/", "/status", "/assets/{name}", "/docs", "/openapi.json"}
+PAGES = {"/", "/status", "/assets/{name}", "/sign-in/{firm}", "/docs", "/openapi.json"}
 ODDITIES = [
     *(None, True, 0, -1, 2**63, 10**400, 0.5, float("nan"), float("inf")),
     *("", "a", "enbanc", "\0", "\ud800", "a\nb", "<b>", "'; --", "é" * 300),
@@ -39,6 +39,8 @@ BODIES = {
         "stream": True,
         "input": [{"role": "user", "content": [{"type": "input_text", "text": "The"}]}],
     },
+    "/v1/keys": {"label": "a"},
+    "/v1/sign-in/{firm}/finish": {"code": "c", "verifier": "v" * 43},
     "/v1/admin/users": {"name": "Ada", "firm": "f"},
     "/v1/admin/users/batch": {"users": [{"name": "Ada", "firm": "f"}]},
     "/v1/admin/rosters": {"members": [{"firm": "firm-00", "weight": 1, "model": "model-0"}]},
@@ -74,8 +76,9 @@ async def test_the_page_shows_every_operation_and_links_only_to_itself(rig: Rig)
 
 async def test_every_route_needs_a_key_and_admin_routes_the_admin_key(rig: Rig) -> None:
     for (method, path), operation in OPERATIONS.items():
+        status = 401 if "security" not in operation else 404 if "{firm}" in path else 200
         path = re.sub(r"{\w+}", "x", path)
-        await Client(rig.http, rig.url, "wrong").call(method, path, 200 if "security" in operation else 401)
+        await Client(rig.http, rig.url, "wrong").call(method, path, status)
         if path.startswith("/v1/admin/"):
             await rig.user.call(method, path, 403)
 

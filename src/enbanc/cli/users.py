@@ -16,7 +16,8 @@ from enbanc.cli import remote
 from enbanc.cli.administration import as_admin, day, table
 from enbanc.cli.sheets import Person, inert, read_people
 from enbanc.client import Client, ClientError
-from enbanc.gateway.admin import Account, Accounts, Issued, IssuedKeys, NewUser, NewUsers, Revoked
+from enbanc.gateway.admin import Account, Accounts, IssuedKeys, NewUser, NewUsers
+from enbanc.gateway.keys import Issued, KeyView, Revoked
 from enbanc.store import open_store
 
 app = typer.Typer(help="Create, list and revoke users and their keys.", no_args_is_help=True)
@@ -78,7 +79,7 @@ def list_(client: Client, firm: Annotated[str | None, Option(help="Only this fir
                 user.id,
                 key.id,
                 day(key.created_at),
-                _state(user, key.revoked_at),
+                _state(user, key),
                 user.email,
             ]
             for user in _accounts(client)
@@ -145,7 +146,8 @@ def _find(client: Client, who: str) -> Account | None:
     return next(iter(users), None)
 
 
-def _state(user: Account, revoked_at: float | None) -> str:
-    if revoked_at is not None:
-        return f"revoked {day(revoked_at)}"
-    return "active, admin" if user.admin else "active"
+def _state(user: Account, key: KeyView) -> str:
+    if key.revoked_at is not None:
+        return f"revoked {day(key.revoked_at)}"
+    kind = ", admin" if user.admin else {"operator": "", "user": ", own", "sign_in": ", sign-in"}[key.origin]
+    return f"active{kind}" if key.valid else "expired"

@@ -10,11 +10,10 @@ from msgspec import Meta
 
 from enbanc.domain.request import ONE_LINE
 from enbanc.gateway import retention, views
-from enbanc.gateway.context import ID, body, require_admin
+from enbanc.gateway.context import ID, Gateway, body, require_admin
+from enbanc.gateway.keys import Issued, KeyView, Revoked, issue, view
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, no_such_session, reply
-from enbanc.store import Store, User
-from enbanc.store.accounts import key_id, new_key
 
 routes = web.RouteTableDef()
 
@@ -33,24 +32,8 @@ class NewUsers(msgspec.Struct, forbid_unknown_fields=True):
     users: Annotated[list[NewUser], Meta(min_length=1, max_length=10_000)]
 
 
-class Issued(msgspec.Struct):
-    """A user and a new key, which is never shown again."""
-
-    id: str
-    name: str
-    firm: str
-    key: str
-    key_id: str
-
-
 class IssuedKeys(msgspec.Struct):
     data: list[Issued]
-
-
-class KeyView(msgspec.Struct):
-    id: str
-    created_at: float
-    revoked_at: float | None
 
 
 class Account(msgspec.Struct):
@@ -59,6 +42,7 @@ class Account(msgspec.Struct):
     firm: str
     admin: bool
     email: str
+    issuer: str | None
     keys: list[KeyView]
 
 
@@ -66,14 +50,10 @@ class Accounts(msgspec.Struct):
     data: list[Account]
 
 
-class Revoked(msgspec.Struct):
-    keys: int
-
-
 @routes.post("/v1/admin/users")
 async def add_user(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
-    return reply(await _enrol(gateway.store, await body(request, NewUser), gateway.config.store_wait_s), 201)
+    return reply(await _enrol(gateway, await body(request, NewUser)), 201)
 
 
 @routes.post("/v1/admin/users/batch")
@@ -82,9 +62,7 @@ async def add_users(request: web.Request) -> web.Response:
     users, issued = (await body(request, NewUsers)).users, []
     for first in range(0, len(users), 100):  # Each hundred shares a write to the disk.
         some = users[first : first + 100]
-        issued += await asyncio.gather(
-            *(_enrol(gateway.store, new, gateway.config.store_wait_s) for new in some)
-        )
+        issued += await asyncio.gather(*(_enrol(gateway, new) for new in some))
     return reply(IssuedKeys(issued), 201)
 
 
@@ -93,7 +71,10 @@ async def add_key(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
     for user in await gateway.store.accounts.users():
         if user.id == request.match_info["id"] and not user.admin:
-            return reply(await _issue(gateway.store, user, gateway.config.store_wait_s), 201)
+            if user.issuer:
+                message = "this user signs in through her firm, and makes her own keys"
+                raise ApiError(403, "single_sign_on", message)
+            return reply(await issue(gateway, user, origin="operator"), 201)
     raise ApiError(404, "user_not_found", "no user has this id", "id")
 
 
@@ -102,11 +83,11 @@ async def list_users(request: web.Request) -> web.Response:
     store = (await require_admin(request)).store
     keys = await store.accounts.keys()
     accounts = {
-        user.id: Account(user.id, user.name, user.firm, user.admin, user.email, [])
+        user.id: Account(user.id, user.name, user.firm, user.admin, user.email, user.issuer, [])
         for user in await store.accounts.users()
     }
     for key in keys:
-        accounts[key.user.id].keys.append(KeyView(key.id, key.created_at, key.revoked_at))
+        accounts[key.user.id].keys.append(view(key))
     return reply(Accounts(list(accounts.values())))
 
 
@@ -155,15 +136,10 @@ async def set_retention(request: web.Request) -> web.Response:
     return reply(period)
 
 
-async def _enrol(store: Store, new: NewUser, patience_s: float) -> Issued:
+async def _enrol(gateway: Gateway, new: NewUser) -> Issued:
     user_id = secrets.token_hex(10)  # Made first, so that a repeated write makes no second user.
     user = await outwait(
-        lambda: store.accounts.add_user(new.name, new.firm, user_id=user_id, email=new.email), patience_s
+        lambda: gateway.store.accounts.add_user(new.name, new.firm, user_id=user_id, email=new.email),
+        gateway.config.store_wait_s,
     )
-    return await _issue(store, user, patience_s)
-
-
-async def _issue(store: Store, user: User, patience_s: float) -> Issued:
-    key = new_key()  # Made first, so that a repeated write leaves no key that nobody was shown.
-    await outwait(lambda: store.accounts.add_key(user.id, key), patience_s)
-    return Issued(user.id, user.name, user.firm, key, key_id(key))
+    return await issue(gateway, user, origin="operator")

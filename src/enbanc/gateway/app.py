@@ -5,12 +5,14 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway import admin, monitoring, native, page, rosters
+from enbanc.gateway import admin, cors, keys, monitoring, native, page, rosters
 from enbanc.gateway.context import CALLER, GATEWAY, Gateway
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, StoreAway, draining, no_such_session, outcome_unknown
+from enbanc.gateway.sign_in import providers
+from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status
 from enbanc.store import NoSuchSession
 
@@ -18,9 +20,11 @@ from enbanc.store import NoSuchSession
 def build(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=[_count, _explain, _outwait_store, _turn_away])
     app[GATEWAY] = gateway
-    for module in (native, openai, admin, rosters, monitoring, status, openapi):
+    for module in (native, openai, keys, admin, rosters, monitoring, status, openapi):
         app.add_routes(module.routes)
     page.mount(app)
+    sign_in.mount(app, providers.load(gateway.config.providers))
+    cors.allow(app, gateway.config.cors_origins)
     app.cleanup_ctx.append(status.recording)
     app.on_response_prepare.append(_protect)
     return app

@@ -71,7 +71,7 @@ def configure(config: GatewayConfig) -> Https | None:
         return Https(Path(config.tls_cert), Path(config.tls_key))
     if config.tls_cert or config.tls_key:
         raise ConfigError("tls_cert and tls_key go together; set both or neither")
-    if not (config.behind_proxy or _is_loopback(address.split(config.listen)[0])):
+    if not (config.behind_proxy or is_loopback(address.split(config.listen)[0])):
         raise ConfigError(
             f"listen: {config.listen} is not loopback, so keys and prompts would cross the network in the "
             "clear. Set tls_cert and tls_key, or set behind_proxy = true if a proxy in front provides HTTPS"
@@ -79,7 +79,7 @@ def configure(config: GatewayConfig) -> Https | None:
     return None
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

@@ -5,12 +5,13 @@ from dataclasses import dataclass, field
 
 from enbanc.domain.health import Report
 from enbanc.domain.request import SessionRequest
-from enbanc.gateway import admin, rosters, views
+from enbanc.gateway import admin, keys, rosters, views
 from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
 from enbanc.gateway.openai.responses import Response
 from enbanc.gateway.page.passages import Passages
 from enbanc.gateway.retention import Retention
+from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.store import RosterRecord
 from enbanc.wire.feed import Finding
 
@@ -110,13 +111,29 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("GET /v1/models", "List the one model.", shapes.ModelList),
         Operation("GET /v1/models/{model}", "Describe the model `enbanc`.", shapes.ModelCard),
     ],
+    "Keys and signing in": [
+        Operation("GET /v1/keys", "List every key that was made for you.", keys.Keys),
+        Operation("POST /v1/keys", "Make a key for a program.", keys.Issued, keys.NewKey, 201),
+        Operation("POST /v1/keys/{id}/revoke", "Revoke one of your keys.", keys.Revoked),
+        Operation("GET /v1/sign-in", "List the firms that have single sign-on.", sign_in.Firms, public=True),
+        Operation("POST /v1/sign-in/{firm}", "Begin to sign in.", sign_in.Departure, public=True),
+        Operation(
+            "POST /v1/sign-in/{firm}/finish",
+            "Trade the provider's code for a key.",
+            keys.Issued,
+            sign_in.Arrival,
+            201,
+            public=True,
+        ),
+        Operation("POST /v1/sign-out", "Revoke this key, if a sign-in made it.", keys.Revoked),
+    ],
     "Administration": [
-        Operation("POST /v1/admin/users", "Create a user, with a key.", admin.Issued, admin.NewUser, 201),
+        Operation("POST /v1/admin/users", "Create a user, with a key.", keys.Issued, admin.NewUser, 201),
         Operation("POST /v1/admin/users/batch", "Create many users.", admin.IssuedKeys, admin.NewUsers, 201),
-        Operation("POST /v1/admin/users/{id}/keys", "Give a user another key.", admin.Issued, status=201),
+        Operation("POST /v1/admin/users/{id}/keys", "Give a user another key.", keys.Issued, status=201),
         Operation("GET /v1/admin/users", "List users and the ids of their keys.", admin.Accounts),
-        Operation("POST /v1/admin/users/{id}/revoke", "Revoke all of a user's keys.", admin.Revoked),
-        Operation("POST /v1/admin/keys/{id}/revoke", "Revoke one key.", admin.Revoked),
+        Operation("POST /v1/admin/users/{id}/revoke", "Revoke all of a user's keys.", keys.Revoked),
+        Operation("POST /v1/admin/keys/{id}/revoke", "Revoke one key.", keys.Revoked),
         Operation("GET /v1/admin/rosters", "List rosters and the models on offer.", rosters.RosterList),
         Operation("POST /v1/admin/rosters", "Make a roster current.", RosterRecord, rosters.NewRoster, 201),
         Operation("POST /v1/admin/rosters/{id}/retire", "End an earlier roster's sessions.", RosterRecord),

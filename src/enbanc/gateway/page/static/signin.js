@@ -3,6 +3,8 @@
 import { Api, persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
 import { dropAll, keep, recall } from "./kept.js";
+import { mountKeys } from "./keys.js";
+import { endSso, finishSso, offerSso } from "./sso.js";
 
 /** Wait for a key of the right kind, then show the application. Returns `{api, me}`. */
 export async function signIn({ admin }) {
@@ -28,6 +30,7 @@ export async function signIn({ admin }) {
   }
 
   function clearTab(options) {
+    if (!admin) endSso(sessionStorage.getItem(slot));
     for (const name of [slot, mark]) sessionStorage.removeItem(name);
     if (!admin) dropAll(options);
   }
@@ -40,10 +43,12 @@ export async function signIn({ admin }) {
 
   if (signedOut()) clearTab();
   addEventListener("storage", () => sessionStorage.getItem(mark) && signedOut() && leave());
+  if (!admin) await finishSso(slot).catch(refuse);
   let key = stored();
   let me = null;
   if (key) me = await persist(() => check(key), new AbortController().signal, refuse).catch(refuse);
   if (key !== stored()) me = null; // Another tab signed out while this one waited.
+  if (!me && !admin) offerSso(form, { signedOut: !localStorage.getItem(mark), onProblem: refuse });
   while (!me) {
     for (const storage of [localStorage, sessionStorage]) storage.removeItem(slot);
     form.hidden = false;
@@ -62,6 +67,7 @@ export async function signIn({ admin }) {
     keep("user", me.id);
   }
   byId("sign-out").onclick = () => {
+    if (!admin) endSso(localStorage.getItem(slot));
     for (const name of [slot, mark]) localStorage.removeItem(name);
     leave();
   };
@@ -69,7 +75,9 @@ export async function signIn({ admin }) {
   form.hidden = true;
   byId("who").textContent = [me.name, me.firm].filter(Boolean).join(" · ");
   byId("app").hidden = false;
-  return { me, api: new Api(key, () => location.reload()) };
+  const api = new Api(key, () => location.reload());
+  if (!admin) mountKeys(api);
+  return { me, api };
 }
 
 /** Take everything off the screen now. A reload would leave it there until the gateway answered. */

@@ -1,0 +1,21 @@
+# Resuming a stock client's stream
+
+The Responses API resumes after a `sequence_number`. A gateway keeps nothing, and commits fall differently for each reader,
+so a number that counted one connection's events would mean nothing to the next gateway.
+
+| Option | Verdict |
+| --- | --- |
+| Store the events | A second record of each session, to keep, back up and erase |
+| One event for each commit, numbered by its last token | Few bytes, and resuming is right. But numbers have gaps, and the same number carries different text on a replay |
+| One event for each token | Chosen, in 066771e. The stream is a pure function of the session. A test resumes after every number and compares whole events |
+
+The price is about 220 bytes a token, against one frame for each commit on the other routes, and a resumed stream decodes from the first
+token. The closing events need the whole text anyway.
+
+## What only the real clients showed
+
+- The `openai` package's chat accumulator raises `IndexError` if choice 1 speaks before choice 0. With `n` above 1 a stream now
+  opens with an empty chunk for each choice, in order.
+- Its strict validation requires `cache_write_tokens` in a response's usage.
+- It raises on a stream's error only if the data has an `error` key, which OpenAI's documented `error` event lacks. Ours has both shapes.
+- LiteLLM does not recognise an overlong prompt by our error's code, only by phrases. LangChain takes the code on a 400, but on a 413 needs another phrase. One sentence holds both.

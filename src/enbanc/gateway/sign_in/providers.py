@@ -1,0 +1,59 @@
+"""The firms' providers. They come from a file of the gateway's, so no key can change one."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from yarl import URL
+
+from enbanc.config import read_toml
+from enbanc.errors import ConfigError
+from enbanc.gateway.https import is_loopback
+
+_Firm = Annotated[str, msgspec.Meta(pattern=r"^\w[\w .&-]{0,99}$")]
+
+
+class Provider(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    issuer: str
+    client_id: str
+    client_secret: str = ""
+    scope: str = "openid profile email"
+    claims: dict[str, str] = {}
+    """Who may enter: each of these claims must have this value, or be a list that holds it."""
+
+    def __post_init__(self) -> None:
+        if not is_private(self.issuer):
+            raise ValueError("issuer must be an https address")
+
+    def trusts(self, endpoint: str) -> bool:
+        """Only a provider that is itself on plain loopback may name such an address."""
+        return is_private(endpoint) and (endpoint.startswith("https:") or self.issuer.startswith("http:"))
+
+
+class Providers(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    url: str
+    """Where lawyers open the drafting page."""
+    firms: dict[_Firm, Provider]
+
+    def __post_init__(self) -> None:
+        if self.firms and not is_private(self.url):
+            raise ValueError("url must be the https address of the drafting page")
+
+    def redirect_uri(self, firm: str) -> str:
+        """Each firm has its own, so that one provider cannot be handed the code of another."""
+        return str(URL(self.url) / "sign-in" / firm)
+
+
+def load(file: str | None) -> Providers:
+    if file is None:
+        return Providers("", {})
+    try:
+        return msgspec.convert(read_toml(Path(file)), Providers)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"providers: {file}: {error}") from None
+
+
+def is_private(address: str) -> bool:
+    """Whether nobody on the network can read what is sent there."""
+    url = URL(address)
+    return bool(url.host and (url.scheme == "https" or (url.scheme == "http" and is_loopback(url.host))))

@@ -1,0 +1,113 @@
+"""The routes that need no key, because they are how a lawyer gets one."""
+
+import secrets
+import time
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import Annotated
+from urllib.parse import urlencode
+
+import aiohttp
+import msgspec
+import structlog
+from aiohttp import web
+
+from enbanc.gateway import keys
+from enbanc.gateway.context import GATEWAY, body
+from enbanc.gateway.outage import outwait
+from enbanc.gateway.replies import ApiError, reply
+from enbanc.gateway.sign_in.oidc import Claims, RelyingParty
+from enbanc.gateway.sign_in.providers import Providers
+
+routes = web.RouteTableDef()
+
+_PARTIES = web.AppKey("relying_parties", dict[str, RelyingParty])
+_SIGNED_IN_S = 12 * 3600
+_PROVIDER_WAIT_S = 10
+_CONNECTIONS_PER_PROVIDER = 16
+_MAX_BODY = 1 << 14
+
+
+class Firms(msgspec.Struct):
+    data: list[str]
+
+
+class Departure(msgspec.Struct):
+    """Keep `verifier` secret, go to `url`, and accept only a return with this `state`."""
+
+    url: str
+    state: str
+    verifier: str
+
+
+class Arrival(msgspec.Struct, forbid_unknown_fields=True):
+    code: str
+    verifier: Annotated[str, msgspec.Meta(pattern=r"^[0-9A-Za-z_-]{43,128}$")]
+
+
+def mount(app: web.Application, providers: Providers) -> None:
+    async def connected(app: web.Application) -> AsyncIterator[None]:
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, limit_per_host=_CONNECTIONS_PER_PROVIDER),
+            timeout=aiohttp.ClientTimeout(_PROVIDER_WAIT_S),
+            cookie_jar=aiohttp.DummyCookieJar(),
+        ) as http:
+            app[_PARTIES] = {
+                firm: RelyingParty(provider, providers.redirect_uri(firm), http)
+                for firm, provider in providers.firms.items()
+            }
+            yield
+
+    app.add_routes(routes)
+    app.cleanup_ctx.append(connected)
+
+
+@routes.get("/v1/sign-in")
+async def firms(request: web.Request) -> web.Response:
+    return reply(Firms(sorted(request.app[_PARTIES])))
+
+
+@routes.post("/v1/sign-in/{firm}")
+async def begin(request: web.Request) -> web.Response:
+    state, verifier = secrets.token_urlsafe(16), secrets.token_urlsafe(32)
+    return reply(Departure(await _party(request).authorization_url(state, verifier), state, verifier))
+
+
+@routes.get("/sign-in/{firm}")
+async def come_back(request: web.Request) -> web.Response:
+    """The provider sends the browser here. The page gets the answer in a fragment, which no log records."""
+    answer = {name: request.query.get(name, "") for name in ("code", "state", "error")}
+    fragment = urlencode({"firm": request.match_info["firm"], **answer}, errors="replace")
+    return web.Response(status=303, headers={"Location": f"../#sign-in?{fragment}"})
+
+
+@routes.post("/v1/sign-in/{firm}/finish")
+async def finish(request: web.Request) -> web.Response:
+    gateway, firm, party = request.app[GATEWAY], request.match_info["firm"], _party(request)
+    arrival = await body(request, Arrival, _MAX_BODY)
+    claims = await party.redeem(arrival.code, arrival.verifier)
+    enrol = partial(
+        gateway.store.accounts.sign_in,
+        party.provider.issuer,
+        claims["sub"],
+        name=_label(claims, "name", "preferred_username", "email", "sub"),
+        firm=firm,
+        email=_label(claims, "email"),
+    )
+    # A code works once, so the handler must not be run again from its start.
+    user = await outwait(enrol, gateway.config.store_wait_s)
+    issued = await keys.issue(gateway, user, origin="sign_in", expires_at=time.time() + _SIGNED_IN_S)
+    structlog.get_logger().info("signed in", firm=firm, user=user.id)
+    return reply(issued, 201)
+
+
+def _party(request: web.Request) -> RelyingParty:
+    if (party := request.app[_PARTIES].get(request.match_info["firm"])) is None:
+        raise ApiError(404, "provider_not_found", "this firm has no single sign-on", "firm")
+    return party
+
+
+def _label(claims: Claims, *names: str) -> str:
+    """The first of these claims that is text, as one short line."""
+    text = next((claims[name] for name in names if claims.get(name) and isinstance(claims[name], str)), "")
+    return "".join(character if character.isprintable() else " " for character in text[:200])

@@ -1,0 +1,83 @@
+"""What no honest provider sends, and what an operator may mistype."""
+
+import time
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from joserfc import jwt
+from joserfc.jwk import ECKey, KeySet, OctKey
+
+from enbanc.errors import ConfigError
+from enbanc.gateway.replies import ApiError
+from enbanc.gateway.sign_in import oidc, providers
+from tests.gateway.rig import Client, Rig
+
+PROVIDER = providers.Provider("https://id.firm.test", "enbanc")
+KEY, OTHER_KEY, SHARED = ECKey.generate_key(), ECKey.generate_key(), OctKey.generate_key()
+
+
+def check(key: ECKey | OctKey = KEY, **changes: object) -> str:
+    now = int(time.time())
+    claims = {"iss": PROVIDER.issuer, "aud": "enbanc", "sub": "jo", "iat": now, "exp": now + 60}
+    claims = {k: v for k, v in (claims | {"nonce": oidc.nonce("v")} | changes).items() if v is not None}
+    token = jwt.encode({"alg": "HS256" if key is SHARED else "ES256"}, claims, key)
+    published = KeySet([SHARED]).as_dict(private=True) if key is SHARED else KeySet([KEY]).as_dict()
+    return oidc.verified(token, published, PROVIDER, "v")["sub"]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        *({"key": key} for key in (OTHER_KEY, SHARED)),
+        *({name: "other"} for name in ("iss", "aud", "azp", "nonce")),
+        *({name: None} for name in ("iss", "aud", "sub", "exp", "nonce")),
+        *({"sub": value} for value in ("", 7, "a\0")),
+        {"exp": 1_000_000},
+    ],
+)
+def test_a_token_with_any_flaw_signs_nobody_in(changes: dict) -> None:
+    assert check() == "jo"
+    with pytest.raises(ApiError, match="sign in again"):
+        check(**changes)
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"issuer": "https://id.firm.test"}, "calls itself"),
+        ({"authorization_endpoint": "javascript:void(0)"}, "not https"),
+        ({"token_endpoint": None}, "no valid answer"),
+        ({"padding": " " * 3_000_000}, "no valid answer"),
+    ],
+    ids=range(4),
+)
+async def test_a_broken_provider_is_named_as_such(
+    rig: Rig, tmp_path: Path, changes: dict, cause: str
+) -> None:
+    async def metadata(request: web.BaseRequest) -> web.Response:
+        names = "issuer", "authorization_endpoint", "token_endpoint", "jwks_uri"
+        return web.json_response(dict.fromkeys(names, str(request.url.origin())) | changes)
+
+    async with RawTestServer(metadata) as server:
+        firm = f'[firms.a]\nissuer = "http://127.0.0.1:{server.port}"\nclient_id = "c"'
+        (tmp_path / "p.toml").write_text(f'url = "{rig.url}"\n{firm}')
+        nobody = Client(rig.http, await rig.gateway(providers=str(tmp_path / "p.toml")), "")
+        assert cause in (await nobody.call("POST", "/v1/sign-in/a", 502))["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("url", "firm", "cause"),
+    [
+        ("http://a.test", 'issuer = "https://id.test"', "url must be the https"),
+        ("https://a.test", 'issuer = "http://id.test"', "issuer must be an https"),
+        ("https://a.test", 'issuer = "https://id.test"\nclaim = {}', "unknown field `claim`"),
+    ],
+)
+def test_an_unsafe_or_mistyped_file_stops_the_gateway(
+    tmp_path: Path, url: str, firm: str, cause: str
+) -> None:
+    (tmp_path / "p.toml").write_text(f'url = "{url}"\n[firms.a]\nclient_id = "c"\n{firm}')
+    with pytest.raises(ConfigError, match=cause):
+        providers.load(str(tmp_path / "p.toml"))
