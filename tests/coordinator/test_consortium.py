@@ -35,8 +35,11 @@ async def test_audits_limits_a_new_model_and_revocation(tmp_path: Path) -> None:
 
         await consortium.restart_worker(MULLER, "--no-audits", "--max-entries", 8)
         assert f"{MULLER} does not answer audits" in await consortium.run("audit", honest.id, expect=4)
-        [greedy] = await ada.write([request(3, reconstruction="renormalize", k=9)])
-        consortium.assert_right(greedy)
+        greedy = request(3, reconstruction="renormalize", k=9)
+        status, refusal = await ada.call("POST", "/v1/sessions", json=greedy)
+        assert (status, refusal["error"]["param"]) == (400, "k")
+        assert f"at most 8 under `renormalize`, as {MULLER} discloses" in refusal["error"]["message"]
+        consortium.assert_right(*await ada.write([greedy | {"k": 8}]))
 
         old, new = (f"--models={consortium.standins.firms[index]}" for index in (1, 2))
         await consortium.restart_worker(MULLER, old, new, *SLOW)

@@ -17,14 +17,31 @@ GRID = [
         Reconstruction, (1, 8, 64, 32000), ((0, 1), (0.3, 1), (0.8, 0.9), (1, 1), (1.5, 0.5), (2, 1))
     )
 ]
+UNCAPPED = "--max-entries", "32000"
+"""For the plain sessions of the grid that ask for whole rows."""
 
 
-async def test_output_matches_the_reference_for_a_seed_k_and_worker_set(shared_cluster: Cluster) -> None:
-    async with Witness(shared_cluster) as user:
+async def test_output_matches_the_reference_for_a_seed_k_and_worker_set(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    async with Witness(start_cluster(UNEVEN, *UNCAPPED)) as user:
         bodies = [request(number, max_tokens=24, **settings) for number, settings in enumerate(GRID)]
         transcripts = await user.write(bodies)
         await user.assert_right(transcripts)
     assert len({transcript.text for transcript in transcripts}) > len(GRID) // 2
+
+
+async def test_firms_disclose_128_tokens_by_default(shared_cluster: Cluster) -> None:
+    async with Witness(shared_cluster) as user:
+        allowed = [
+            each | {"k": min(each["k"], 128)} if each["reconstruction"] != "exact" else each for each in GRID
+        ]
+        bodies = [request(number, max_tokens=12, **settings) for number, settings in enumerate(allowed[::2])]
+        await user.assert_right(await user.write(bodies))
+        status, refusal = await user.call(
+            "POST", "/v1/sessions", json=request(0, reconstruction="uniform", k=129)
+        )
+    assert (status, refusal["error"]["param"]) == (400, "k")
 
 
 @pytest.mark.heavy
@@ -48,20 +65,20 @@ async def test_two_thousand_words_are_the_same_alone_and_among_400(
 @pytest.mark.heavy
 async def test_drafts_change_the_speed_and_never_the_text(start_cluster: Callable[..., Cluster]) -> None:
     bodies = [request(number, max_tokens=30, **settings) for number, settings in enumerate(GRID[::5])]
-    cluster = start_cluster(UNEVEN)
+    cluster = start_cluster(UNEVEN, *UNCAPPED)
     async with Witness(cluster) as user:
         usual = await user.write(bodies)
         await user.assert_right(usual)
     drafters = ["--drafter", "none"], ["--drafter", "public"]
     for options in (["--draft-tokens", "1"], ["--draft-tokens", "21"], *drafters):
         cluster.stop()
-        cluster.options = options
+        cluster.options = [*options, *UNCAPPED]
         async with Witness(cluster.start()) as user:
             assert [one.output for one in await user.write(bodies)] == [one.output for one in usual], options
 
 
 @pytest.mark.heavy
 async def test_all_24_firms_write_what_the_reference_writes(start_cluster: Callable[..., Cluster]) -> None:
-    async with Witness(start_cluster(plain(24))) as user:
+    async with Witness(start_cluster(plain(24), *UNCAPPED)) as user:
         bodies = [request(number, max_tokens=20, **settings) for number, settings in enumerate(GRID[::5])]
         await user.assert_right(await user.write(bodies))

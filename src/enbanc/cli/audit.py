@@ -15,10 +15,12 @@ app = typer.Typer()
 @app.command()
 @as_admin
 def audit(client: Client, session: Annotated[str, typer.Argument(help="The session's id.")]) -> None:
-    """Replay a session through the live firms, with full lists and no drafts.
+    """Check all that is shown of a session, and replay it through the live firms.
 
-    Exits with 0 if every token is reproduced, 3 if the record was altered, and 4 if there is no verdict.
+    Exits with 0 if the record holds, 3 if it was altered, and 4 if there is no verdict.
     """
     finding = client.call("POST", f"/v1/admin/sessions/{quote(session, safe='')}/audit", Finding)
     typer.echo(f"{finding.verdict}: {finding.detail}")
+    for matter in finding.unknown:
+        typer.echo(f"No audit can tell {matter}.")
     raise typer.Exit({"verified": 0, "altered": 3}.get(finding.verdict, 4))

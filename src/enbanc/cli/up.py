@@ -9,6 +9,7 @@ from typer import Option
 
 from enbanc.cli import cluster_flags as flags
 from enbanc.cli.console import Bars, messages, orderly
+from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.lab.conditions import load_conditions
 from enbanc.lab.home import Home
 from enbanc.lab.spread import running_host
@@ -50,6 +51,9 @@ def up(
     models: flags.Models = None,
     draft_tokens: flags.DraftTokens = None,
     drafter: flags.Drafter = None,
+    max_entries: Annotated[
+        int, Option(min=1, max=2**31 - 1, help="Every firm's cap. Raise it only to compare a larger plain k.")
+    ] = DEFAULT_MAX_ENTRIES,
     host: Annotated[str | None, Option(help="Run only this host's share of `enbanc prepare`.")] = None,
     parent: Annotated[int | None, Option(hidden=True, help="Stop when this parent process ends.")] = None,
 ) -> None:
@@ -63,6 +67,7 @@ def up(
         store=store,
         models=models or (),
         drafting=flags.drafting(draft_tokens, drafter),
+        max_entries=max_entries,
     )
     if host is not None and (conditions or options != Options()):
         raise typer.BadParameter("`enbanc prepare` has fixed the rest; give only --dir", param_hint="--host")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
 from collections import Counter
@@ -13,16 +14,19 @@ from msgspec.structs import replace
 from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
-from enbanc.domain.session import Transcript
+from enbanc.coordinator.records import Altered, Record, examine
+from enbanc.domain.session import Session
 from enbanc.domain.settings import RULE
 from enbanc.domain.text import TextStream
-from enbanc.store import Store, Unavailable
+from enbanc.store import NoSuchSession, Store, Unavailable
 from enbanc.wire.feed import Finding
 
 _AT_ONCE = 4
 _PATIENCE_S = 5.0
 _SLOW_S = 60.0
 _POLL_S = 0.1
+_ROUNDING = 1e-9
+"""Far more than adding up the dropped mass in another order can change it."""
 _REFUSALS = {
     "audit_refused": "{firm} does not answer audits",
     "disclosure_cap": "{firm} discloses too few scores for an audit of this session",
@@ -37,7 +41,10 @@ class _Replay:
     tokens: list[int]
     panel: Panel
     checked: int = 0
-    finding: asyncio.Future[Finding] = field(default_factory=asyncio.Future)
+    dropped: float = 0.0
+    """Summed over the checked tokens."""
+    finding: asyncio.Future[Finding | None] = field(default_factory=asyncio.Future)
+    """None once every token has been reproduced."""
 
 
 class Audits:
@@ -53,7 +60,7 @@ class Audits:
 
     def decided(self, decided: Decided) -> None:
         replay = self.replays[decided.session]
-        for token in decided.tokens:
+        for token, dropped in zip(decided.tokens, decided.dropped, strict=True):
             if replay.finding.done():
                 return
             if token != replay.tokens[replay.checked]:
@@ -61,8 +68,9 @@ class Audits:
                 replay.finding.set_result(Finding(replay.session, "altered", detail, replay.checked))
                 return
             replay.checked += 1
+            replay.dropped += dropped
         if replay.checked == len(replay.tokens) and not replay.finding.done():
-            replay.finding.set_result(_verified(replay.session, replay.checked))
+            replay.finding.set_result(None)
 
     def halted(self, halted: Halted) -> None:
         replay = self.replays[halted.session]
@@ -73,48 +81,51 @@ class Audits:
 
     async def run(self, name: str) -> Finding:
         try:
-            transcript = await self._store.sessions.read(name)
-            roster = await self._store.rosters.get(transcript.session.roster) if transcript else None
-        except Unavailable as error:
+            record = await examine(self._store, name)
+        except Altered as error:
+            return Finding(name, "altered", str(error))
+        except (NoSuchSession, Unavailable) as error:
             return Finding(name, "unavailable", str(error))
-        if transcript is None:
-            return Finding(name, "unavailable", "the store holds no such session")
-        if roster is None or roster.id != transcript.session.roster:
-            return Finding(name, "altered", "the stored roster is not the one that the session names")
-        if transcript.session.settings.rule != RULE:
+        if record.transcript.session.settings.rule != RULE:
             return Finding(name, "unavailable", "the session follows another version of the decoding rule")
+        roster = record.roster.id
         async with self._turns:
-            self.rosters += Counter([roster.id])
+            self.rosters += Counter([roster])
             try:
                 for _ in range(int(_PATIENCE_S / _POLL_S)):
-                    if panel := self._links.panels.get(roster.id):
-                        return await self._audit(transcript, panel)
+                    if panel := self._links.panels.get(roster):
+                        return await self._audit(record, panel)
                     await asyncio.sleep(_POLL_S)
-                return Finding(name, "unavailable", f"roster {roster.id} cannot be loaded")
+                return Finding(name, "unavailable", f"roster {roster} cannot be loaded")
             finally:
-                self.rosters -= Counter([roster.id])
+                self.rosters -= Counter([roster])
 
-    async def _audit(self, transcript: Transcript, panel: Panel) -> Finding:
-        session, tokens = transcript.session, transcript.tokens
-        stream, size = (
-            TextStream(panel.tokenizer, session.prompt, session.settings),
+    async def _audit(self, record: Record, panel: Panel) -> Finding:
+        """The text that is shown is always decoded from the tokens, so it needs no check of its own."""
+        session, tokens, size = (
+            record.transcript.session,
+            record.transcript.tokens,
             panel.roster.vocabulary.size,
         )
-        if not all(0 <= token < size for token in session.prompt):
-            return Finding(session.id, "altered", "the prompt holds a token outside the vocabulary")
+        stream = TextStream(record.tokenizer, session.prompt, session.settings)
         valid = next((at for at, token in enumerate(tokens) if not 0 <= token < size), len(tokens))
         taken = stream.feed(tokens[:valid]).taken
-        finding = await self._replay(transcript, taken, panel) if taken else _verified(session.id, 0)
+        replay = _Replay(session.id, tokens[:taken], panel)
+        if taken and (finding := await self._replay(replay, session)):
+            return finding
         ending = session.finish_reason if session.finish_reason in ("stop", "length") else None
-        if finding.verdict == "verified" and (taken, stream.finish_reason) != (len(tokens), ending):
+        if (taken, stream.finish_reason) != (len(tokens), ending):
             detail = f"from token {taken} on, the record does not end as the session's settings demand"
             return Finding(session.id, "altered", detail, taken)
-        return finding
+        if not math.isclose(replay.dropped, session.dropped, abs_tol=_ROUNDING):
+            return Finding(session.id, "altered", "the dropped mass is not what the firms' lists give", taken)
+        detail = f"the firms reproduced all {taken} tokens, and the prompt, ending and provenance fit them"
+        return Finding(session.id, "verified", detail, taken, unknown=record.unknown)
 
-    async def _replay(self, transcript: Transcript, count: int, panel: Panel) -> Finding:
-        session, name = transcript.session, f"audit-{secrets.token_hex(8)}"
-        replay = self.replays[name] = _Replay(session.id, transcript.tokens[:count], panel)
-        settings, all_there_at = replace(session.settings, max_tokens=count), time.monotonic()
+    async def _replay(self, replay: _Replay, session: Session) -> Finding | None:
+        panel, name = replay.panel, f"audit-{secrets.token_hex(8)}"
+        self.replays[name] = replay
+        settings, all_there_at = replace(session.settings, max_tokens=len(replay.tokens)), time.monotonic()
         panel.engine.open(name, session.prompt, 0, settings, all_there_at, audit=True)
         self._on_work()
         try:
@@ -139,7 +150,3 @@ class Audits:
             return Finding(replay.session, "model_not_served", detail, replay.checked, moved_on)
         detail = f"there is no answer from {', '.join(absent)}"
         return Finding(replay.session, "firm_absent", detail, replay.checked, absent)
-
-
-def _verified(session: str, count: int) -> Finding:
-    return Finding(session, "verified", f"the firms reproduced all {count} tokens", count)

@@ -50,8 +50,8 @@ class Links:
         self.on_change = on_change
         self.panels: dict[str, Panel] = {}
         self.servers: dict[tuple[str, int], Downlink] = {}
-        self.probes: dict[tuple[str, str], str] = {}
-        """The pinned digest for each firm and model."""
+        self.probes: dict[tuple[str, int, str, str], bool] = {}
+        """For a firm, server, model and probe digest, whether the digest is the pinned one."""
         self.ids = itertools.count()
         self._past: Counter[str] = Counter()
 
@@ -144,9 +144,9 @@ class Downlink(Channel[FromWorker]):
             offer = panel.match(hello)
             if isinstance(offer, str):
                 objections.append(offer)
-            elif (hello.firm, offer.model) not in links.probes:
-                self._run(self._pin(hello.firm, offer.model, offer.probe))
-            elif links.probes[hello.firm, offer.model] != offer.probe:
+            elif (claim := (hello.firm, hello.server, offer.model, offer.probe)) not in links.probes:
+                self._run(self._pin(*claim))
+            elif not links.probes[claim]:
                 objections.append(f"model {offer.model} scores the probes differently here than it first did")
             elif panel.id not in seated:
                 if self._next_lane not in LANES:
@@ -177,6 +177,7 @@ class Downlink(Channel[FromWorker]):
             stalls=sum(wait.stalls for wait in waits),
             expires_at=self.identity.expires_at,
             offers=hello.offers,
+            max_entries=hello.max_entries,
         )
 
     def _admit(self, hello: Hello) -> None:
@@ -223,9 +224,10 @@ class Downlink(Channel[FromWorker]):
         else:
             self._errand = asyncio.create_task(errand)
 
-    async def _pin(self, firm: str, model: str, probe: str) -> None:
+    async def _pin(self, firm: str, server: int, model: str, probe: str) -> None:
         try:
-            self._links.probes[firm, model] = await self._links.notary.pin(firm, model, probe)
+            pinned = await self._links.notary.pin(firm, server, model, probe)
+            self._links.probes[firm, server, model, probe] = pinned == probe
         except StoreError as error:
             _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
             await asyncio.sleep(1.0)

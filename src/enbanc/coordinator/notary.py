@@ -12,14 +12,25 @@ _RENEW_BELOW_S = 60 * 86400
 _log = structlog.get_logger()
 
 
+def server_document(firm: str, server: int, model: str) -> str:
+    """The name of a server's entry in the register, against which audits check provenance."""
+    return f"server/{firm}/{server}/{model}"
+
+
 class Notary:
     def __init__(self, store: Store, credentials: Credentials) -> None:
         self._store = store
         self.credentials = credentials
 
-    async def pin(self, firm: str, model: str, probe: str) -> str:
-        """The probe digest that was first seen for a firm's model, by any coordinator at any time."""
-        return (await self._store.registry.put_once(f"probe/{firm}/{model}", probe.encode())).decode()
+    async def pin(self, firm: str, server: int, model: str, probe: str) -> str:
+        """The probe digest that was first seen for a firm's model, by any coordinator at any time.
+
+        A server that matches it is registered.
+        """
+        pinned = (await self._store.registry.put_once(f"probe/{firm}/{model}", probe.encode())).decode()
+        if pinned == probe:
+            await self._store.registry.put(server_document(firm, server, model), b"")
+        return pinned
 
     async def enrol(self, invited: Identity, public_key: bytes) -> bytes:
         """A firm's first certificate. Raises ValueError if the kit was already used for another key."""

@@ -30,6 +30,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """How many characters of the prompt are precedent. The clause's own words follow them."""
     request_digest: bytes = b""
     """Identifies the body that came with its idempotency key, if it had one."""
+    servers_registered: bool = False
+    """Whether every server that could answer for it is in the store's register. Release 0.1 kept none."""
 
 
 class Session(NewSession, frozen=True, kw_only=True):

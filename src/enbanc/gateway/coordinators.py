@@ -7,7 +7,10 @@ from typing import NoReturn
 
 import structlog
 
+from enbanc.domain.request import RequestError
+from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session
+from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.hub import Hub
 from enbanc.gateway.replies import ApiError
@@ -58,6 +61,22 @@ class Coordinators:
         if owner is None:
             raise ApiError(503, "coordinator_unavailable", "no coordinator is running", retry_after=5)
         return owner
+
+    def require_disclosure(self, roster: Roster, settings: Settings) -> None:
+        """Refuse a plain `k` above a firm's cap. A firm's cap is that of its most generous server."""
+        if settings.reconstruction is Reconstruction.EXACT:
+            return
+        caps: dict[str, int] = {}
+        for status in self.feeds.statuses:
+            for server in status.servers:
+                if server.state != "refused" and server.firm in roster.firms:
+                    caps[server.firm] = max(caps.get(server.firm, 0), server.max_entries)
+        cap, firm = min(((cap, firm) for firm, cap in caps.items()), default=(settings.k, ""))
+        if settings.k > cap:
+            reason = f"{firm} discloses no more; `exact` gives the full blend at any k"
+            raise RequestError(
+                f"k can be at most {cap:,} under `{settings.reconstruction}`, as {reason}", "k"
+            )
 
     async def discover(self) -> NoReturn:
         """Follow whichever coordinators the store lists. While it is away, keep those already known."""

@@ -128,6 +128,7 @@ class Intake:
             matter=request.matter.strip(),
             parent=request.parent,
             clause_start=clause_start,
+            servers_registered=True,
         )
 
     async def _outdated(self, new: NewSession) -> bool:
@@ -141,6 +142,7 @@ class Intake:
             if await self._outdated(new):
                 return None
             raise
+        self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
         # The store's answer may be lost, so even a request with no key is written under one.
         once = key or secrets.token_hex(16)
         writing = self._errand(self._create(new, once, owner))

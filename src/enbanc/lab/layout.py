@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from enbanc.config import Config, CoordinatorConfig, GatewayConfig, WorkerConfig
+from enbanc.config import DEFAULT_MAX_ENTRIES, Config, CoordinatorConfig, GatewayConfig, WorkerConfig
 from enbanc.domain.roster import Roster
 from enbanc.files import write_private
 from enbanc.lab.conditions import Conditions, firm_name
@@ -56,6 +56,7 @@ class Layout:
         addresses: Mapping[str, Address],
         drafting: Drafting,
         links: LinksConfig | None = None,
+        max_entries: int = DEFAULT_MAX_ENTRIES,
     ) -> None:
         self._home = home
         self._conditions = conditions
@@ -63,6 +64,7 @@ class Layout:
         self._addresses = addresses
         self._drafting = drafting
         self._links = links
+        self._max_entries = max_entries
         self._authority = Authority.create(home.root / "authority")
         self.urls = [f"http://{address}" for address in self._of("gateway")]
 
@@ -149,6 +151,7 @@ class Layout:
             identity=self.identity(name),
             models=[str(folder) for folder in sorted(self._home.firm(index).glob("model*/"))],
             coordinators=[str(target) for target in targets],
+            max_entries=self._max_entries,
             record=str(self._home.node(name) / "disclosed.jsonl"),
             pass_ms=firm.pass_ms,
             position_us=firm.position_us,

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.domain.roster import Roster
 from enbanc.lab.cluster import ClusterError, fetch
 from enbanc.lab.conditions import Conditions
@@ -44,6 +45,7 @@ class Options:
     """`sqlite`, `postgres` or an address. By default the directory's own, or SQLite in a new one."""
     models: Sequence[Path] = ()
     drafting: Drafting = field(default_factory=Drafting)
+    max_entries: int = DEFAULT_MAX_ENTRIES
 
 
 @dataclass
@@ -95,7 +97,7 @@ def running(
             warm_model(home.model(0))
             warm_model(home.drafter)
             roster = home.roster([firm.weight for firm in conditions.firms])
-            layout = Layout(home, conditions, roster, addresses, options.drafting, links)
+            layout = Layout(home, conditions, roster, addresses, options.drafting, links, options.max_entries)
             supervisor = stack.enter_context(Supervisor(lock, parent))
             stores = of_role("store", names)
             supervisor.start([layout.emulator(), *layout.nodes(stores)])

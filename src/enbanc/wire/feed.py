@@ -52,6 +52,8 @@ class ServerStatus(msgspec.Struct):
     expires_at: float = 0.0
     """When its certificate does, in Unix time."""
     offers: list[Offer] = []
+    max_entries: int = 0
+    """The most tokens that it discloses for one session and position."""
 
 
 class Status(msgspec.Struct, tag=2):
@@ -105,9 +107,11 @@ class Finding(msgspec.Struct, tag=6):
     """Only the first two say anything about the record."""
     detail: str
     checked: int = 0
-    """How many tokens the firms reproduced. Under `altered`, the position of the first that differs."""
+    """How many tokens the firms reproduced. If a token is altered, that is its position."""
     firms: list[str] = []
     """The firms that kept the audit from finishing."""
+    unknown: list[str] = []
+    """Under `verified`, what no audit can tell of this session."""
 
 
 class Gone(msgspec.Struct, tag=7):
