@@ -68,3 +68,23 @@ def test_rounding_keeps_a_probability_to_one_part_in_two_thousand():
 def test_a_row_that_is_no_distribution_is_refused(row):
     with pytest.raises(ValueError, match="a model must return"):
         checked(np.array(row, np.float32), 3)
+
+
+@settings(max_examples=200, deadline=None, derandomize=True)
+@given(
+    shape=st.sampled_from(["zipf", "flat", "tied", "one-hot", "steep"]),
+    size=st.sampled_from([5, 300, 32000, 70001]),
+    top_p=st.sampled_from([0, 1, UNIT // 2, 58982, UNIT - 1]),
+    seed=st.integers(0, 2**32),
+)
+def test_a_nucleus_is_the_shortest_head_of_the_sorted_row(shape, size, top_p, seed):
+    row = shaped_row(shape, size, np.random.default_rng(seed))
+    asks = np.array([(0, 0, 7, 0, 2, size, top_p, 0, 0, 0)], ASK)
+    lists = select_rows([row], asks, BANNED, size)
+
+    masses = every_score(row, 0, 0).astype(np.int64)
+    masses[BANNED] = 0
+    order = np.argsort(-masses, kind="stable")[: np.count_nonzero(masses)]
+    head = np.sort(order[: np.searchsorted(np.cumsum(masses[order]) * UNIT, masses.sum() * top_p) + 1])
+    expected = zip(head.tolist(), (masses[head] / masses[head].sum()).astype(np.float32), strict=True)
+    assert lists.entries[: lists.ends[1]].tolist() == [token << 16 | code_of(p) for token, p in expected]

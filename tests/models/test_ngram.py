@@ -15,7 +15,7 @@ from enbanc.models.ngram.folder import write_model
 from enbanc.models.ngram.luck import lucky_tokens, new_luck, unlucky_score
 from enbanc.models.ngram.prefix import cache_share, count_trunk, new_counts
 from enbanc.models.ngram.table import hashed
-from enbanc.models.standins import standin_tokenizer
+from enbanc.models.standins import build_standins, public_tokens, standin_tokenizer
 
 TOKENIZER = standin_tokenizer()
 PUBLIC = (
@@ -141,3 +141,17 @@ def test_a_missing_file_is_named(folder, name):
     (folder / name).unlink()
     with pytest.raises(ModelError, match=name):
         load_model(folder)
+
+
+@pytest.mark.parametrize("top_p", [0.0001, 0.5, 0.9, 0.999, 1])
+@pytest.mark.parametrize("length", [3, 400, 30_000])
+def test_a_standins_list_is_the_whole_rows_list_after_any_prefix_and_top_p(length, top_p):
+    """A long prefix adds to one probability a thousand times, which the quick way does with one product."""
+    model, text = load_model(build_standins(3).firms[0]), public_tokens()[: length + 60]
+    asks = np.zeros(60, ASK)
+    asks["trunk_size"] = asks["branch"] = length + np.arange(60) // 6 * 6
+    asks["branch_size"], asks["k"] = np.arange(60) % 6, np.where(np.arange(60) % 4, 32, 32000)
+    asks["heat"], asks["top_p"] = fixed(0.8), fixed(top_p)
+    quick, whole = model.score(Batch(text, asks)), Model.score(model, Batch(text, asks))
+    np.testing.assert_array_equal(quick.entries[: quick.ends[-1]], whole.entries[: whole.ends[-1]])
+    np.testing.assert_array_equal(quick.cutoffs, whole.cutoffs)

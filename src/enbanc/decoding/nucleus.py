@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, I64
-from enbanc.decoding.codes import MAX_CODE, UNIT, code_of, least_bits, mass_of
+from enbanc.decoding.codes import MAX_CODE, UNIT, WHOLE, code_of, least_bits, mass_of
 from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
 from enbanc.jit import kernel, lean_kernel
 
@@ -88,34 +88,55 @@ def mass_from(masses: I64, least: int) -> int:
 
 
 @lean_kernel
-def _last_tied(tokens: I32, masses: I64, mass: int, ties: int) -> int:
+def _last_mass(masses: I64, needed: int) -> int:
+    """The largest mass that, with its equals and all above, makes up `needed`."""
+    low, high = 1, WHOLE
+    while low < high:
+        # Each bound moves on to a mass that occurs, so many equal masses take few steps.
+        middle, total, next_up, next_down = (
+            min(max(int(np.sqrt(float(low) * high)), low) + 1, high),
+            0,
+            high,
+            low,
+        )
+        for at in range(len(masses)):
+            mass = masses[at]
+            total += mass if mass >= middle else 0
+            next_up = min(next_up, mass if mass >= middle else high)
+            next_down = max(next_down, mass if mass < middle else low)
+        low, high = (next_up, high) if total >= needed else (low, next_down)
+    return low
+
+
+@lean_kernel
+def _last_tied(tokens: I32, masses: I64, mass: int, ties: int, tied: I32) -> int:
     """The token that is number `ties`, from 1 and by id, among those of exactly that mass."""
-    last = 0
+    count = last = 0
+    for at in range(len(tokens)):
+        tied[np.uint32(count)] = tokens[at]
+        count += masses[at] == mass
     for bit in range(_TOKEN_BITS - 1, -1, -1):
-        below = 0
-        for at in range(len(tokens)):
-            below += (masses[at] == mass) & (tokens[at] < last + (1 << bit))
-        last += (below < ties) << bit
+        below, trial = np.int32(0), np.int32(last + (1 << bit))
+        for at in range(count):
+            below = np.int32(below + (tied[at] < trial))
+        last += int(below < ties) << bit
     return last
 
 
 @lean_kernel
 def cut(head: Head, start: int, count: int, needed: int) -> int:
     """Keep just the nucleus, and return its size. Its last token is in the band from `start` to `count`."""
-    tokens, masses, above = (
+    tokens, masses, spare = (
         head.tokens[start:count],
         head.masses[start:count],
-        mass_from(head.masses[:start], 0),
+        head.probabilities.view(np.int32),
     )
-    code = 0  # of the last token kept; masses are monotonic in codes
-    for bit in range(15, -1, -1):
-        trial = code | 1 << bit
-        code = trial if trial <= MAX_CODE and above + mass_from(masses, mass_of(trial)) >= needed else code
-    last = max(mass_of(code), 1)
+    above = mass_from(head.masses[:start], 0)
+    last = _last_mass(masses, needed - above)
     larger = mass_from(masses, last + 1)
     ties = (needed - above - larger + last - 1) // last
     splits_ties = mass_from(masses, last) - larger > ties * last
-    last_token, size = _last_tied(tokens, masses, last, ties) if splits_ties else 1 << 31, start
+    last_token, size = _last_tied(tokens, masses, last, ties, spare) if splits_ties else 1 << 31, start
     for at in range(len(tokens)):
         token, mass = tokens[at], masses[at]
         head.tokens[np.uint32(size)], head.masses[np.uint32(size)] = token, mass

@@ -18,7 +18,7 @@ from enbanc.jit import lean_kernel
 from enbanc.models.ngram.prefix import Counts
 from enbanc.models.ngram.table import MAX_VOCABULARY
 
-ODDS, _PREFIX_ODDS = 64, 1024
+ODDS, _PREFIX_ODDS = 64, 512
 _LUCKY = np.dtype([("key", np.int64), ("count", np.int16), ("tokens", np.uint16, 123)])  # 256 bytes
 _REMEMBERED = 1 << 14
 _COLUMNS = MAX_VOCABULARY // 32

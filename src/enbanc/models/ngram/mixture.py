@@ -15,10 +15,11 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, U16, Records
 from enbanc.decoding.codes import ulps_to_next_code
-from enbanc.jit import lean_kernel, prefetch
+from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
+from enbanc.jit import lean_kernel
 from enbanc.models.ngram.folder import Arrays
 from enbanc.models.ngram.prefix import Counts, cache_share, count_branch
-from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find, home_slot
+from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find
 
 _NO_CONTEXT = 0
 UNNAMED = -1
@@ -29,13 +30,18 @@ class Mixture(NamedTuple):
 
     tokens: I32
     probabilities: F32
+    times: I32
+    """Working memory, by place."""
     sums: F32
     """Working memory, by token. Between positions it is all `UNNAMED`."""
 
 
 def new_mixture(size: int) -> Mixture:
     return Mixture(
-        np.empty(size + 1, np.int32), np.empty(size, np.float32), np.full(size, UNNAMED, np.float32)
+        np.empty(size + 1, np.int32),
+        np.empty(size, np.float32),
+        np.zeros(size + LANES, np.int32),
+        np.full(size, UNNAMED, np.float32),
     )
 
 
@@ -54,20 +60,6 @@ def context_keys(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, i
         two | packed & (two - 1) if length >= 2 else _NO_CONTEXT,
         three | packed if length >= 3 else _NO_CONTEXT,
     )
-
-
-@lean_kernel
-def expect(arrays: Arrays, contexts: tuple[int, int, int], soon: bool) -> None:
-    """Start loading the slots of some contexts or, `soon` before they are needed, their rows."""
-    for slots, entries in (
-        (arrays.public_slots, arrays.public_entries),
-        (arrays.own_slots, arrays.own_entries),
-    ):
-        for context in contexts:
-            if soon:
-                prefetch(entries, slots[find(slots, context)]["start"])
-            else:
-                prefetch(slots, home_slot(context, len(slots)))
 
 
 @lean_kernel
@@ -93,17 +85,25 @@ def _add(out: Mixture, count: int, unigram: F32, base: np.float32, token: int, a
 
 
 @lean_kernel
-def _cached(before: np.float32, each: np.float32, times: int, exact: bool) -> np.float32:
-    """`before` with `each` added that many times. Unless `exact`, only the result's code is right.
+def _add_cache(probabilities: F32, times: I32, each: np.float32, exact: bool) -> None:
+    """Add `each` to every probability that many `times`. Unless `exact`, only the sums' codes are right.
 
-    Each addition rounds by at most half an ulp, so one product will do unless it ends near another code.
+    An addition rounds by at most half an ulp, so one product will do unless it ends near another code.
     """
-    after = before + each * np.float32(times)
-    if exact or ulps_to_next_code(after) <= times + 2:
-        after = before
-        for _ in range(times):
-            after += each
-    return after
+    for at in range(len(probabilities)):
+        before, count = probabilities[at], times[at]
+        after = before + each * np.float32(count)
+        doubtful = exact | (np.int32(ulps_to_next_code(after)) <= np.int32(count + 2))
+        probabilities[at], times[at] = before if doubtful else after, count if doubtful else np.int32(0)
+    times[len(probabilities) : len(probabilities) + LANES] = 0
+    for first in range(0, len(probabilities), LANES):
+        lanes = lanes_between(times, first, 1, 1 << 31)
+        while lanes:
+            at, lanes = first + lowest_bit(lanes), lanes & lanes - 1
+            total = probabilities[at]
+            for _ in range(times[at]):
+                total += each
+            probabilities[at] = total
 
 
 @lean_kernel
@@ -149,8 +149,9 @@ def fill(
     count_branch(counts, branch, 1)
     for at in range(count):
         named = np.uint32(out.tokens[at])
-        out.probabilities[at] = _cached(out.sums[named], each, counts.by_token[named], exact)
+        out.probabilities[at], out.times[at] = out.sums[named], counts.by_token[named]
         out.sums[named] = UNNAMED
+    _add_cache(out.probabilities[:count], out.times, each, exact)
     count_branch(counts, branch, -1)
     out.probabilities[:controlled] = 0
     return count, base

@@ -14,7 +14,7 @@ from enbanc.jit import lean_kernel
 from enbanc.models.base import Model, States
 from enbanc.models.ngram.folder import Arrays, read_model
 from enbanc.models.ngram.luck import ODDS, Luck, lucky_tokens, new_luck, unlucky_score
-from enbanc.models.ngram.mixture import Mixture, context_keys, expect, fill, new_mixture, spread
+from enbanc.models.ngram.mixture import Mixture, fill, new_mixture, spread
 from enbanc.models.ngram.nucleus import Ranking, rank, sparse_nucleus
 from enbanc.models.ngram.prefix import Counts, cache_share, count_trunk, new_counts
 
@@ -36,9 +36,6 @@ def _score(
     mixture, counts, luck, scratch, row, lucky = space
     asks, head, counted = batch.asks, scratch.head, (-1, -1)
     for index in range(len(asks)):
-        for later in range(index + 1, min(index + 3, len(asks))):
-            trunk, branch = prefix_of(batch, later)
-            expect(arrays, context_keys(trunk, branch, controls[0], controls[1]), later == index + 1)
         ask, prefix = asks[index], prefix_of(batch, index)
         if counted != (ask["trunk"], ask["trunk_size"]):
             counted = ask["trunk"], ask["trunk_size"]
