@@ -1,0 +1,113 @@
+"""`enbanc bench heavy`: what 100 lawyers get while one other user leans on the service."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import random
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+import msgspec
+import numpy as np
+import psutil
+import uvloop
+
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.lab.bench import builtin
+from enbanc.lab.bench.heavy_cases import CASES, LONG_TOKENS, HeavyUser, furnish, press
+from enbanc.lab.bench.load import Load, Timing, _prepare, enrol, play
+from enbanc.lab.bench.workloads import RAMP_S, Precedents, WorkloadError
+from enbanc.lab.cluster import Cluster, fetch
+from enbanc.lab.home import Home
+from enbanc.models.standins import held_out_documents
+
+LAWYERS = 100
+HISTORY = 20_000
+_LIMIT_S = 10.0
+_PROBE_S = 0.2
+_NOBODY = "nobody"
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    case: str
+    tokens_per_s: float
+    """For each of the other lawyers, over the window, their waits included."""
+    first_token_s: tuple[float, float]
+    """Their median and 99th percentile. A session with no token counts as an endless wait."""
+    longest_key_check_s: float
+    gateway_mb: int
+    """The most that the first gateway and its helper processes held together."""
+    her_statuses: dict[int, int]
+
+    def __str__(self) -> str:
+        p50, p99 = self.first_token_s
+        answers = ", ".join(f"{count:,} x {status}" for status, count in sorted(self.her_statuses.items()))
+        return (
+            f"{self.case:18}{self.tokens_per_s:6.1f} tokens/s; first token p50 {p50:.2f} s, "
+            f"p99 {p99:.2f} s; key check {self.longest_key_check_s:.2f} s; "
+            f"gateway {self.gateway_mb:,} MB; she got {answers or 'nothing'}"
+        )
+
+
+def chosen(names: str) -> list[str]:
+    """The cases in a comma-separated list, or all for an empty one."""
+    cases = names.split(",") if names else list(CASES)
+    if unknown := [name for name in cases if name not in CASES]:
+        raise WorkloadError(f"{unknown[0]} is not one of the heavy cases: {', '.join(CASES)}")
+    return cases
+
+
+def measure(
+    cluster: Cluster, cases: Sequence[str], seed: int, window_s: float, say: Callable[[str], None]
+) -> Iterator[Outcome]:
+    """Each case in turn, between two runs with no heavy user. The lawyers' requests are the same in all."""
+    manifest = cluster.manifest
+    tokenizer = Tokenizer.from_bytes(Home(cluster.directory).tokenizer.read_bytes())
+    precedents = Precedents(held_out_documents(), tokenizer)
+    workload = builtin.generate("peak", seed, precedents, LAWYERS)
+    keys = asyncio.run(enrol(manifest.url, manifest.admin_key, [*workload.users, "heavy"]))
+    starts = random.Random(seed).choices(precedents.starts(LONG_TOKENS), k=1000)
+    long, short = precedents.prompt(starts[0], LONG_TOKENS), [precedents.prompt(at, 300) for at in starts]
+    user = HeavyUser(manifest.url, keys["heavy"], long, short)
+    say("Writing the heavy user's history")
+    asyncio.run(furnish(user, HISTORY if any(CASES[name].needs_history for name in cases) else 0))
+    load = Load(workload, Timing(RAMP_S, window_s, _LIMIT_S), [manifest.url], keys, {})
+    for name in _NOBODY, *cases, _NOBODY:
+        played, (key_check_s, memory, statuses) = play(load, partial(_watch, cluster, user, name, window_s))
+        waits = [
+            np.inf if record.first is None else record.first - record.submitted
+            for record in played.records
+            if record.submitted >= RAMP_S
+        ]
+        p50, p99 = np.percentile(waits or [np.inf], [50, 99], method="higher")
+        speed = sum(record.in_window for record in played.records) / LAWYERS / window_s
+        yield Outcome(name, speed, (float(p50), float(p99)), key_check_s, memory >> 20, dict(statuses))
+
+
+def _watch(
+    cluster: Cluster, user: HeavyUser, name: str, window_s: float, _: Callable[[], bool]
+) -> tuple[float, int, Counter[int]]:
+    """Plays the case through the window, in a process of its own, and probes the gateway meanwhile."""
+    manifest, opens = cluster.manifest, time.monotonic() + RAMP_S
+    gateway = psutil.Process(manifest.process("gateway-0").pid)
+    key_check_s, memory = 0.0, 0
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _prepare) as pool:
+        pressing = pool.submit(_press, user, name, opens, window_s)
+        time.sleep(RAMP_S)
+        while (began := time.monotonic()) < opens + window_s:
+            with contextlib.suppress(OSError):  # its time-out then counts as the wait
+                fetch(f"{manifest.url}/v1/me", manifest.user_key)
+            key_check_s = max(key_check_s, time.monotonic() - began)
+            memory = max(memory, sum(each.memory_info().rss for each in (gateway, *gateway.children())))
+            time.sleep(_PROBE_S)
+        return key_check_s, memory, pressing.result()
+
+
+def _press(user: HeavyUser, name: str, opens: float, seconds: float) -> Counter[int]:
+    if name == _NOBODY:
+        return Counter()
+    time.sleep(max(opens - time.monotonic(), 0))
+    return uvloop.run(press(user, name, seconds))
