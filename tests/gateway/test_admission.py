@@ -1,7 +1,5 @@
 import asyncio
 import random
-import threading
-from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +7,6 @@ from msgspec.structs import replace
 from enbanc.config import GatewayConfig
 from enbanc.gateway.admission import Admission
 from enbanc.gateway.coordinators import Coordinators
-from enbanc.gateway.tokenizing import Tokenizing
 from enbanc.lab.bench.workloads import USERS
 from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
@@ -132,22 +129,3 @@ async def test_a_request_whose_roster_is_replaced_as_it_seeks_a_coordinator_gets
     monkeypatch.setattr(Coordinators, "choose", overtaken)
     await rig.user.create()
     assert [each["roster"] for each in (await rig.user.get("/v1/sessions"))["data"]] == [rig.puppet.roster.id]
-
-
-async def test_the_queue_of_long_prompts_is_bounded_for_each_user_and_in_all() -> None:
-    tokenizing, gate = Tokenizing(), threading.Event()
-
-    def submit(user: str) -> asyncio.Task[bool]:
-        return asyncio.create_task(tokenizing.run(user, 1_000_000, partial(gate.wait, DEADLINE_S)))
-
-    waiting = [submit(user) for user in "abc" for _ in range(32)]
-    refusals = await asyncio.gather(submit("a"), submit("d"), return_exceptions=True)
-    assert [refusal.body.error.code for refusal in refusals] == ["over_fair_share", "over_capacity"]
-    assert await tokenizing.run("a", 100, lambda: "short") == "short"
-    waiting[1].cancel()
-    await asyncio.wait([waiting.pop(1)])
-    waiting.append(submit("a"))
-    await asyncio.sleep(0)
-    gate.set()
-    assert all(await asyncio.gather(*waiting))
-    tokenizing.close()

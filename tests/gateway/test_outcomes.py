@@ -88,8 +88,8 @@ async def test_other_changes_are_unknown_too_but_a_read_is_refused(
     url = await rig.gateway(store_wait_s=0)
     user, admin = await rig.client("Ada", url), await rig.client("operator", url, admin=True)
     session = await user.create()
-    for name in "cancel", "history":
-        monkeypatch.setattr(rig.store.sessions, name, away)
+    monkeypatch.setattr(rig.store.sessions, "cancel", away)
+    monkeypatch.setattr(rig.store.history, "history", away)
     monkeypatch.setattr(rig.store.registry, "put", away)
     await user.call("POST", f"/v1/sessions/{session}/cancel", 504)
     await user.call("DELETE", f"/v1/sessions/{session}", 504)

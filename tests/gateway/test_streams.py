@@ -79,8 +79,8 @@ def test_a_tail_is_a_prefix_whatever_order_commits_come_in(sizes: list[int], ran
     tail = Tail()
     for start, tokens in commits:
         tail.extend(start, tokens)
-        assert tail.tokens == whole[: len(tail.tokens)]
-    assert tail.tokens == whole
+        assert tail.tokens.tolist() == whole[: len(tail.tokens)]
+    assert tail.tokens.tolist() == whole
     assert not tail.has_gap
 
 

@@ -74,23 +74,30 @@ class TextStream:
         return self._decoder.decode(data)
 
     def _until_stop(self, tokens: Sequence[int]) -> Fed:
-        released: list[str] = []
-        for taken, token in enumerate(tokens, 1):
-            text = self._doubtful + self._decode([token])
-            if matches := [text.index(stop) for stop in self._stops if stop in text]:
-                self.finish_reason = "stop"
-                self._doubtful = ""
-                self._decoder.reset()
-                return Fed(taken, "".join([*released, text[: min(matches)]]))
+        """Takes all the tokens in one step, unless they complete a stop string: then it halves them."""
+        before = self._decoder.getstate(), self._drop_space
+        text = self._doubtful + self._decode(tokens)
+        if not (matches := [text.index(stop) for stop in self._stops if stop in text]):
             safe = min(_possible_start(text, stop) for stop in self._stops)
-            released.append(text[:safe])
             self._doubtful = text[safe:]
-        return Fed(len(tokens), "".join(released))
+            return Fed(len(tokens), text[:safe])
+        if len(tokens) == 1:
+            self.finish_reason = "stop"
+            self._doubtful = ""
+            self._decoder.reset()
+            return Fed(1, text[: min(matches)])
+        state, self._drop_space = before
+        self._decoder.setstate(state)
+        first = self._until_stop(tokens[: len(tokens) // 2])
+        if self.finish_reason:
+            return first
+        second = self._until_stop(tokens[first.taken :])
+        return Fed(first.taken + second.taken, first.text + second.text)
 
 
 def _possible_start(text: str, stop: str) -> int:
     """The first place from which the rest of `text` could grow into `stop`."""
-    start = text.find(stop[0])
+    start = text.find(stop[0], max(len(text) - len(stop), 0))
     while start >= 0 and not stop.startswith(text[start:]):
         start = text.find(stop[0], start + 1)
     return len(text) if start < 0 else start

@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.replies import ApiError, draining
+from enbanc.gateway.shares import visit
 from enbanc.store import Store, StoreError
 
 _RECOUNT_S = 0.5
@@ -50,7 +51,8 @@ class Admission:
 
     @contextlib.asynccontextmanager
     async def place(self, user: str) -> AsyncIterator[None]:
-        """Wait for the user's turn. Create the session inside the block."""
+        """Wait for a place. Create the session inside the block."""
+        visit().step_aside()
         if self.has_room(user):
             self._take(user)
         else:

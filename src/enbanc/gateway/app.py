@@ -5,7 +5,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway import admin, cors, keys, monitoring, native, page, rosters
+from enbanc.gateway import admin, cors, fairness, keys, monitoring, native, page, rosters
 from enbanc.gateway.context import CALLER, GATEWAY, Gateway
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
@@ -14,11 +14,11 @@ from enbanc.gateway.replies import ApiError, StoreAway, draining, no_such_sessio
 from enbanc.gateway.sign_in import providers
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status
-from enbanc.store import NoSuchSession
+from enbanc.store import NoSuchSession, Unavailable
 
 
 def build(gateway: Gateway) -> web.Application:
-    app = web.Application(middlewares=[_count, _explain, _outwait_store, _turn_away])
+    app = web.Application(middlewares=[fairness.share, _count, _explain, _outwait_store, _turn_away])
     app[GATEWAY] = gateway
     for module in (native, openai, keys, admin, rosters, monitoring, status, openapi):
         app.add_routes(module.routes)
@@ -80,12 +80,22 @@ async def _turn_away(request: web.Request, handler: Handler) -> web.StreamRespon
 @web.middleware
 async def _outwait_store(request: web.Request, handler: Handler) -> web.StreamResponse:
     """A handler is run again if the store fails it, so it must be safe to repeat."""
-    try:
-        return await outwait(lambda: handler(request), request.app[GATEWAY].config.store_wait_s)
-    except StoreAway:
-        if request.method in ("GET", "HEAD") or CALLER not in request:
+    unsettled = False
+
+    async def attempt() -> web.StreamResponse:
+        nonlocal unsettled
+        try:
+            return await handler(request)
+        except (Unavailable, StoreAway):
+            unsettled = request.method not in ("GET", "HEAD") and CALLER in request
             raise
-        raise outcome_unknown() from None
+
+    try:
+        response = await outwait(attempt, request.app[GATEWAY].config.store_wait_s)
+    except ApiError as error:
+        response = error.response()
+    # "Come back later" would say that nothing happened, which an attempt that the store failed cannot know.
+    return outcome_unknown().response() if unsettled and response.status in (429, 503) else response
 
 
 async def _protect(request: web.Request, response: web.StreamResponse) -> None:

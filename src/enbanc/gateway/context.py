@@ -20,6 +20,7 @@ from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.replies import ApiError, invalid_key
 from enbanc.gateway.revocation import KeyWatch
 from enbanc.gateway.sessions import Sessions
+from enbanc.gateway.shares import Shares, visit
 from enbanc.store import Store, User
 from enbanc.store.accounts import key_id
 
@@ -46,6 +47,7 @@ class Gateway:
         self.hub = Hub(store)
         self.key_watch = KeyWatch(store)
         self.coordinators = Coordinators(store, self.catalog, self.hub, config.identity)
+        self.shares = Shares()
         self.admission = Admission(config, store)
         self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
         self.history = History(store, self.sessions)
@@ -67,10 +69,13 @@ def bearer(request: web.Request) -> str:
 
 
 async def caller(request: web.Request) -> User:
-    """Whose key the request carries. The store is asked every time, so revoking is immediate."""
+    """Whose key the request carries, once it is her turn. The store is asked every time."""
     user = await request.app[GATEWAY].store.accounts.authenticate(bearer(request))
     if user is None:
         raise invalid_key()
+    if not user.admin:
+        async with while_authorised(request):
+            await visit().begin(user.id)
     request[CALLER] = user
     return user
 
@@ -100,6 +105,7 @@ async def _upload(request: web.Request, limit: int) -> bytes:
                 if not (chunk := await request.content.readany()):
                     request[_BODY] = whole = bytes(received)
                     return whole
+                visit().hold(len(chunk))
                 received += chunk
     except TimeoutError:
         raise ApiError(408, "upload_too_slow", f"the body took over {_UPLOAD_S:.0f} s to arrive") from None

@@ -5,7 +5,6 @@ import time
 from collections.abc import AsyncGenerator, Callable
 
 from enbanc.domain.events import Commit, Done, Paused, Resumed
-from enbanc.domain.session import Session
 from enbanc.domain.text import TextStream
 from enbanc.gateway.hub import Tail
 from enbanc.wire.feeds import Feeds
@@ -24,7 +23,8 @@ Event = Commit | Paused | Resumed | Done | Heartbeat
 
 
 async def events(
-    session: Session,
+    session: str,
+    roster: str,
     tail: Tail,
     text: TextStream,
     feeds: Feeds,
@@ -42,11 +42,11 @@ async def events(
         if text.count < after:
             text.feed(tail.tokens[text.count : after])
         start = text.count
-        fresh = [] if text.finish_reason else tail.tokens[start : start + _MOST_TOKENS]
+        fresh = [] if text.finish_reason else tail.tokens[start : start + _MOST_TOKENS].tolist()
         finish_reason = text.finish_reason or tail.finish_reason
-        waiting = [] if finish_reason else feeds.waiting_for(session.id, session.roster)
+        waiting = [] if finish_reason else feeds.waiting_for(session, roster)
         # A coordinator that has just started names no firm yet, which is no reason to say resumed.
-        if said and (fresh or (not waiting and feeds.absent(session.roster) == [])):
+        if said and (fresh or (not waiting and feeds.absent(roster) == [])):
             said, resumed_at = [], time.monotonic()
             yield Resumed()
         elif fresh:

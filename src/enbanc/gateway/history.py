@@ -11,6 +11,7 @@ from enbanc.domain.search import Match, distinct_words, first_match, fold, query
 from enbanc.domain.session import Session, Transcript
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sessions import Sessions
+from enbanc.gateway.shares import visit
 from enbanc.store import Store, StoreError
 from enbanc.store.search import Unread
 
@@ -32,19 +33,22 @@ class History:
         """Up to `most` of the user's sessions that hold every word of the query, newest first."""
         if not (words := query_words(query)):
             for left in range(most, 0, -_AT_ONCE):
-                found = await self._store.sessions.history(
+                found = await self._store.history.history(
                     user, limit=min(left, _AT_ONCE), before=before, matter=matter
                 )
                 for session in found:
                     yield session, None
                 if len(found) < _AT_ONCE:
                     return
-                before = found[-1].id
+                before, found = found[-1].id, []
+                await visit().pace()
             return
         scan = self._store.search.scan(user, words, before=before, matter=matter)
         while most and not scan.done:
+            await visit().pace()
             candidates = await scan.step()
             while most and candidates:
+                await visit().pace()
                 count = min(most, _AT_ONCE)
                 hits, candidates = await self._confirm(candidates[:count], words), candidates[count:]
                 most -= len(hits)
@@ -63,7 +67,7 @@ class History:
         while unread := await self._store.search.unread(last, _AT_ONCE):
             began, last = time.monotonic(), unread[-1]
             by_id, read = {each.session: each for each in unread}, []
-            for transcript in await self._store.sessions.read_many(list(by_id)):
+            for transcript in await self._store.history.read_many(list(by_id)):
                 session = transcript.session
                 with contextlib.suppress(ApiError):  # another gateway may be able to load its tokenizer
                     text = f"{session.matter} {session.prompt_text}{await self._sessions.text(transcript)}"
@@ -72,7 +76,7 @@ class History:
             await asyncio.sleep(min(_REST * (time.monotonic() - began), _INDEX_EVERY_S))
 
     async def _confirm(self, candidates: list[str], words: list[str]) -> list[tuple[Session, Match | None]]:
-        transcripts = await self._store.sessions.read_many(candidates)
+        transcripts = await self._store.history.read_many(candidates)
         hits = []
         for transcript in sorted(transcripts, key=lambda each: candidates.index(each.session.id)):
             session, text = transcript.session, await self._whole_text(transcript)

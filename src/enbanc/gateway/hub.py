@@ -5,6 +5,7 @@ the two into one gapless list for each session, and its readers hold only a posi
 """
 
 import asyncio
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import NoReturn
@@ -24,7 +25,7 @@ class Tail:
     """One session's durable output, as far as this gateway knows it."""
 
     def __init__(self) -> None:
-        self.tokens: list[int] = []
+        self.tokens = array("I")
         self.finish_reason: FinishReason | None = None
         self.failure: str | None = None
         self.readers = 0
@@ -42,9 +43,9 @@ class Tail:
         if start > len(self.tokens):
             self._early[start] = tokens
             return
-        self.tokens += tokens[len(self.tokens) - start :]
+        self.tokens.extend(tokens[len(self.tokens) - start :])
         while self._early and (start := min(self._early)) <= len(self.tokens):
-            self.tokens += self._early.pop(start)[len(self.tokens) - start :]
+            self.tokens.extend(self._early.pop(start)[len(self.tokens) - start :])
         self.quiet = False
         self.wake()
 

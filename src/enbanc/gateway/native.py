@@ -91,7 +91,7 @@ async def delete(request: web.Request) -> web.Response:
 @routes.get("/v1/matters")
 async def matters(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
-    return reply(views.Matters(await gateway.store.sessions.matters(user.id)))
+    return reply(views.Matters(await gateway.store.history.matters(user.id)))
 
 
 @routes.get("/v1/me")

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import resource
+import socket
 import time
 from collections.abc import AsyncIterator
 
@@ -15,11 +16,14 @@ from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
+from enbanc.gateway.metering import MeteredThreads
 from enbanc.memory import return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
 
 _BACKLOG = 4096
+_RECEIVE_BUFFER = 32768
+"""Linux doubles it. It bounds how much of its body a request that waits for a turn has in memory."""
 _STORE_TRY_S = 3.0
 _LAST_REPLIES_S = 2.0
 _MOST_FILES = 65536
@@ -44,6 +48,7 @@ async def run(config: GatewayConfig, stop: asyncio.Event) -> None:
 async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     """Serve until the block ends. Gives the address that clients can use."""
     secure = https.configure(config)
+    asyncio.get_running_loop().set_default_executor(MeteredThreads())
     gateway = Gateway(config, store)
     runner = await _listen(gateway, secure)
     chores = [
@@ -93,12 +98,16 @@ async def _listen(gateway: Gateway, secure: https.Https | None) -> web.AppRunner
         access_log=None,
         handler_cancellation=True,
         auto_decompress=False,
+        read_bufsize=_RECEIVE_BUFFER // 4,
         shutdown_timeout=_LAST_REPLIES_S,
     )
     await runner.setup()
     listen, context = gateway.config.listen, secure.context if secure else None
     try:
-        await web.TCPSite(runner, *address.split(listen), backlog=_BACKLOG, ssl_context=context).start()
+        site = web.TCPSite(runner, *address.split(listen), backlog=_BACKLOG, ssl_context=context)
+        await site.start()
+        for listener in getattr(site._server, "sockets", ()):  # connections inherit it
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER)
     except OSError as error:
         await runner.cleanup()
         raise ConfigError(f"listen: cannot serve on {listen}: {error.strerror}") from None

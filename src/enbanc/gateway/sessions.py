@@ -65,13 +65,7 @@ class Sessions:
         with self._hub.follow(session_id) as tail:
             self._streams[user.id] += 1
             try:
-                transcript = await self.read(user, session_id)
-                session = transcript.session
-                last = session.settings.max_tokens if session.open else session.count
-                if after > last:
-                    raise RequestError(f"after can be at most {last} for this session", "after")
-                tail.absorb(transcript)
-                async with aclosing(await self._events(session, tail, after, resumable=True)) as stream:
+                async with aclosing(await self._resume(user, session_id, tail, after)) as stream:
                     yield stream
             finally:
                 self._streams[user.id] -= 1
@@ -83,13 +77,25 @@ class Sessions:
             async with aclosing(await self._events(session, tail, 0, resumable=resumable)) as stream:
                 yield stream
 
+    async def _resume(self, user: User, session_id: str, tail: Tail, after: int) -> Events:
+        """Apart from `follow`, so that a stream does not keep its session's prompt in memory."""
+        transcript = await self.read(user, session_id)
+        session = transcript.session
+        last = session.settings.max_tokens if session.open else session.count
+        if after > last:
+            raise RequestError(f"after can be at most {last} for this session", "after")
+        tail.absorb(transcript)
+        return await self._events(session, tail, after, resumable=True)
+
     async def _events(self, session: Session, tail: Tail, after: int, *, resumable: bool) -> Events:
         text = await self._catalog.text_stream(session)
 
         def leave() -> bool:
             return self._hub.draining or self._coordinators.isolated if resumable else self._hub.closing
 
-        return events(session, tail, text, self._feeds, after, self._config.heartbeat_s, leave)
+        return events(
+            session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave
+        )
 
     def _closed(self, session_id: str) -> None:
         self._feeds.cancel(session_id)

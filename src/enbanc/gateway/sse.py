@@ -10,6 +10,7 @@ from aiohttp import web
 
 from enbanc.gateway.context import GATEWAY, while_authorised
 from enbanc.gateway.replies import ApiError, draining
+from enbanc.gateway.shares import visit
 
 HEARTBEAT = b": waiting\n\n"
 _Event = TypeVar("_Event")
@@ -33,11 +34,14 @@ async def send(
     The farewell is told why the events stopped, in case that was before their end.
     """
     patience_s = request.app[GATEWAY].config.slow_reader_s
+    mine = visit()
+    mine.step_aside()
     response = web.StreamResponse(headers=_HEADERS)
     transport = request.transport
     if transport is None or transport.is_closing():
         return response
     transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MOST_UNSENT)
+    transport.set_write_buffer_limits(2 * _NEVER_BLOCKS)
 
     async def write(frame: bytes) -> None:
         # Timers are not free, so only a write that may fill the buffer gets one.
@@ -56,6 +60,7 @@ async def send(
                     await write(opening)
                     async for event in events:
                         await write(_escaped(render(event)))
+                        await mine.pace()
             except ApiError as error:
                 reason = error
             async with asyncio.timeout(patience_s):

@@ -7,6 +7,7 @@ from typing import Self
 
 from enbanc.store.accounts import Accounts
 from enbanc.store.database import Database
+from enbanc.store.lanes import HistoryLane
 from enbanc.store.ledger import Ledger
 from enbanc.store.registry import Registry
 from enbanc.store.rosters import Rosters
@@ -18,17 +19,22 @@ from enbanc.store.uptime import Uptime
 class Store:
     """The only truth. It belongs to the event loop that opened it, and calls may overlap freely."""
 
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, history: Database | None = None) -> None:
+        """`history` is a second set of connections to the same database."""
+        self._history = database if history is None else HistoryLane(database, history)
         self.database = database
         self.accounts = Accounts(database)
         self.rosters = Rosters(database)
         self.sessions = Sessions(database)
-        self.search = SearchIndex(database)
+        self.history = Sessions(self._history)
+        """For reads that go through many sessions. Key checks, submits and commits never wait for these."""
+        self.search = SearchIndex(self._history)
         self.ledger = Ledger(database, self.sessions)
         self.registry = Registry(database)
         self.uptime = Uptime(database)
 
     async def close(self) -> None:
+        await self._history.close()
         await self.database.close()
 
     async def __aenter__(self) -> Self:

@@ -20,7 +20,7 @@ async def open_store(address: str | Path, *, patience_s: float = 0) -> Store:
         while True:
             try:
                 await migrate(database)
-                store = Store(database)
+                store = Store(database, history=connect(address))
                 if reason := await store.registry.get(CLOSED):
                     raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")
                 return store

@@ -136,10 +136,10 @@ class Sessions:
         )
 
     async def matters(self, user: str) -> list[str]:
-        """The labels that a user has used, the latest first."""
+        """The last 10,000 labels that a user has used, the latest first."""
         rows = await self._database.read(
             """SELECT matter FROM sessions WHERE user_id = $1 AND matter <> ''
-               GROUP BY matter ORDER BY max(number) DESC""",
+               GROUP BY matter ORDER BY max(number) DESC LIMIT 10000""",
             user,
         )
         return [matter for (matter,) in rows]

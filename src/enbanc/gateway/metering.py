@@ -1,0 +1,54 @@
+"""Measures the time that a request takes on the event loop and in threads, and charges its user."""
+
+import asyncio
+import contextlib
+import time
+import types
+from collections.abc import Awaitable, Callable, Generator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, ParamSpec, TypeVar
+
+from enbanc.gateway.shares import visit
+
+_Arguments = ParamSpec("_Arguments")
+_Result = TypeVar("_Result")
+
+
+@types.coroutine
+def metered(work: Awaitable[_Result], charge: Callable[[float], None]) -> Generator[Any, Any, _Result]:
+    """Awaits `work`, and reports the length of each stretch that it runs between two waits."""
+    steps = work.__await__()
+    resume: Callable[[Any], Any] = steps.send
+    given = None
+    while True:
+        began = time.perf_counter()
+        try:
+            awaited = resume(given)
+        except StopIteration as end:
+            result: _Result = end.value
+            return result
+        finally:
+            charge(time.perf_counter() - began)
+        try:
+            resume, given = steps.send, (yield awaited)
+        except BaseException as error:
+            resume, given = steps.throw, error
+
+
+class MeteredThreads(ThreadPoolExecutor):
+    """Charges a job's processor time to the request that submitted it from the event loop."""
+
+    def submit(
+        self, job: Callable[_Arguments, _Result], /, *args: _Arguments.args, **kwargs: _Arguments.kwargs
+    ) -> Future[_Result]:
+        loop, charge = asyncio.get_running_loop(), visit().charge
+
+        def timed() -> _Result:
+            began = time.thread_time()
+            try:
+                return job(*args, **kwargs)
+            finally:
+                with contextlib.suppress(RuntimeError):  # the loop has closed
+                    loop.call_soon_threadsafe(charge, time.thread_time() - began)
+
+        return super().submit(timed)
