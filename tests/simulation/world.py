@@ -140,7 +140,8 @@ class World:
         if luck < 0.9:
             tail = self.clients[commit.session]
             tail.extend(commit.start, commit.tokens)
-            assert tail.tokens == self.expected[commit.session].tokens[: len(tail.tokens)], "a wrong stream"
+            told = tail.tokens.tolist()
+            assert told == self.expected[commit.session].tokens[: len(told)], "a wrong stream"
 
     def connect(self, coordinator: Coordinator, server: Server) -> None:
         connection = Connection(next(self._ids), coordinator, server)
