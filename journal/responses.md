@@ -9,7 +9,7 @@ so a number that counted one connection's events would mean nothing to the next 
 | One event for each commit, numbered by its last token | Few bytes, and resuming is right. But numbers have gaps, and the same number carries different text on a replay |
 | One event for each token | Chosen, in 066771e. The stream is a pure function of the session. A test resumes after every number and compares whole events |
 
-The price is about 220 bytes a token, against one frame for each commit on the other routes, and a resumed stream decodes from the first
+The price is 206 bytes a token (measured over 200 stand-in tokens), against one frame for each commit on the other routes, and a resumed stream decodes from the first
 token. The closing events need the whole text anyway.
 
 ## What only the real clients showed

@@ -77,6 +77,7 @@ def test_bench_plays_a_file_against_a_running_cluster(shared_cluster: Cluster, t
 def test_a_restart_keeps_the_address_and_keys_and_no_node_outlives_up(start_cluster: Start) -> None:
     cluster = start_cluster(plain(2))
     before = cluster.manifest
+    (cluster.directory / "gateway.toml").write_text("max_output_tokens = 77")
     for name in "links", "gateway-0", "firm-01/0":
         cluster.kill(name)
     for ending in signal.SIGKILL, signal.SIGTERM:
@@ -88,6 +89,7 @@ def test_a_restart_keeps_the_address_and_keys_and_no_node_outlives_up(start_clus
         cluster.stop()
         after = cluster.start().manifest
         assert (after.url, after.user_key, after.admin_key) == (before.url, before.user_key, before.admin_key)
+    assert json.loads(fetch(f"{after.url}/v1/me", after.user_key))["limits"]["output_tokens"] == 77
     cluster.stop()
     with pytest.raises(ClusterError, match="holds 2 firms"):
         Cluster(cluster.directory, plain(3)).start()

@@ -110,3 +110,16 @@ async def test_a_coordinator_that_beat_again_is_not_struck_off(store: Store) -> 
     assert await store.registry.coordinators() == [Coordinator("one", "host:2", True, 2, b"\0")]
     await store.registry.remove("one")
     assert await store.registry.coordinators() == []
+
+
+async def test_signing_in_again_keeps_the_user_and_drops_only_her_expired_sign_ins(store: Store) -> None:
+    ann = await store.accounts.sign_in("https://a", "1", name="Ann", firm="a", email="ann@a.test")
+    rival = await store.accounts.sign_in("https://b", "1", name="Ann", firm="a", email="ann@a.test")
+    await store.accounts.add_key(rival.id)
+    for origin in ("sign_in", "user"):
+        assert not await store.accounts.authenticate(
+            await store.accounts.add_key(ann.id, origin=origin, expires_at=1.0)
+        )
+    renamed = await store.accounts.sign_in("https://a", "1", name="Ann Li", firm="a", email="")
+    assert (renamed.id, renamed.name, renamed.issuer) == (ann.id, "Ann Li", "https://a")
+    assert [(key.user, key.origin) for key in await store.accounts.keys(ann.id)] == [(renamed, "user")]

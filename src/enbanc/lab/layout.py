@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from enbanc.config import DEFAULT_MAX_ENTRIES, Config, CoordinatorConfig, GatewayConfig, WorkerConfig
+from enbanc.config import DEFAULT_MAX_ENTRIES, Config, CoordinatorConfig, GatewayConfig, WorkerConfig, load
 from enbanc.domain.roster import Roster
 from enbanc.files import write_private
 from enbanc.lab.conditions import Conditions, firm_name
@@ -106,13 +106,15 @@ class Layout:
 
     def _gateway(self, name: str) -> Config:
         address = self._addresses[name]
-        config = GatewayConfig(
-            name=name,
-            store=self.store(name),
-            identity=self.identity(name),
-            listen=address.listen(),
-            max_k=self._roster.vocabulary.size,
-        )
+        fixed = {
+            "name": name,
+            "store": self.store(name),
+            "identity": self.identity(name),
+            "listen": address.listen(),
+            "max_k": self._roster.vocabulary.size,
+        }
+        chosen = self._home.root / "gateway.toml"
+        config = load(GatewayConfig, chosen if chosen.exists() else None, fixed)
         return config if address.host == HOST else replace(config, behind_proxy=True)
 
     def _coordinator(self, name: str) -> Config:
