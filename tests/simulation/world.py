@@ -213,7 +213,7 @@ class World:
         for name, expected in self.expected.items():
             saved, client = at_once(self.store.sessions.read(name)), self.clients[name]
             client.absorb(saved)
-            assert client.tokens == saved.tokens == expected.tokens[: self.cancelled.get(name)]
+            assert list(client.tokens) == saved.tokens == expected.tokens[: self.cancelled.get(name)]
             assert client.finish_reason == ("cancelled" if name in self.cancelled else expected.finish_reason)
             spans = at_once(self.store.sessions.provenance(name))
             assert sum(span.count for span in spans) == len(saved.tokens)
