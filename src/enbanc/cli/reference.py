@@ -1,9 +1,16 @@
 """`enbanc reference`: the text that each request must give, computed on this machine alone."""
 
 import functools
+import itertools
 import json
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import typer
@@ -11,14 +18,28 @@ import typer
 from enbanc import reference
 from enbanc.domain.request import parse_request, resolve
 from enbanc.domain.roster import Roster
+from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.errors import ConfigError
+from enbanc.jit import kernel_threads
 from enbanc.models.bans import with_bans
 from enbanc.models.base import Model
 from enbanc.models.card import roster_tokenizer
 from enbanc.models.firms import load_model
 
 app = typer.Typer()
+
+
+class _Job(NamedTuple):
+    models: list[Model]
+    roster: Roster
+    tokenizer: Tokenizer
+    prompt: list[int]
+    settings: Settings
+
+
+_inherited: list[_Job] = []
+"""In a forked process, every job. Models cannot be pickled."""
 
 
 @app.command()
@@ -45,6 +66,7 @@ def main(
         models = [with_bans(load(home), roster.vocabulary.banned) for home in homes]
         return roster, models, roster_tokenizer(roster.vocabulary.tokenizer, folder / "rosters", homes)
 
+    jobs, fault = [], None
     for number, line in enumerate(requests.read().removeprefix(b"\xef\xbb\xbf").splitlines(), 1):
         if not line.strip():
             continue
@@ -55,6 +77,42 @@ def main(
             roster, models, tokenizer = panel(request.roster or "current")
             prompt, settings = resolve(request, roster, tokenizer.encode, chat=tokenizer.encode_messages)
         except ValueError as error:
-            raise ConfigError(f"{requests.name}, line {number}: {error}") from None
-        result = reference.generate(models, roster, tokenizer, prompt, settings)
+            fault = ConfigError(f"{requests.name}, line {number}: {error}")
+            break
+        jobs.append(_Job(models, roster, tokenizer, prompt, settings))
+    for result in _results(jobs):
         print(json.dumps({"tokens": result.tokens, "text": result.text}), flush=True)
+    if fault:
+        raise fault
+
+
+def _results(jobs: list[_Job]) -> Iterator[reference.Generated]:
+    """In order. A network is not forked: it has threads of its own, and a cache in every process."""
+    processes = min(kernel_threads(), len(jobs))
+    if processes < 2 or not all(model.thread_safe for job in jobs for model in job.models):
+        yield from itertools.starmap(reference.generate, jobs)
+        return
+    for job in {job.settings.reconstruction: job for job in jobs}.values():
+        next(reference.tokens(job.models, job.roster, job.prompt, job.settings))  # kernels are loaded once
+    pool = ProcessPoolExecutor(processes, multiprocessing.get_context("fork"), _inherit, (jobs,))
+    try:
+        yield from pool.map(_run, range(len(jobs)))
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
+def _inherit(jobs: list[_Job]) -> None:
+    """Start a forked process, which must not outlive a parent that is killed."""
+
+    def follow() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    _inherited.extend(jobs)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    threading.Thread(target=follow, daemon=True).start()
+
+
+def _run(index: int) -> reference.Generated:
+    return reference.generate(*_inherited[index])
