@@ -24,4 +24,6 @@ _BUNDLED = {"distilled": distilled_drafter, "trigram": trigram_drafter, "public"
 
 def drafting(tokens: int | None, drafter: str | None) -> Drafting:
     drafter = str(_BUNDLED[drafter]()) if drafter in _BUNDLED else drafter
-    return Drafting(tokens, drafter if drafter is None or drafter == "none" else str(Path(drafter).resolve()))
+    return Drafting(
+        tokens, drafter if drafter is None or drafter == "none" else str(Path(drafter).absolute())
+    )

@@ -23,6 +23,8 @@ from enbanc.jit import cache_home, kernel_threads
 from enbanc.models import corpus
 from enbanc.models.card import TOKENIZER, ModelError
 from enbanc.models.distilled.train import (
+    DEFAULT_TOKENS,
+    LOT_SAMPLES,
     OUTPUT_TOKENS,
     PROMPT_TOKENS,
     Text,
@@ -44,7 +46,7 @@ Progress = Callable[[str, int, int], None]
 _RELEASES = {"licensedcode-data": "33.0.0", "mistral-common": "1.13.1"}
 _HELD_OUT, _PRIVATE, _PUBLIC_TEXT = "held-out.json", "private.msgpack", "public.npy"
 _PUBLIC, _DRAFTER = "public", "drafter"
-_DISTILLED_FIRMS, _DISTILLED_LOTS, _LOT_SAMPLES = 24, 320, 1000
+_DISTILLED_FIRMS, _DISTILLED_LOTS = 24, DEFAULT_TOKENS // (LOT_SAMPLES * OUTPUT_TOKENS)
 
 
 class Standins(NamedTuple):
@@ -142,8 +144,8 @@ def _distil(folder: Path, firms: list[Path], public: I32, progress: Progress) ->
     blend, tokenizer = read_blend(firms), standin_tokenizer()
 
     def sample(lot: int) -> Text:
-        samples = np.zeros((_LOT_SAMPLES, PROMPT_TOKENS + OUTPUT_TOKENS), np.int32)
-        samples[:, :PROMPT_TOKENS] = draw_prompts(public, tokenizer.encode(""), _LOT_SAMPLES, lot)
+        samples = np.zeros((LOT_SAMPLES, PROMPT_TOKENS + OUTPUT_TOKENS), np.int32)
+        samples[:, :PROMPT_TOKENS] = draw_prompts(public, tokenizer.opening, LOT_SAMPLES, lot)
         write_on(blend, samples, PROMPT_TOKENS, lot)
         return digest(samples, tokenizer.vocabulary.size)
 

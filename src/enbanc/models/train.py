@@ -1,6 +1,8 @@
 """Builds a firm's stand-in from its own documents."""
 
+import contextlib
 import tempfile
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -8,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I32
+from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.card import ModelError, backend_of, load_tokenizer
 from enbanc.models.documents import files_under, is_document, read_document
 from enbanc.models.ngram.estimate import witten_bell
@@ -23,21 +26,29 @@ class Trained(NamedTuple):
     """Files of other kinds, and documents without text."""
 
 
-def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Trained:
-    """Adapt the public base of the model `base`, by default the stand-ins', to the documents in `source`."""
+def require_new(out: Path) -> None:
     if out.exists() and not (out.is_dir() and not any(out.iterdir())):
-        raise ModelError(f"{out} exists already, and a roster may still need it: choose a new folder")
-    files = list(files_under(source))
-    base = base or public_model(progress)
-    if backend_of(base) != BACKEND:
-        raise ModelError(f"the base {base} must be an n-gram model, such as a stand-in or an earlier result")
-    read_model(base)  # a damaged base must not get a fresh checksum
-    tokenizer = load_tokenizer(base)
+        raise ModelError(f"{out} exists already, and a cluster may still need it: choose a new folder")
+
+
+@contextlib.contextmanager
+def new_folder(out: Path) -> Iterator[Path]:
+    """A path to write a model to. It becomes `out` only if the block succeeds."""
+    out.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=out.parent) as scratch:
+        partial = Path(scratch, "model")
+        yield partial
+        partial.rename(out)
+
+
+def read_tokens(source: Path, tokenizer: Tokenizer, progress: Progress) -> tuple[list[I32], list[Path]]:
+    """The tokens of each document in the folder `source`, and the files that were skipped."""
 
     def tokens_of(path: Path) -> I32:
-        return np.array(tokenizer.encode(read_document(path) if is_document(path) else "")[1:], np.int32)
+        text = read_document(path) if is_document(path) else ""
+        return np.array(tokenizer.encode(text)[len(tokenizer.opening) :], np.int32)
 
-    documents, skipped = [], []
+    files, documents, skipped = list(files_under(source)), [], []
     with ThreadPoolExecutor(8) as pool:
         for done, (path, tokens) in enumerate(zip(files, pool.map(tokens_of, files), strict=True), 1):
             if len(tokens):
@@ -47,11 +58,19 @@ def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Tra
             progress("Reading documents", done, len(files))
     if not documents:
         raise ModelError(f"{source} has no .txt, .md or .docx file with text in it")
+    return documents, skipped
 
-    out.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=out.parent) as scratch:
-        partial = Path(scratch, "model")
+
+def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Trained:
+    """Adapt the public base of the model `base`, by default the stand-ins', to the documents in `source`."""
+    require_new(out)
+    base = base or public_model(progress)
+    if backend_of(base) != BACKEND:
+        raise ModelError(f"the base {base} must be an n-gram model, such as a stand-in or an earlier result")
+    read_model(base)  # a damaged base must not get a fresh checksum
+    tokenizer = load_tokenizer(base)
+    documents, skipped = read_tokens(source, tokenizer, progress)
+    with new_folder(out) as partial:
         write_adapted(partial, base, tokenizer.vocabulary, witten_bell(documents, tokenizer.vocabulary))
-        partial.rename(out)
     _, _, fingerprint = read_model(out)
     return Trained(fingerprint, len(documents), sum(map(len, documents)), skipped)

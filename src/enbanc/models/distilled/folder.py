@@ -21,6 +21,7 @@ from enbanc.models.distilled.count import Keys
 from enbanc.models.ngram.folder import checksum_of, map_arrays
 
 BACKEND = "distilled"
+MAX_VOCABULARY = (1 << 16) - 1
 BUCKETS = 1 << 16
 ENTRY_BYTES, ROW_BYTES = 3, 5
 TOP_CODE = 255

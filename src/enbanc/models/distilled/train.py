@@ -17,6 +17,9 @@ from enbanc.models.ngram.prefix import cache_share
 
 PROMPT_TOKENS, OUTPUT_TOKENS = 300, 1000
 """The shape of every sample. The prompt's BOS is counted."""
+LOT_SAMPLES = 1000
+"""Samples are digested this many at a time."""
+DEFAULT_TOKENS = 320_000_000
 ROOM = 7_150_000
 """Bytes for the rows. With the stand-ins' tokenizer the whole folder is then within 7.7 MB."""
 
@@ -37,7 +40,7 @@ class Text(NamedTuple):
 
 
 def draw_prompts(public: I32, opening: Sequence[int], count: int, number: int) -> I32:
-    """Lot `number` of `count` prompts: stretches of the `public` tokens, which are read as a ring, each
+    """Draw `number`, of `count` prompts: stretches of the `public` tokens, which are read as a ring, each
     with the tokenizer's `opening` in place of its start."""
     starts = np.random.default_rng(number).integers(len(public), size=(count, 1))
     prompts: I32 = public.take(starts + np.arange(PROMPT_TOKENS), mode="wrap")
