@@ -33,6 +33,16 @@ async def test_audits_limits_a_new_model_and_revocation(tmp_path: Path) -> None:
             )
         assert "altered: token 17 " in await consortium.run("audit", tampered.id, expect=3)
 
+        # The firm comes back with a lower cap: amid the follow-ups of k = 1, and below a plain k.
+        await consortium.restart_worker(MULLER, *SLOW)
+        plain = request(8, reconstruction="uniform", k=128, max_tokens=300)
+        under_way = await ada.begin([request(7, k=1, max_tokens=300), plain])
+        await until(lambda: all(transcript.tokens for transcript in under_way))
+        await consortium.restart_worker(MULLER, "--max-entries", 64)
+        await ada.finish()
+        for transcript in under_way:
+            consortium.assert_right(transcript)
+
         await consortium.restart_worker(MULLER, "--no-audits", "--max-entries", 8)
         assert f"{MULLER} does not answer audits" in await consortium.run("audit", honest.id, expect=4)
         greedy = request(3, reconstruction="renormalize", k=9)

@@ -10,6 +10,8 @@ import pytest
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm
 from tests.promises.witness import Transcript, Witness, request, until
+from tests.sabotage.patches import FATAL_TOKEN
+from tests.sabotage.saboteur import Saboteur
 
 SLOW = Conditions((Firm(weight=5, pass_ms=20), Firm(weight=0.0001, pass_ms=20), Firm(weight=3, pass_ms=20)))
 """The middle firm is too light to change a token, so nothing but the promise makes anyone wait for it."""
@@ -87,3 +89,20 @@ async def test_a_worker_with_the_wrong_model_or_tokenizer_is_never_blended(
         with contextlib.suppress(ProcessLookupError):  # one that refuses to start is between restarts
             cluster.signal("firm-01/0", signal.SIGKILL)
         await assert_carries_on(user, transcripts)
+
+
+@pytest.mark.heavy
+async def test_a_model_that_fails_on_one_prompt_fails_only_that_session(
+    start_cluster: Callable[..., Cluster], sabotage: Callable[..., Saboteur]
+) -> None:
+    sabotage("worker_model_fails_on_one_token")
+    cluster = start_cluster(SLOW)
+    worker = cluster.manifest.process("firm-01/0").pid
+    async with Witness(cluster) as user:
+        bodies = [request(number, max_tokens=100) for number in range(4)]
+        *others, fatal = await user.write([*bodies, request(4) | {"prompt": [415, FATAL_TOKEN]}])
+        await user.assert_right(others)
+        session = await user.session(fatal)
+    assert (session["state"], session["tokens"]) == ("failed", [])
+    assert session["error"] == "the model of firm-01 cannot score this text"
+    assert cluster.manifest.process("firm-01/0").pid == worker

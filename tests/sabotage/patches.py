@@ -133,3 +133,22 @@ def worker_answers_badly(patch: Patch) -> None:
         return BAD_ANSWERS[fault](answer, earlier) if fault else [answer]
 
     _rewrite_answers(patch, rewrite)
+
+
+FATAL_TOKEN = 31_000
+
+
+def worker_model_fails_on_one_token(patch: Patch) -> None:
+    """The model of firm-01 raises in every pass that has a prefix with `FATAL_TOKEN`."""
+    from enbanc.models.ngram.model import NgramModel
+
+    if "firm-01" not in " ".join(sys.orig_argv):
+        return
+    score = NgramModel.score
+
+    def failing(self: NgramModel, batch: Any) -> Any:
+        if any(FATAL_TOKEN in batch.prefix(position) for position in range(len(batch.asks))):
+            raise FloatingPointError("a score is not a number")
+        return score(self, batch)
+
+    patch(NgramModel, "score", failing)
