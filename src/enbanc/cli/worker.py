@@ -1,5 +1,7 @@
 """`enbanc worker`, and the commands with which a firm gets ready to run it."""
 
+import itertools
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -9,13 +11,16 @@ import uvloop
 from enbanc import config, log
 from enbanc.cli.node import configured, serve
 from enbanc.config import WorkerConfig
+from enbanc.domain.outline import Outline
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.models.base import Model
 from enbanc.models.card import ModelError
+from enbanc.models.check import Finding, compare
 from enbanc.models.check import check as check_model
 from enbanc.models.firms import load_model
 from enbanc.wire.credentials import Credentials, Role
+from enbanc.worker.consortium import consortium_tokenizer
 from enbanc.worker.join import enrol, read_kit
 from enbanc.worker.node import Worker
 
@@ -52,22 +57,48 @@ def join(
     uvloop.run(enrol(kit, folder / "identity"))
     write_private(file, settings.toml().encode())
     typer.echo(f"Joined as {kit.firm}, with model {', '.join(model.fingerprint for model in models)}.")
+    try:
+        consortium = _consortium(settings)
+    except ConfigError as error:
+        typer.echo(f"Not compared with the consortium: {error}")
+    else:
+        for path in model:
+            _report(path, compare(path, consortium))
     typer.echo(f"From now on, serve with: enbanc worker --config {file}")
     if start:
         _serve(settings, models)
 
 
 @app.command()
-def check(folders: Annotated[list[Path], typer.Argument(help="Model folders.")]) -> None:
+def check(
+    folders: Annotated[list[Path], typer.Argument(help="Model folders.")],
+    file: Annotated[
+        Path | None, typer.Option("--config", help="Your worker.toml, to compare with the consortium.")
+    ] = None,
+) -> None:
     """Test that a model's scores are repeatable and do not depend on how they are batched."""
+    consortium = _consortium(config.load(WorkerConfig, file)) if file else None
     passed = True
     for folder in folders:
-        typer.echo(str(folder))
-        for finding in check_model(folder):
-            words = ": ".join(filter(None, (finding.name, finding.detail)))
-            typer.echo(f"  {'ok  ' if finding.passed else 'FAIL'}  {words}")
-            passed &= finding.passed
+        passed &= _report(
+            folder, itertools.chain(check_model(folder), compare(folder, consortium) if file else ())
+        )
     raise typer.Exit(0 if passed else 1)
+
+
+def _consortium(settings: WorkerConfig) -> Outline | None:
+    return uvloop.run(consortium_tokenizer(settings.coordinators, Credentials(settings.identity, Role.FIRM)))
+
+
+def _report(folder: Path, findings: Iterable[Finding]) -> bool:
+    """Print them as they come, and return whether all passed."""
+    typer.echo(str(folder))
+    passed = True
+    for finding in findings:
+        verdict = "note" if finding.note else "ok" if finding.passed else "FAIL"
+        typer.echo(f"  {verdict:4}  {': '.join(filter(None, (finding.name, finding.detail)))}")
+        passed &= finding.passed
+    return passed
 
 
 def _load(folders: list[str]) -> list[Model]:

@@ -70,6 +70,7 @@ class Intake:
     async def review_rosters(self, audited: Container[str]) -> None:
         """Hold a panel for the current roster, and for each older one until its sessions have drained."""
         records = await self._store.rosters.all()
+        self._links.current = next((record.id for record in records if record.current), "")
         # A roster is named by its content, so one that was altered in the store is never put to use.
         needed = {
             record.id: record.roster

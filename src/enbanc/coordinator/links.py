@@ -12,6 +12,7 @@ import structlog
 
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Panel
+from enbanc.domain.outline import Outline
 from enbanc.store import StoreError
 from enbanc.wire import link
 from enbanc.wire.channel import Channel, Guard
@@ -21,12 +22,15 @@ from enbanc.wire.feed import SILENCE_S, ServerStatus
 from enbanc.wire.frames import LANES
 from enbanc.wire.link import (
     Certificate,
+    Describe,
+    Description,
     Echo,
     Enrol,
     FromWorker,
     Hello,
     Notice,
     Offer,
+    Offers,
     Release,
     Report,
     Serve,
@@ -49,6 +53,8 @@ class Links:
         self.on_work = on_work
         self.on_change = on_change
         self.panels: dict[str, Panel] = {}
+        self.current = ""
+        """The id of the roster that new sessions get."""
         self.servers: dict[tuple[str, int], Downlink] = {}
         self.probes: dict[tuple[str, int, str, str], bool] = {}
         """For a firm, server, model and probe digest, whether the digest is the pinned one."""
@@ -103,6 +109,13 @@ class Downlink(Channel[FromWorker]):
                 self._renew()
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)
+            case Offers(offers) if self.hello:
+                self.hello = msgspec.structs.replace(self.hello, offers=offers)
+                self.review()
+            case Describe() if not self.hello and self.identity.role == Role.FIRM:
+                current = self._links.panels.get(self._links.current)
+                self.send(Description(Outline.of(current.tokenizer) if current else None))
+                self.close("described", flush=True)
             case Enrol(public_key) if not self._errand and self.identity.role == Role.INVITED:
                 self._run(self._enrol(public_key))
             case _:
@@ -135,7 +148,7 @@ class Downlink(Channel[FromWorker]):
         assert self.hello is not None
         links, hello = self._links, self.hello
         for lane, (panel, seat) in list(self._lanes.items()):
-            if links.panels.get(panel.id) is not panel:
+            if links.panels.get(panel.id) is not panel or isinstance(panel.match(hello), str):
                 del self._lanes[lane]
                 panel.unseat(seat)
                 self.send(Release(lane))

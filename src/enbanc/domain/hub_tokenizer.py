@@ -15,6 +15,7 @@ from enbanc.domain.turn import Turn
 _UNPRINTABLE = [*range(33), *range(127, 161), 173]
 _TO_LATIN_1 = dict(enumerate(_UNPRINTABLE, 256))
 _PRIVATE_USE = range(0xF0000, 0x10FFFE)
+_LONGEST_TEMPLATE = 100_000  # it must fit in a message on a firm's link
 
 
 class _Packed(msgspec.Struct, omit_defaults=True):
@@ -64,6 +65,9 @@ class HubTokenizer(Tokenizer):
         splitter = msgspec.json.encode(packed.tokenizer, order="sorted")
         self.splitter = fingerprint_of(splitter)
         self._model = _parse(splitter)
+        self.parts = {
+            name: fingerprint_of(msgspec.json.encode(part)) for name, part in packed.tokenizer.items()
+        }
         self._model.encode_special_tokens = True  # which means: read their names as plain text
         self.opening = packed.opening if packed.bos is None else (packed.bos,)
         ends = (packed.eos, *packed.more_eos)
@@ -79,6 +83,8 @@ class HubTokenizer(Tokenizer):
         except Exception as error:  # the library raises nothing narrower
             raise ValueError(f"it cannot encode ordinary text: {error}") from None
         self.require_lossless()
+        if len(packed.template) > _LONGEST_TEMPLATE:
+            raise ValueError(f"its chat template has more than {_LONGEST_TEMPLATE:,} characters")
         self.template = packed.template
         self._chat = _Chat(self._model, self.pieces, packed) if packed.template else None
 

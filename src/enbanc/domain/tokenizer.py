@@ -49,6 +49,8 @@ class Tokenizer(ABC):
     def __init__(self, blob: bytes) -> None:
         self._blob = blob
         self.fingerprint = self.splitter = fingerprint_of(blob)
+        self.parts: dict[str, str] = {}
+        """A fingerprint for each part of the splitter, if it has parts."""
 
     @staticmethod
     @functools.lru_cache(maxsize=4)
@@ -106,7 +108,7 @@ class Tokenizer(ABC):
             return
         wanted, kept = (unicodedata.normalize("NFC", _SPACING.sub("", each)) for each in (text, spelled))
         if wanted != kept:
-            lost = next((own for at, own in enumerate(wanted) if kept[at : at + 1] != own), kept[-1:])
+            lost = wanted[common_start(wanted, kept) :][:1] or kept[-1]
             raise ValueError(f"the models' tokenizer cannot spell {lost!r} (U+{ord(lost):04X})")
 
     def require_lossless(self) -> None:
@@ -144,6 +146,12 @@ class SentencePiece(Tokenizer):
     def _split(self, text: str) -> list[int]:
         tokens: list[int] = self._model.encode(text)
         return tokens
+
+
+def common_start(one: str, other: str) -> int:
+    """How many leading characters are the same."""
+    shorter = min(len(one), len(other))
+    return next((at for at in range(shorter) if one[at] != other[at]), shorter)
 
 
 def fingerprint_of(content: bytes) -> str:

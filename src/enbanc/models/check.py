@@ -16,6 +16,7 @@ import numpy as np
 from enbanc.decoding.arrays import ASK, Batch
 from enbanc.decoding.codes import UNIT
 from enbanc.decoding.nucleus import checked
+from enbanc.domain.outline import Outline, other_conventions, other_tokens
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 from enbanc.models.card import load_tokenizer
@@ -37,6 +38,8 @@ class Finding(NamedTuple):
     name: str
     passed: bool
     detail: str
+    note: bool = False
+    """Whether it is something to know, rather than a test."""
 
 
 class _Session(NamedTuple):
@@ -156,8 +159,21 @@ def check(folder: Path) -> Iterator[Finding]:
         if model.state_bytes:
             yield _attempt("same from a shared prefix", lambda: bench.compare(bench.restored()))
         else:
-            yield Finding("shares no prefixes", True, "so it reads every prompt anew")
+            yield Finding("shares no prefixes", True, "so it reads every prompt anew", note=True)
         yield _attempt("same after a restart", lambda: bench.compare(_restarted(folder, model.fingerprint)))
+
+
+def compare(folder: Path, consortium: Outline | None) -> Iterator[Finding]:
+    """How the tokenizer and conventions in `folder` differ from those of the consortium's roster."""
+    if consortium is None:
+        yield Finding("not compared with the consortium", True, "it has no roster yet", note=True)
+        return
+    own = Outline.of(load_tokenizer(folder))
+    problem = other_tokens(own, consortium)
+    yield Finding("the consortium's tokenizer", not problem, problem)
+    if not problem:
+        for difference in other_conventions(own, consortium):
+            yield Finding("other conventions", True, difference, note=True)
 
 
 def _attempt(name: str, trial: Callable[[], None]) -> Finding:

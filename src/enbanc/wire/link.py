@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Vocabulary
 from enbanc.wire.frames import LANES
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
@@ -100,5 +101,20 @@ class Echo(msgspec.Struct, tag=9):
     sent_at: float
 
 
-FromWorker = Hello | Report | Enrol | Reused
-ToWorker = Serve | Release | Notice | Certificate | Revocations | Echo | CacheNews
+class Offers(msgspec.Struct, tag=10):
+    """The models that a server holds now, in place of those in its `Hello`."""
+
+    offers: Annotated[list[Offer], Meta(max_length=MAX_MODELS)]
+
+
+class Describe(msgspec.Struct, tag=11):
+    """In place of `Hello`: a firm asks only for a `Description`."""
+
+
+class Description(msgspec.Struct, tag=12):
+    tokenizer: Outline | None
+    """The current roster's, if there is one."""
+
+
+FromWorker = Hello | Offers | Describe | Report | Enrol | Reused
+ToWorker = Description | Serve | Release | Notice | Certificate | Revocations | Echo | CacheNews
