@@ -30,6 +30,6 @@ project = tomllib.loads((HERE.parent / "pyproject.toml").read_text(encoding="utf
 optional = project["optional-dependencies"]
 # Only data files are read from the stand-ins' packages, so what their code needs is left out.
 run = pins(project["dependencies"]) | pins(optional["standins"], follow=False)
-extras = {name: pins(optional[name]) - run for name in ("postgres", "test")}
+extras = {name: pins(optional[name]) - run for name in ("masking", "postgres", "test")}
 for name, locked in {"run": run, **extras}.items():
     (HERE / f"{name}.txt").write_text("".join(f"{pin}\n" for pin in sorted(locked)), encoding="utf-8")

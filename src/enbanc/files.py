@@ -1,7 +1,10 @@
-"""Writing a small file so that a crash leaves either the old content or the new."""
+"""Writing a small file or a folder so that a crash leaves either the old content or the new."""
 
+import fcntl
 import os
+import shutil
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 
@@ -18,6 +21,24 @@ def write_private(path: Path, content: bytes) -> None:
     finally:
         Path(scratch).unlink(missing_ok=True)
     sync_folder(path.parent)
+
+
+def build_once(folder: Path, build: Callable[[Path], None]) -> Path:
+    """Have `build` fill `folder` unless it exists. It appears whole or not at all, also after a power cut."""
+    if folder.is_dir():
+        return folder
+    partial = folder.with_name(f"{folder.name}.partial")
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    with (folder.parent / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not folder.is_dir():
+            shutil.rmtree(partial, ignore_errors=True)
+            partial.mkdir()
+            build(partial)
+            for path in partial.rglob("*"):
+                sync_folder(path)  # It syncs a file's content just as well.
+            partial.rename(folder)
+    return folder
 
 
 def sync_folder(folder: Path) -> None:

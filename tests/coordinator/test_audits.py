@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from enbanc.coordinator.audits import Audits
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Panel
+from enbanc.domain.masks import Mask, Masking, Terms
 from enbanc.domain.request import SessionRequest, resolve
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Reconstruction
@@ -166,3 +167,17 @@ async def test_messages_are_checked_against_the_prompts_tokens(store, tmp_path):
     assert (await archive.audit()).verdict == "verified"
     await archive.request(messages=(Turn("user", "Forbid it."),))
     assert "messages do not give" in (await archive.audit()).detail
+
+
+@pytest.mark.parametrize(
+    ("shown", "sent", "verdict"),
+    [
+        ("Acme shall", "[Party 1] shall", "verified"),
+        ("Acme shall not", "[Party 1] shall", "altered"),
+        ("Acme shall not", "[Party 1] shall not", "altered"),
+    ],
+)
+async def test_a_masked_prompt_must_fit_both_its_tokens_and_its_real_words(archive, shown, sent, verdict):
+    await archive.write("[Party 1] shall")
+    await archive.request(prompt_text=shown, masking=Masking(sent, (), (Mask("[Party 1]", "Acme"),), Terms()))
+    assert (await archive.audit()).verdict == verdict

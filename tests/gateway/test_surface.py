@@ -3,12 +3,15 @@
 import json
 import random
 import re
+from unittest.mock import AsyncMock
 
+import pytest
 from openapi_spec_validator import validate
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
+from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.openapi import document
 from tests.gateway.rig import Client, Rig
 
@@ -23,6 +26,7 @@ ODDITIES = [
 ]
 BODIES = {
     "/v1/sessions": {"prompt": "The", "stop": ["."], "matter": "m"},
+    "/v1/masks": {"prompt": "The a", "matter": "m", "mask": {"hide": ["a"], "release": ["b"]}},
     "/v1/completions": {
         "model": "enbanc",
         "prompt": [[500]],
@@ -83,7 +87,8 @@ async def test_every_route_needs_a_key_and_admin_routes_the_admin_key(rig: Rig) 
             await rig.user.call(method, path, 403)
 
 
-async def test_no_body_breaks_a_route(rig: Rig) -> None:
+async def test_no_body_breaks_a_route(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))  # The model is a large download.
     rng = random.Random(1)
     takers = {
         path: (method, each["requestBody"])

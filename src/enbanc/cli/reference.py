@@ -72,6 +72,8 @@ def main(
             continue
         try:
             request = parse_request(line)
+            if request.mask:
+                raise ValueError("in place of mask, give the text that the session's masking reports")
             if request.seed is None and request.temperature != 0:
                 raise ValueError("seed is required: use the one that the session reports")
             roster, models, tokenizer = panel(request.roster or "current")

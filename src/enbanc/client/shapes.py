@@ -5,6 +5,7 @@ from typing import TypedDict
 
 import msgspec
 
+from enbanc.domain.masks import Masking
 from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, State
 from enbanc.domain.turn import Turn
@@ -28,6 +29,7 @@ class Options(TypedDict, total=False):
     parent: str | None
     clause_start: int | None
     roster: str | None
+    mask: bool | Mapping[str, Sequence[str]] | None
 
 
 class _Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +60,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
 class Session(_Overview, frozen=True, kw_only=True):
     prompt: str
     messages: list[Turn]
+    masking: Masking | None = None
     prompt_token_ids: list[int]
     tokens: list[int]
     text: str

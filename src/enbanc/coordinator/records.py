@@ -11,10 +11,12 @@ from typing import NamedTuple, get_args
 import msgspec
 
 from enbanc.coordinator.notary import server_document
+from enbanc.domain.masks import Masking
 from enbanc.domain.request import RequestError, Sampling, SessionRequest, convert, resolve, tidied
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import FinishReason, Session, Span, Transcript
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.domain.turn import Turn
 from enbanc.store import NoSuchSession, Store
 
 _UNKNOWABLE = (
@@ -93,17 +95,29 @@ def _check_settings(session: Session, roster: Roster) -> None:
 
 def _check_prompt(session: Session, roster: Roster, tokenizer: Tokenizer) -> list[str]:
     """Stored text is never tidied again. It was either encoded, or decoded from tokens that were given."""
+    if not 0 <= session.clause_start <= len(session.prompt_text):
+        raise Altered("clause_start lies outside the prompt")
+    if session.masking:
+        unknown = _check_prompt(_as_sent(session, session.masking), roster, tokenizer)
+        return [*unknown, "which words the placeholders stood for, since the firms never had them"]
     shown, space = session.prompt_text, " " * session.settings.space_in_prompt
     spelled = tokenizer.decode(session.prompt) + space == shown
     if not (
         spelled or (shown.endswith(space) and tokenizer.encode(shown.removesuffix(space)) == session.prompt)
     ):
         raise Altered("the prompt's text is not what the prompt's tokens spell")
-    if not 0 <= session.clause_start <= len(shown):
-        raise Altered("clause_start lies outside the prompt")
     if session.messages and not _made_from_messages(session, roster, tokenizer):
         raise Altered("the messages do not give the prompt's tokens")
     return [] if spelled else ["the characters of the prompt that this roster's tokenizer drops or changes"]
+
+
+def _as_sent(session: Session, masking: Masking) -> Session:
+    """The session as the firms had it, if that gives the words which its user is shown."""
+    messages = tuple(Turn(message.role, masking.reveal(message.content)) for message in masking.messages)
+    if (masking.reveal(masking.prompt), messages) != (session.prompt_text, session.messages):
+        raise Altered("the prompt's text is not the masked prompt with its real words")
+    sent = {"prompt_text": masking.prompt, "messages": masking.messages}
+    return msgspec.structs.replace(session, **sent, clause_start=0, masking=None)
 
 
 def _made_from_messages(session: Session, roster: Roster, tokenizer: Tokenizer) -> bool:

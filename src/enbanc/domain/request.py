@@ -12,6 +12,7 @@ from typing import Annotated, TypeVar
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.masks import Terms
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
@@ -65,6 +66,8 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     stop: Stop | Annotated[tuple[Stop, ...], Meta(max_length=MAX_STOPS)] = ()
     ignore_eos: bool = False
     matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
+    mask: bool | Terms | None = None
+    """Whether to hide names from the firms, perhaps with terms of one's own. None follows the parent."""
 
 
 class SessionRequest(Sampling, frozen=True, kw_only=True):

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from enbanc.domain.masks import Masking
 from enbanc.domain.settings import Settings
 from enbanc.domain.turn import Turn
 
@@ -22,6 +23,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     prompt_text: str = ""
     messages: tuple[Turn, ...] = ()
     """The conversation that the roster's chat template made the prompt from, if any."""
+    masking: Masking | None = None
+    """If set, `prompt` spells the masking's text, and `prompt_text` and `messages` hold the real words."""
     matter: str = ""
     """The user's own label."""
     parent: str | None = None

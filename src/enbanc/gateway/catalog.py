@@ -8,6 +8,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session
 from enbanc.domain.text import TextStream
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.gateway.masking.revealing import readable_stream
 from enbanc.gateway.replies import ApiError
 from enbanc.store import Store, StoreError
 
@@ -40,7 +41,7 @@ class Catalog:
         return self._entries[roster_id]
 
     async def text_stream(self, session: Session) -> TextStream:
-        return TextStream((await self.get(session.roster)).tokenizer, session.prompt, session.settings)
+        return readable_stream((await self.get(session.roster)).tokenizer, session)
 
     async def tokenizer(self, fingerprint: str) -> Tokenizer | None:
         """None if the store lacks it."""

@@ -91,7 +91,7 @@ async def require_admin(request: web.Request) -> Gateway:
     return request.app[GATEWAY]
 
 
-async def _upload(request: web.Request, limit: int) -> bytes:
+async def upload(request: web.Request, limit: int) -> bytes:
     """The body's bytes. They are kept, since the handler may run again."""
     kept: bytes | None = request.get(_BODY)
     if kept is not None:
@@ -116,7 +116,7 @@ async def _upload(request: web.Request, limit: int) -> bytes:
 
 async def fields(request: web.Request, limit: int = _MAX_BODY) -> dict[str, object]:
     """The body's JSON object."""
-    return parse_object(await _upload(request, limit))
+    return parse_object(await upload(request, limit))
 
 
 async def body(request: web.Request, kind: type[_Body], limit: int = _MAX_BODY) -> _Body:

@@ -19,6 +19,7 @@ from enbanc.gateway import idempotency
 from enbanc.gateway.admission import Admission
 from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError
@@ -53,6 +54,7 @@ class Intake:
         self._sessions = sessions
         self._metrics = metrics
         self._tokenizing = Tokenizing()
+        self._masker = Masker(store)
         self._errands: set[asyncio.Task[Any]] = set()
 
     async def start(
@@ -67,13 +69,13 @@ class Intake:
             return earlier, False
         self._admission.refuse_if_full(user.id)  # before paying to tokenize
         began, digest = time.monotonic(), idempotency.digest(request) if key else b""
-        new = await self._draw_up(user, request, roster)
+        new = await self.draw_up(user, request, roster)
         queued = not self._admission.has_room(user.id)
         async with self._admission.place(user.id):
             if queued and await self._outdated(new):
-                new = await self._draw_up(user, request)
+                new = await self.draw_up(user, request)
             while not (started := await self._save(user, replace(new, request_digest=digest), key)):
-                new = await self._draw_up(user, request)
+                new = await self.draw_up(user, request)
         self._metrics.start_seconds.observe(time.monotonic() - began)
         session, created = started
         if not created:  # another request with this key was saved while this one waited
@@ -90,20 +92,32 @@ class Intake:
         for errand in self._errands:
             errand.cancel()
         self._tokenizing.close()
+        self._masker.detector.close()
 
     async def _earlier(self, user: User, key: str | None) -> Session | None:
         return await self._store.sessions.by_idempotency_key(user.id, key) if key else None
 
-    async def _draw_up(self, user: User, request: SessionRequest, roster: Roster | None = None) -> NewSession:
+    async def draw_up(self, user: User, request: SessionRequest, roster: Roster | None = None) -> NewSession:
+        """The session that the request would start."""
         entry = await (self._catalog.get(roster.id) if roster else self._catalog.current())
         if request.roster not in (None, entry.id):
             raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
+        inherited = None
         if request.parent is not None:
             parent = await self._store.sessions.get(request.parent)
             if parent is None or parent.user != user.id:
                 raise RequestError("parent must be the id of one of your sessions", "parent")
-        tokenize = partial(self._tokenize, user, request, entry)
-        return await self._tokenizing.run(user.id, request.length, tokenize)
+            inherited = parent.masking
+
+        async def tokenize(text: SessionRequest) -> NewSession:
+            return await self._tokenizing.run(
+                user.id, text.length, partial(self._tokenize, user, text, entry)
+            )
+
+        new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
+        if request.mask or (inherited and request.mask is None):
+            return await self._masker.mask(new, request, inherited, tokenize)
+        return new
 
     def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
         request = tidied(request)
@@ -162,6 +176,8 @@ class Intake:
             self._config.store_wait_s,
         )
         self._coordinators.feeds.nudge(session, new=created)
+        if masking := session.masking:
+            await outwait(partial(self._masker.remember, session, masking), math.inf)
         return session, created
 
     async def _undo(self, writing: asyncio.Task[Any], user: User, once: str) -> None:

@@ -34,6 +34,14 @@ async def create(request: web.Request) -> web.Response:
     return response
 
 
+@routes.post("/v1/masks")
+async def masks(request: web.Request) -> web.Response:
+    gateway, user = request.app[GATEWAY], await caller(request)
+    asked = await body(request, SessionRequest)
+    new = await gateway.intake.draw_up(user, msgspec.structs.replace(asked, mask=asked.mask or True))
+    return reply(new.masking)
+
+
 @routes.get("/v1/sessions")
 async def history(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
 from enbanc.domain.search import Match
@@ -45,6 +46,7 @@ class SessionView(Overview, kw_only=True):
 
     prompt: str
     messages: tuple[Turn, ...]
+    masking: Masking | None
     prompt_token_ids: list[int]
     tokens: list[int]
     text: str
@@ -118,6 +120,7 @@ def session_view(session: Session, waiting_for: list[str], tokens: list[int], te
         **_overview(session, waiting_for),
         prompt=session.prompt_text,
         messages=session.messages,
+        masking=session.masking,
         prompt_token_ids=session.prompt,
         tokens=tokens,
         text=text,

@@ -13,6 +13,7 @@ from enbanc.store.registry import Registry
 from enbanc.store.rosters import Rosters
 from enbanc.store.search import SearchIndex
 from enbanc.store.sessions import Sessions
+from enbanc.store.terms import MatterTerms
 from enbanc.store.uptime import Uptime
 
 
@@ -31,6 +32,7 @@ class Store:
         self.search = SearchIndex(self._history)
         self.ledger = Ledger(database, self.sessions)
         self.registry = Registry(database)
+        self.terms = MatterTerms(database)
         self.uptime = Uptime(database)
 
     async def close(self) -> None:

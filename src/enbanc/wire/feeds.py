@@ -97,7 +97,9 @@ class Feeds:
 
     def nudge(self, session: Session, *, new: bool) -> None:
         """Tell its owner that a session is in the store. A new one goes along, unless it is long."""
-        frames = encode(Nudge(session.id, replace(session, prompt_text="") if new else None))
+        frames = encode(
+            Nudge(session.id, replace(session, prompt_text="", messages=(), masking=None) if new else None)
+        )
         if len(frames) > MAX_REQUEST:
             frames = encode(Nudge(session.id))
         for feed, status in self.live.items():

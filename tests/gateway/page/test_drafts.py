@@ -2,6 +2,7 @@
 
 import gc
 import io
+import zipfile
 
 import docx
 import psutil
@@ -60,6 +61,35 @@ async def test_the_export_holds_the_clause_and_its_provenance_but_no_precedent(r
     assert rows["firm-02"] == ["50.0%", "#0, #3", "model-2"]
 
 
+async def test_each_paragraph_is_exported_in_its_own_direction(rig: Rig) -> None:
+    session = await rig.user.create("1. הספק ABC Ltd ישלם.\n\nThe term שכר applies.")
+    async with rig.user.request("GET", f"/v1/sessions/{session}/export.docx") as response:
+        hebrew, english = docx.Document(io.BytesIO(await response.read())).paragraphs[1:3]
+    assert [len(paragraph._p.xpath("w:pPr/w:bidi")) for paragraph in (hebrew, english)] == [1, 0]
+    assert [(run.text, run.font.rtl) for run in hebrew.runs + english.runs] == [
+        *[("1. הספק ", True), ("ABC Ltd", None), (" ישלם.", True)],
+        *[("The term ", None), ("שכר", True), (" applies.", None)],
+    ]
+
+
+@pytest.mark.heavy
+async def test_a_word_file_that_cannot_be_a_precedent_is_refused_with_the_cause(rig: Rig) -> None:
+    docx.Document().save(empty := io.BytesIO())
+    with (
+        zipfile.ZipFile(empty) as source,
+        zipfile.ZipFile(bomb := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as to,
+    ):
+        for name in source.namelist():
+            to.writestr(name, source.read(name).replace(b"<w:body>", b"<w:body>" + b"<w:p/>" * 20_000_000))
+    for content, cause in (
+        (b"{\\rtf1", "not a Word"),
+        (empty.getvalue(), "no text"),
+        (bomb.getvalue(), "too long"),
+    ):
+        refusal = await rig.user.call("POST", "/v1/documents/text", 400, data=content)
+        assert cause in refusal["error"]["message"]
+
+
 async def test_an_export_before_the_end_says_so(rig: Rig) -> None:
     paragraphs, rows = await exported(rig, await rig.user.create())
     assert "No text was generated" in paragraphs[3]
@@ -80,8 +110,8 @@ async def test_an_export_frees_its_memory_without_the_collector(rig: Rig) -> Non
     assert resident[-1] - resident[3] < 20e6  # Each document that was kept would take 5 MB.
 
 
-@pytest.mark.parametrize("route", ["passages", "export.docx"])
-async def test_only_the_owner_gets_either(rig: Rig, route: str) -> None:
+@pytest.mark.parametrize("route", ["passages", "redline", "export.docx"])
+async def test_only_the_owner_gets_these(rig: Rig, route: str) -> None:
     path = f"/v1/sessions/{await rig.user.create()}/{route}"
     await (await rig.client("Grace")).get(path, 404)
     await rig.admin.get(path, 404)

@@ -4,12 +4,15 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from enbanc.domain.health import Report
+from enbanc.domain.masks import Masking
 from enbanc.domain.request import SessionRequest
 from enbanc.gateway import admin, keys, rosters, views
 from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
 from enbanc.gateway.openai.responses import Response
 from enbanc.gateway.page.passages import Passages
+from enbanc.gateway.page.redline import Redline
+from enbanc.gateway.page.uploads import DocumentText
 from enbanc.gateway.retention import Retention
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.store import RosterRecord
@@ -68,9 +71,17 @@ GROUPS: dict[str, list[Operation]] = {
         ),
         Operation(f"GET {_SESSION}/provenance", "See which servers produced each token.", views.Provenance),
         Operation(f"GET {_SESSION}/passages", "Read the text, cut where its servers change.", Passages),
-        Operation(f"GET {_SESSION}/export.docx", "Export the clause to Word.", media=_WORD),
+        Operation(f"GET {_SESSION}/redline", "Compare the text with the assistant's last message.", Redline),
+        Operation(
+            f"GET {_SESSION}/export.docx",
+            "Export the clause to Word.",
+            media=_WORD,
+            query={"tracked": ("integer", "1 gives the redline as tracked changes.")},
+        ),
         Operation(f"POST {_SESSION}/cancel", "Stop a session. Its committed tokens stay.", views.SessionView),
         Operation(f"DELETE {_SESSION}", "Erase a session for good.", views.Deleted),
+        Operation("POST /v1/masks", "See what the firms would get of a prompt.", Masking, SessionRequest),
+        Operation("POST /v1/documents/text", "Read a Word file, sent as the body.", DocumentText),
         Operation("GET /v1/matters", "List the labels that you have used.", views.Matters),
         Operation("GET /v1/me", "See who you are, who receives your prompts, and the limits.", views.Me),
     ],

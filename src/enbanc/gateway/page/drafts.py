@@ -5,9 +5,10 @@ import asyncio
 from aiohttp import web
 
 from enbanc.domain.session import Session
-from enbanc.gateway.context import GATEWAY, ID, caller
+from enbanc.gateway.context import GATEWAY, ID, caller, whole_number
 from enbanc.gateway.page import word
 from enbanc.gateway.page.passages import Passages, passages
+from enbanc.gateway.page.redline import redline
 from enbanc.gateway.replies import reply
 from enbanc.store import User
 
@@ -22,12 +23,19 @@ async def show_passages(request: web.Request) -> web.Response:
     return reply(record)
 
 
+@routes.get(f"{_SESSION}/redline")
+async def show_redline(request: web.Request) -> web.Response:
+    session, record = await _read(request, await caller(request))
+    return reply(await asyncio.to_thread(redline, session, record.text))
+
+
 @routes.get(f"{_SESSION}/export.docx")
 async def export(request: web.Request) -> web.Response:
     user = await caller(request)
     session, record = await _read(request, user)
+    tracked = bool(whole_number("tracked", request.query.get("tracked", "0"), 0, 1))
     return web.Response(
-        body=await asyncio.to_thread(word.document, session, user.name, record),
+        body=await asyncio.to_thread(word.document, session, user.name, record, tracked),
         content_type=word.CONTENT_TYPE,
         headers={"Content-Disposition": f'attachment; filename="clause-{session.id[:8]}.docx"'},
     )

@@ -3,11 +3,12 @@
 from collections.abc import Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from enbanc.domain.roster import Member
 from enbanc.domain.session import Span, Transcript
-from enbanc.domain.text import TextStream
 from enbanc.gateway.catalog import Entry
+from enbanc.gateway.masking.revealing import readable_stream
 
 
 class Passage(msgspec.Struct, gc=False):
@@ -24,12 +25,16 @@ class Passages(msgspec.Struct):
     firms: tuple[Member, ...]
     passages: list[Passage]
 
+    @property
+    def text(self) -> str:
+        return "".join(passage.text for passage in self.passages)
+
 
 def passages(entry: Entry, transcript: Transcript, text: str, spans: Sequence[Span]) -> Passages:
     """`spans` may have been read later than `transcript`, and so cover more."""
     session, tokens = transcript.session, transcript.tokens
     # A stop string holds text back, which would credit it to the servers of later tokens.
-    stream = TextStream(entry.tokenizer, session.prompt, msgspec.structs.replace(session.settings, stop=()))
+    stream = readable_stream(entry.tokenizer, replace(session, settings=replace(session.settings, stop=())))
     found: list[Passage] = []
     offset = 0
     for span in spans:

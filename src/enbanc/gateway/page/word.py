@@ -10,13 +10,14 @@ from docx.document import Document
 from docx.shared import Inches, Pt, RGBColor
 
 from enbanc.domain.session import Session
+from enbanc.gateway.page.paragraphs import add_paragraphs, write
 from enbanc.gateway.page.passages import Passages
+from enbanc.gateway.page.redline import Piece, redline
 
 CONTENT_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document"
 
 _NOT_XML = re.compile("[\x00-\x08\x0e-\x1f\ud800-\udfff\ufffe\uffff]")
 _LINE_END = re.compile(r"\r\n|[\r\v\f]")
-_BLANK_LINES = re.compile(r"\n{2,}")
 _ENDINGS = {
     None: "Incomplete: it was still being written when it was exported.",
     "stop": "The models ended the text, or reached a stop string.",
@@ -27,15 +28,16 @@ _ENDINGS = {
 }
 
 
-def document(session: Session, author: str, record: Passages) -> bytes:
+def document(session: Session, author: str, record: Passages, tracked: bool = False) -> bytes:
+    """With `tracked`, a revision shows as tracked changes to the clause that it revises."""
     opening = session.prompt_text[session.clause_start :]
-    text = "".join(passage.text for passage in record.passages)
+    text = record.text
     word = _blank(session, author)
-    word.add_heading(_legible(session.matter) or "Draft clause", 1)
-    for paragraph in _BLANK_LINES.split(_legible(opening + text).strip("\n")):
-        word.add_paragraph(paragraph)
+    write(word.add_heading(level=1), [Piece("kept", _legible(session.matter) or "Draft clause")])
+    parts = redline(session, text).parts if tracked else [Piece("kept", opening + text)]
+    add_paragraphs(word, [Piece(part.kind, _legible(part.text)) for part in parts])
     word.add_heading("Provenance note", 2).paragraph_format.page_break_before = True
-    word.add_paragraph(_account(session, opening, text, len(record.firms)))
+    write(word.add_paragraph(), [Piece("kept", _account(session, opening, text, len(record.firms)))])
     _table(word, (1.5, 4.5), _facts(session, author))
     word.add_paragraph()
     _table(word, (1.5, 0.8, 0.9, 2.8), _firms(record), header=True)
@@ -76,7 +78,10 @@ def _account(session: Session, opening: str, text: str, firms: int) -> str:
     else:
         sentences.append("No text was generated.")
     if session.clause_start:
-        sentences.append("The models also read a precedent, which is not reproduced here.")
+        read = "an instruction" if session.messages else "a precedent"
+        sentences.append(f"The models also read {read}, which is not reproduced here.")
+    if session.masking and session.masking.masks:
+        sentences.append("They had placeholders for some names and details, which have been put back.")
     sentences.append(
         "Generated text is a draft for a lawyer to review. This note does not cover later edits."
     )

@@ -1,0 +1,84 @@
+"""The model that tells names from other words: DistilBERT tuned on CoNLL-2003, run by CTranslate2."""
+
+import functools
+import itertools
+import subprocess
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.files import build_once
+from enbanc.jit import cache_home
+
+MODEL, REVISION = "dslim/distilbert-NER", "dfa2838a127384aabb82ed7719e16dab84c42a2a"
+TOKENIZER, HEAD = "tokenizer.json", "head.npz"
+
+_KINDS = ("PER", "ORG", "LOC", "MISC")
+"""After "no name", the model has two classes for each: a name's first word, and a later one."""
+_WINDOW, _OVERLAP = 128, 16
+"""Tokens. The model learned from single sentences, and misses more in longer text."""
+_FETCH_S = 1800
+
+
+class RecogniserError(Exception):
+    """The model cannot be had. The message tells the operator why."""
+
+
+class Guess(NamedTuple):
+    """The `chance` that a word is part of a name, and the name's likeliest `kind`."""
+
+    chance: float
+    kind: str
+
+
+class Recogniser:
+    def __init__(self, folder: Path) -> None:
+        import ctranslate2
+        import tokenizers
+
+        self._tokenizer = tokenizers.Tokenizer.from_file(str(folder / TOKENIZER))
+        self._tokenizer.no_truncation()
+        self._ends = [self._tokenizer.token_to_id(token) for token in ("[CLS]", "[SEP]")]
+        self._encoder = ctranslate2.Encoder(str(folder), inter_threads=2, intra_threads=1)
+        with np.load(folder / HEAD) as head:
+            self._weight, self._bias = head["weight"], head["bias"]
+
+    def knows(self, word: str) -> bool:
+        """Whether the word, in this case, is among the 23,000 commonest in English."""
+        return self._tokenizer.token_to_id(word) is not None
+
+    def guess(self, words: Sequence[str]) -> list[Guess]:
+        pieces = [self._tokenizer.encode(word, add_special_tokens=False).ids for word in words]
+        ids, (first, last) = [piece for word in pieces for piece in word], self._ends
+        chances = np.zeros((len(ids) + 1, len(_KINDS)))
+        for start in range(0, max(1, len(ids) - _OVERLAP), _WINDOW - _OVERLAP):
+            output = self._encoder.forward_batch([[first, *ids[start : start + _WINDOW], last]])
+            odds = np.exp(np.array(output.last_hidden_state)[0, 1:-1] @ self._weight.T + self._bias)
+            window = chances[start : start + len(odds)]
+            np.maximum(window, (odds[:, 1::2] + odds[:, 2::2]) / odds.sum(1, keepdims=True), out=window)
+        # Only a word's first piece was trained.
+        starts = itertools.accumulate(map(len, pieces[:-1]), initial=0)
+        return [Guess(float(chances[at].sum()), _KINDS[chances[at].argmax()]) for at in starts]
+
+
+@functools.cache
+def load() -> Recogniser:
+    """The first call on a machine downloads 260 MB."""
+    try:
+        return Recogniser(build_once(cache_home() / f"names-{REVISION[:8]}", _fetch))
+    except ImportError as error:
+        raise RecogniserError(f"{error}: install enbanc with its `masking` extra") from None
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise RecogniserError(str(error)) from None
+
+
+def _fetch(folder: Path) -> None:
+    import ctranslate2  # noqa: F401  # A missing extra is named here, not in the other process.
+
+    command = [sys.executable, "-m", f"{__package__}.convert", str(folder)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=_FETCH_S)
+    if done.returncode:
+        raise RecogniserError(f"{MODEL} could not be fetched: {done.stderr.strip()[-300:]}")

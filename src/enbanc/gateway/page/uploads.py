@@ -1,0 +1,55 @@
+"""A Word file as a precedent. Another process reads it, since a small file can unpack to gigabytes."""
+
+import asyncio
+import contextlib
+import sys
+from asyncio.subprocess import DEVNULL, PIPE
+from weakref import WeakValueDictionary
+
+import msgspec
+from aiohttp import web
+
+from enbanc.domain.request import RequestError
+from enbanc.gateway.context import caller, upload
+from enbanc.gateway.replies import reply
+
+routes = web.RouteTableDef()
+
+_MOST_BYTES = 10 << 20
+_READING_S = 20.0
+_READERS = web.AppKey("readers", asyncio.Semaphore)
+_turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+
+class DocumentText(msgspec.Struct):
+    text: str
+
+
+@routes.post("/v1/documents/text")
+async def read(request: web.Request) -> web.Response:
+    user = await caller(request)
+    async with _turns.setdefault(user.id, asyncio.Lock()):
+        content = await upload(request, _MOST_BYTES)
+        async with request.app[_READERS]:
+            return reply(DocumentText(await _text(content)))
+
+
+def mount(app: web.Application) -> None:
+    app[_READERS] = asyncio.Semaphore(1)
+    app.add_routes(routes)
+
+
+async def _text(content: bytes) -> str:
+    command = sys.executable, "-m", "enbanc.models.documents.piped"
+    reader = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE, stderr=DEVNULL)
+    said = b""
+    try:
+        with contextlib.suppress(TimeoutError):
+            said, _ = await asyncio.wait_for(reader.communicate(content), _READING_S)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            reader.kill()
+    if reader.returncode != 0:
+        message = said.decode() or "the file is too long to be a precedent; copy the clauses that matter"
+        raise RequestError(message, code="unreadable_document")
+    return said.decode()

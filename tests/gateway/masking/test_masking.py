@@ -1,0 +1,102 @@
+"""Masking through the API, with the real model."""
+
+import asyncio
+import io
+from typing import Any
+
+import docx
+import pytest
+
+from enbanc.client import Client as Program
+from enbanc.gateway.masking import recogniser
+from tests.gateway.rig import Client, Rig, joined, until
+
+pytestmark = pytest.mark.heavy
+PROMPT = "Quillon Ltd owes Mr John Roe $900 for the heron, and"
+MASKED = "[Party 1] owes Mr [Person 1] [Amount 1] for the heron, and"
+
+
+async def preview(user: Client, prompt: str, **fields: Any) -> str:
+    return (await user.call("POST", "/v1/masks", json={"prompt": prompt, **fields}))["prompt"]
+
+
+async def test_each_kind_is_found_and_the_words_of_the_trade_are_left(rig: Rig) -> None:
+    for text, expected in {
+        'Harrowgate Dynamics, Inc., a Delaware firm of 12 Elm Drive, Troy, NY 12180 ("Harrowgate")': (
+            '[Party 1], a Delaware firm of [Address 1] ("[Party 2]")'
+        ),
+        "Write to Priya Raghunathan at p.r@example.com or +44 20 7946 0958. Ms Raghunathan decides.": (
+            "Write to [Person 1] at [Email 1] or [Phone 1]. Ms [Person 2] decides."
+        ),
+        "Pay US$1,250.50, 5 million euros or Two Hundred Dollars in 30 days.": (
+            "Pay [Amount 1], [Amount 2] or [Amount 3] in 30 days."
+        ),
+        "IN NO EVENT SHALL ZENTARA OR ITS AGENTS PAY": "IN NO EVENT SHALL [Party 1] OR ITS AGENTS PAY",
+        "Warranties. You and Licensor obey the GDPR and the laws of the State of New York.": None,
+    }.items():
+        assert await preview(rig.user, text) == (expected or text)
+
+
+async def test_everything_that_she_reads_has_the_real_words(rig: Rig) -> None:
+    program = Program(rig.url, rig.user.key)
+    started = await asyncio.to_thread(program.start, PROMPT, mask=True, clause_start=12)
+    assert (started.prompt, started.masking.prompt) == (PROMPT, MASKED)
+    assert rig.puppet.tokenizer.decode(started.prompt_token_ids) == MASKED
+    assert "Quillon" not in repr(rig.puppet.heard)
+    text, tokens = " John Roe repays Quillon Ltd [Party", rig.spell("[Person 1] repays [Party 1] [Party")
+    async with rig.user.stream(started.id) as stream:
+        for token in tokens:
+            await rig.puppet.commit(started.id, [token])
+        await rig.user.call("POST", f"/v1/sessions/{started.id}/cancel")
+        assert joined(await stream.rest()) == (tokens, text)
+    async with rig.user.stream(started.id, "?after=2") as stream:
+        assert joined(await stream.rest())[1] == text[1:]
+    assert (await asyncio.to_thread(program.get, started.id)).text == text
+    passages = (await rig.user.get(f"/v1/sessions/{started.id}/passages"))["passages"]
+    assert "".join(passage["text"] for passage in passages) == text
+    word = docx.Document(io.BytesIO(await asyncio.to_thread(program.export, started.id)))
+    assert word.paragraphs[1].text == PROMPT[12:] + text
+
+    async def found() -> list[Any]:
+        return (await rig.user.get("/v1/sessions", q="repays quillon"))["data"]
+
+    await until(found)
+    assert "repays Quillon Ltd" in "".join((await found())[0]["match"].values())
+
+
+async def test_a_continuation_inherits_the_map_unless_it_declines(rig: Rig) -> None:
+    parent = await rig.user.create(PROMPT, mask={"hide": ["heron"], "release": ["$900"]})
+    later = "Zentara Inc. and Quillon Ltd sell a heron at $900"
+    child = await rig.user.get(f"/v1/sessions/{await rig.user.create(later, parent=parent)}")
+    assert child["masking"]["prompt"] == "[Party 2] and [Party 1] sell a [Name 1] at $900"
+    plain = await rig.user.create(later, parent=parent, mask=False)
+    assert (await rig.user.get(f"/v1/sessions/{plain}"))["masking"] is None
+
+
+async def test_a_matter_remembers_for_one_user_until_its_last_draft_goes(rig: Rig) -> None:
+    first = await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["heron"], "release": ["$900"]})
+    second = await rig.user.create(matter="Sale")
+    text, usual = "a heron at $900", "a heron at [Amount 1]"
+    await rig.user.call("DELETE", f"/v1/sessions/{first}")
+    assert await preview(rig.user, text, matter="Sale") == "a [Name 1] at $900"
+    assert await preview(rig.user, text, matter="Sale", mask={"release": ["HERON"]}) == text
+    assert await preview(rig.user, text, matter="Lease") == usual
+    assert await preview(await rig.client("Grace"), text, matter="Sale") == usual
+    await rig.user.call("DELETE", f"/v1/sessions/{second}")
+    assert await rig.store.database.read("SELECT * FROM terms") == []
+
+
+async def test_what_cannot_be_masked_is_refused(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    def missing() -> None:
+        raise recogniser.RecogniserError("offline")
+
+    monkeypatch.setattr(recogniser, "load", missing)
+    for body, status, code in [
+        ({"prompt": [500, 600], "mask": True}, 400, "invalid_value"),
+        ({"prompt": PROMPT, "mask": {"hid": ["heron"]}}, 400, "invalid_value"),
+        ({"prompt": PROMPT * 3000, "mask": True}, 400, "context_length_exceeded"),
+        ({"prompt": PROMPT, "mask": True}, 503, "masking_unavailable"),
+    ]:
+        assert (await rig.user.call("POST", "/v1/sessions", status, json=body))["error"]["code"] == code
+    await rig.user.create(PROMPT)
+    assert len((await rig.user.get("/v1/sessions"))["data"]) == 1
