@@ -68,8 +68,10 @@ async def test_an_unsent_edit_goes_with_its_draft_wherever_that_is_deleted(page:
     await page.goto(f"{rig.url}/#/draft/{here}")
     page.once("dialog", lambda dialog: dialog.accept())
     await button(page, "Delete").click()
+    await expect(page.get_by_role("heading", name="New clause")).to_be_visible()
+    await expect(other.locator("#composer-problem")).to_contain_text("has been deleted")
+    await other.get_by_label("The clause so far").fill("Local secret, changed")
     for tab in (page, other):
-        await expect(tab.get_by_role("heading", name="New clause")).to_be_visible()
         assert "Local secret" not in await stored(tab) and "Remote secret" in await stored(tab)
 
     async def forgotten() -> bool:

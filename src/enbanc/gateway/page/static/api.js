@@ -16,7 +16,7 @@ export const lost = () => new ApiError(0, { message: "the server cannot be reach
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** Run `attempt` until it succeeds, is refused for good or is aborted. `onRetry` hears why it waits. */
-export async function persist(attempt, signal, onRetry) {
+export async function persist(attempt, signal, onRetry = () => {}) {
   for (let delay = 200; ; delay = Math.min(2 * delay, 3000)) {
     try {
       return await attempt();
@@ -38,21 +38,21 @@ export class Api {
     this.#onRevoked = onRevoked;
   }
 
-  /** The response, as soon as its headers have come. */
+  /** The response, as soon as its headers have come. A listener to `key-refused` can forestall `onRevoked`. */
   async open(path, { method = "GET", body, headers, signal } = {}) {
     let response;
     try {
       response = await fetch(path, {
         method,
         signal,
-        body: body && JSON.stringify(body),
+        body: body instanceof Blob ? body : body && JSON.stringify(body),
         headers: { Authorization: `Bearer ${this.#key}`, "Content-Type": "application/json", ...headers },
       });
     } catch {
       throw lost();
     }
     if (response.ok) return response;
-    if (response.status === 401) this.#onRevoked();
+    if (response.status === 401 && dispatchEvent(new Event("key-refused", { cancelable: true }))) this.#onRevoked();
     const refusal = await response.json().catch(() => null);
     throw new ApiError(response.status, refusal?.error ?? { message: `the server answered ${response.status}` });
   }

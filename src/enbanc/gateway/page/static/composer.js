@@ -1,71 +1,148 @@
 // The form for a new clause, and for editing and continuing an earlier one.
 
-import { byId, counted, element, number, say } from "./dom.js";
+import { byId, counted, element, number, say, whileBusy } from "./dom.js";
 import { EXAMPLES } from "./examples.js";
-import { drop, formSlot, keep, recall } from "./kept.js";
-import { join, split } from "./prompt.js";
+import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
+import { Masking } from "./masking.js";
+import { offerPrecedents } from "./precedents.js";
+import { countWords, join, split } from "./prompt.js";
+import { explain, report } from "./refusals.js";
 import { inherited, start } from "./start.js";
 
 const LENGTHS = [["Short", 100], ["Standard", 300], ["Long", 800], ["Very long", 2000]];
 const TOKENS_A_WORD = 1.6;
+const PLACEHOLDERS = {
+  new: "Confidentiality. The Receiving Party shall not",
+  instruct: "Draft a mutual confidentiality clause under New York law",
+  revise: "Make the obligations mutual",
+};
+const SLOW_MS = 1500;
+const ORPHANED = "The draft that this continues has been deleted. You can still send this text, but a reload will lose it.";
+const TYPED_SINCE = "What you typed after starting is not in this draft. It is still in the form: go back to see it.";
 
 export class Composer {
   #form = byId("composer");
   #fields = this.#form.elements;
+  #problem = byId("composer-problem");
+  #masking;
+  /** Whether the models follow instructions. */
+  #chat;
+  /** The address's view: new, edit or revise. */
+  #view = "new";
+  /** The session that is being edited or revised. Its `deleted` is set if it goes meanwhile. */
   #earlier = null;
+  #signal = null;
 
+  /** `onStarted` is called with the new sessions, the signal of the visit that started them, and a remark. */
   constructor(api, me, onStarted) {
     byId("disclosure-text").textContent = disclosure(me);
+    this.#chat = Boolean(me.roster?.chat);
     for (const [name, words] of LENGTHS) {
       const tokens = Math.min(Math.round(words * TOKENS_A_WORD), me.limits.output_tokens);
       const label = `${name}, about ${number(tokens / TOKENS_A_WORD)} words`;
       this.#fields.max_tokens.add(new Option(label, tokens, name === "Standard"));
     }
     for (const { name, precedent, opening } of EXAMPLES) {
-      const onclick = () => this.#useExample({ precedent, opening });
+      const onclick = () => this.#replace({ precedent, opening });
       byId("examples").append(element("button", { type: "button", className: "chip", onclick }, name));
     }
-    this.#form.oninput = () => this.#save();
-    this.#form.onsubmit = () => this.#submit(api, onStarted);
+    this.#masking = new Masking(api, () => {
+      const { prompt, messages, matter, parent } = this.#request;
+      return this.hasText && { prompt, messages, matter, parent };
+    });
+    offerPrecedents(api, (precedent) => this.#replace({ precedent }));
+    this.#form.oninput = () => this.#changed();
+    this.#form.onsubmit = ({ submitter }) =>
+      whileBusy(byId("starters"), () => this.#submit(api, Number(submitter?.value || 1), onStarted));
     this.#form.onkeydown = (event) => {
       if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) this.#form.requestSubmit();
+    };
+    byId("discard").onclick = () => {
+      drop(this.#slot);
+      this.open(this.#view, this.#earlier, this.#signal);
     };
   }
 
   /** Show the form, with the clause of the session `earlier` if there is one, and any unsent changes. */
-  open(earlier = null) {
-    this.#earlier = earlier;
+  open(view, earlier, signal) {
+    [this.#view, this.#earlier, this.#signal] = [view, earlier, signal];
     this.#form.reset();
+    if (this.#chat) this.#fill({ mode: "instruct" });
     if (earlier) {
       const { precedent, opening } = split(earlier);
-      this.#fill({ ...inherited(earlier), precedent, opening: opening + earlier.text });
+      const clause = opening + earlier.text;
+      this.#fill({ ...inherited(earlier), terms: JSON.stringify(earlier.masking?.terms ?? {}) });
+      this.#fill(view === "edit" ? { precedent, opening: clause } : { precedent: clause });
     }
+    const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
-    this.#form.dataset.mode = earlier ? "edit" : "new";
+    byId("unsent").hidden = JSON.stringify(this.#values) === fresh;
+    byId("complete").hidden = view !== "edit" || earlier.finish_reason !== "stop";
+    byId("modes").hidden = view !== "new" || !this.#chat;
+    this.#fields.precedent.readOnly = byId("sources-of-precedent").hidden = view === "edit" && earlier.messages.length > 0;
     byId("edit-back").href = earlier ? `#/draft/${earlier.id}` : "#/";
-    say(byId("composer-problem"));
+    say(this.#problem);
     this.#form.hidden = false;
-    const { opening } = this.#fields;
-    opening.focus({ preventScroll: !earlier });
-    opening.setSelectionRange(opening.value.length, opening.value.length);
-    opening.scrollTop = opening.scrollHeight;
+    this.#refresh();
+    this.#focusEnd();
   }
 
   close() {
     this.#form.hidden = true;
     this.#form.reset();
+    this.#masking.clear();
+  }
+
+  get hasText() {
+    return !this.#form.hidden && Boolean((this.#values.precedent + this.#values.opening).trim());
+  }
+
+  /** Hear that a session was deleted. The text on screen is hers to finish, but is no longer kept. */
+  orphan(id) {
+    if (this.#form.hidden || this.#earlier?.id !== id) return;
+    this.#earlier.deleted = true;
+    say(this.#problem, ORPHANED, "wait");
+    this.#masking.refresh();
   }
 
   get #slot() {
-    return formSlot(this.#earlier?.id);
+    return formSlot(this.#view, this.#earlier?.id);
+  }
+
+  /** One of new, instruct, revise and edit. */
+  get #mode() {
+    return this.#view === "new" && this.#chat ? this.#values.mode : this.#view;
   }
 
   get #values() {
-    return Object.fromEntries(new FormData(this.#form));
+    return { ...Object.fromEntries(new FormData(this.#form)), masked: this.#fields.masked.checked };
   }
 
-  #save() {
-    keep(this.#slot, this.#values);
+  get #request() {
+    const { precedent, opening, matter, max_tokens, temperature, seed } = this.#values;
+    return {
+      ...(this.#earlier && inherited(this.#earlier)),
+      parent: this.#earlier?.deleted ? null : this.#earlier?.id,
+      ...join(this.#mode, precedent, opening, this.#earlier),
+      matter: matter.replace(/[\s\p{Cc}]+/gu, " ").trim().toWellFormed(),
+      max_tokens: Number(max_tokens),
+      temperature: Number(temperature),
+      seed: seed.trim() ? Number(seed) : null,
+    };
+  }
+
+  #changed() {
+    if (this.#problem.dataset.tone === "error") say(this.#problem);
+    byId("unsent").hidden = true;
+    if (!this.#earlier?.deleted) keep(this.#slot, this.#values);
+    this.#refresh();
+  }
+
+  #refresh() {
+    const mode = (this.#form.dataset.mode = this.#mode);
+    for (const part of this.#form.querySelectorAll("[data-when]")) part.hidden = !part.dataset.when.includes(mode);
+    this.#fields.opening.placeholder = PLACEHOLDERS[mode] ?? "";
+    this.#masking.refresh();
   }
 
   /** A menu keeps its choice if it does not offer the value. */
@@ -73,43 +150,57 @@ export class Composer {
     for (const [name, value] of Object.entries(values)) {
       const field = this.#fields[name];
       const offered = !field?.options || [...field.options].some((option) => option.value === `${value}`);
-      if (field && offered) field.value = value;
+      if (field && offered) field[field.type === "checkbox" ? "checked" : "value"] = value;
     }
   }
 
-  #useExample(example) {
-    const { precedent, opening } = this.#values;
-    const stock = EXAMPLES.some((other) => other.precedent === precedent && other.opening === opening);
-    if ((precedent || opening) && !stock && !confirm("Replace what you have typed with this example?")) return;
-    this.#fill(example);
-    this.#save();
-    this.#fields.opening.focus();
+  #replace(values) {
+    const typed = Object.keys(values).some((name) => {
+      const { value } = this.#fields[name];
+      return value.trim() && !EXAMPLES.some((example) => example[name] === value);
+    });
+    if (this.#form.hidden || (typed && !confirm("Replace the text that is in the form?"))) return;
+    this.#fill(values);
+    this.#changed();
+    this.#focusEnd();
   }
 
-  async #submit(api, onStarted) {
-    const [button, problem, slot] = [byId("start"), byId("composer-problem"), this.#slot];
-    const { precedent, opening, matter, max_tokens, temperature, seed } = this.#values;
-    if (button.disabled) return;
-    if (!opening.trim()) return say(problem, "Write the clause's first few words, for the models to continue.");
-    button.disabled = true;
-    say(problem);
-    const slow = setTimeout(() => say(problem, "Waiting for the consortium to take this draft…", "wait"), 1500);
+  #focusEnd() {
+    const { opening } = this.#fields;
+    opening.focus({ preventScroll: true });
+    opening.setSelectionRange(opening.value.length, opening.value.length);
+    opening.scrollTop = opening.scrollHeight;
+    opening.scrollIntoView({ block: "nearest" });
+  }
+
+  #refuse(field, message) {
+    say(this.#problem, message);
+    this.#fields[field].focus();
+  }
+
+  async #submit(api, count, onStarted) {
+    this.#masking.addTyped();
+    const [slot, signal, source, sent] = [this.#slot, this.#signal, this.#earlier?.id, this.#values];
+    const body = { ...this.#request, mask: this.#masking.value };
+    const needed = body.prompt === undefined && this.#mode !== "edit" ? "an instruction" : "the clause's first words";
+    if (this.#mode === "revise" && !sent.precedent.trim()) return this.#refuse("precedent", "Give the clause to revise.");
+    if (!sent.opening.trim()) return this.#refuse("opening", `Write ${needed} for the models.`);
+    if (!/^\s*\d{0,16}\s*$/.test(sent.seed)) return this.#refuse("seed", explain({ param: "seed" }));
+    say(this.#problem);
+    const slow = setTimeout(() => say(this.#problem, "Waiting for the consortium to take this draft…", "wait"), SLOW_MS);
     try {
-      const session = await start(api, {
-        ...(this.#earlier && { ...inherited(this.#earlier), parent: this.#earlier.id }),
-        ...join(precedent, opening),
-        matter: matter.trim().toWellFormed(),
-        max_tokens: Number(max_tokens),
-        temperature: Number(temperature),
-        seed: seed ? Number(seed) : null,
-      }, this.#earlier?.id);
-      drop(slot);
-      onStarted(session);
+      const sessions = await start(api, body, source, count);
+      const typedSince = JSON.stringify(recall(slot) ?? sent) !== JSON.stringify(sent);
+      if (!typedSince) drop(slot);
+      onStarted(sessions, signal, typedSince ? TYPED_SINCE : "");
     } catch (error) {
-      say(problem, `${error.message} Your text is still here${error.passing ? "; try again shortly" : ""}.`);
+      if (error.param === "parent") return announceDeleted(source);
+      if (signal.aborted) return;
+      const advice = error.passing ? " Your text is still here. Try again shortly." : "";
+      report(this.#problem, error, explain(error, countWords(`${sent.precedent} ${sent.opening}`)) + advice);
+      if (!error.passing) this.#fields[error.param === "prompt" && sent.precedent ? "precedent" : error.param]?.focus();
     } finally {
       clearTimeout(slow);
-      button.disabled = false;
     }
   }
 }
@@ -120,6 +211,6 @@ function disclosure({ roster, retention_days: days }) {
   const kept = days === null ? "indefinitely, unless you delete them" : `for ${period}`;
   return (
     `Your precedent and your words are sent to the servers of ${firms}, without your name, firm or matter. ` +
-    `The operator keeps prompts and drafts ${kept}. Leave out anything that another firm must not receive.`
+    `The operator keeps prompts and drafts ${kept}. Even with names hidden, the facts can identify a client.`
   );
 }

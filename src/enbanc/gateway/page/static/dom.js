@@ -18,6 +18,17 @@ export function say(box, message = "", tone = "error") {
   box.hidden = !message;
 }
 
+/** Run `work`, unless `control` is still busy with the last. Disabling it would drop the keyboard's focus. */
+export async function whileBusy(control, work) {
+  if (control.ariaBusy === "true") return;
+  control.ariaBusy = true;
+  try {
+    await work();
+  } finally {
+    control.ariaBusy = false;
+  }
+}
+
 export const number = (value, digits = 0) =>
   value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
 

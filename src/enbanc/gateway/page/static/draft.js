@@ -1,74 +1,69 @@
 // One session: its text as it is committed, and what can be done with it.
 
 import { persist, sessionPath } from "./api.js";
-import { byId, counted, dateTime, element, listed, say } from "./dom.js";
+import { byId, counted, dateTime, element, say, whileBusy } from "./dom.js";
 import { announceDeleted } from "./kept.js";
-import { countWords, split } from "./prompt.js";
+import { marked } from "./masking.js";
+import { countWords, isRevision, split } from "./prompt.js";
+import { report } from "./refusals.js";
+import { notice, stop, watch } from "./session.js";
 import { Sources } from "./sources.js";
 import { inherited, start } from "./start.js";
 import { markState } from "./states.js";
-import { follow } from "./stream.js";
 
-const NEAR_END_PX = 40;
-const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
-const ENDINGS = {
-  length: ["The length limit cut this clause off. Choose “Edit and continue” to carry on from here.", "wait"],
-  cancelled: ["You stopped this draft. What was written is saved.", "plain"],
-  roster_retired: ["The operator retired the models that were writing this. You can continue with the new ones."],
-  failed: ["This draft could not be finished. What was written is saved."],
-};
-
-/** The session, however long the gateway takes to come back. */
-export const load = (api, id, signal, onRetry) =>
-  persist(() => api.read(sessionPath(id), { signal }), signal, onRetry);
+const MARGIN_PX = 24;
+const TAGS = { kept: "span", inserted: "ins", deleted: "del" };
 
 export class Draft {
   #api;
   #on;
   #sources;
   #session = null;
+  #signal = null;
   #text = new Text();
+  #problem = byId("draft-problem");
 
-  /** `on.started` and `on.changed` are each called with a session. */
+  /** `on.started` is called with new sessions, and `on.changed` with the one on screen. */
   constructor(api, on) {
     this.#api = api;
     this.#on = on;
     this.#sources = new Sources(api);
     byId("generated").append(this.#text);
     this.#action("stop", (session) => this.#stop(session));
-    this.#action("edit", (session) => this.#edit(session));
-    this.#action("reseed", (session) => this.#reseed(session));
+    this.#action("edit", (session) => this.#rework("edit", session));
+    this.#action("revise", (session) => this.#rework("revise", session));
+    this.#action("reseed", (session) => this.#reseed(session, 1));
+    this.#action("compare", (session) => this.#reseed(session, 3));
     this.#action("copy", () => this.#copy());
     this.#action("export", (session) => this.#export(session));
     this.#action("delete", (session) => this.#delete(session));
   }
 
   /** Show the session, and follow it until it ends or `signal` aborts. */
-  async open(session, signal) {
+  async open(session, signal, remark) {
     const { precedent, opening } = split(session);
-    this.#session = session;
+    [this.#session, this.#signal] = [session, signal];
     this.#text.data = session.text;
     byId("opening").textContent = opening;
     byId("precedent").textContent = precedent;
+    byId("precedent-title").textContent = session.messages.length ? "Instruction" : "Precedent";
+    byId("redline-box").hidden = true;
     Object.assign(byId("precedent-box"), { hidden: !precedent, open: false });
+    byId("sent").replaceChildren(...(session.masking ? marked(session.masking) : []));
+    Object.assign(byId("sent-box"), { hidden: !session.masking?.masks.length, open: false });
     byId("draft-title").textContent = session.matter || "Draft clause";
     byId("draft-facts").textContent = `${dateTime(session.created_at)} · seed ${session.seed}`;
     Object.assign(byId("parent"), { hidden: !session.parent, href: `#/draft/${session.parent}` });
-    say(byId("draft-problem"));
+    say(this.#problem, remark, "plain");
     byId("draft").hidden = false;
+    byId("draft-title").focus({ preventScroll: true });
     this.#sources.open(session, signal);
-    this.#update({});
-    if (session.finish_reason) return;
-
-    const running = () => this.#update({ state: "running", waiting_for: [] });
-    const done = await follow(this.#api, session.id, session.count, signal, {
-      connected: running,
-      resumed: running,
-      paused: ({ waiting_for }) => this.#update({ state: "paused", waiting_for }),
-      lost: () => say(byId("draft-notice"), RECONNECTING, "wait"),
-      commit: ({ start, tokens, text }) => this.#append(text, { count: start + tokens.length }),
-    });
-    this.#append(done.text, { finish_reason: done.finish_reason, error: done.error, waiting_for: [] });
+    const watching = watch(this.#api, session, signal, (text) => this.#update(text));
+    // Show the words that are being written, or else the place where the models took over.
+    const lines = byId(session.finish_reason ? "opening" : "generated").getBoundingClientRect();
+    scrollBy(0, Math.max(0, hiddenBelow(lines) + (session.finish_reason ? innerHeight / 4 : 0)));
+    await watching;
+    if (isRevision(session)) await this.#showRedline(session, signal);
   }
 
   close() {
@@ -76,80 +71,85 @@ export class Draft {
   }
 
   /** Appending to the one text node leaves the reader's selection alone. */
-  #append(text, changes) {
-    const page = document.scrollingElement;
-    const atEnd = page.scrollHeight - page.scrollTop - page.clientHeight < NEAR_END_PX;
+  #update(text) {
+    const session = this.#session;
+    const endHidden = () => hiddenBelow(byId("clause").getBoundingClientRect());
+    const following = !byId("stop").hidden && endHidden() < 2 * MARGIN_PX && getSelection().isCollapsed;
     this.#text.appendData(text);
-    this.#update({ ...changes, text: this.#text.data });
-    if (atEnd && getSelection().isCollapsed) page.scrollTop = page.scrollHeight;
-  }
-
-  #update(changes) {
-    const session = Object.assign(this.#session, changes);
-    const { finish_reason, waiting_for, error } = session;
     markState(byId("draft-state"), session);
-    byId("draft").dataset.state = finish_reason ?? session.state;
-    byId("stop").hidden = Boolean(finish_reason);
+    byId("draft").dataset.state = session.finish_reason ?? session.state;
+    if (session.finish_reason && document.activeElement === byId("stop")) byId("edit").focus({ preventScroll: true });
+    byId("stop").hidden = Boolean(session.finish_reason);
     byId("draft-words").textContent = counted(countWords(byId("clause").textContent), "word");
-    if (waiting_for.length) {
-      const why = "Every word needs every firm's model. Drafting will resume by itself.";
-      say(byId("draft-notice"), `Paused: waiting for ${listed(waiting_for)}. ${why}`, "wait");
-    } else {
-      const [message, tone] = ENDINGS[finish_reason] ?? [];
-      say(byId("draft-notice"), error ? `${message} The reason: ${error}` : message, tone);
-    }
+    say(byId("draft-notice"), ...notice(session));
+    if (following) scrollBy(0, Math.max(0, endHidden()));
     this.#sources.refresh();
     this.#on.changed(session);
   }
 
+  async #showRedline({ id }, signal) {
+    const { parts } = await persist(() => this.#api.read(sessionPath(id, "/redline"), { signal }), signal);
+    byId("redline").replaceChildren(...parts.map(({ kind, text }) => element(TAGS[kind], {}, text)));
+    Object.assign(byId("redline-box"), { hidden: false, open: true });
+    if (getSelection().isCollapsed) scrollTo(0, 0);
+  }
+
   #action(id, run) {
-    const button = byId(id);
-    button.onclick = async () => {
-      button.disabled = true;
-      say(byId("draft-problem"));
-      await run(this.#session).catch((error) => say(byId("draft-problem"), error.message));
-      button.disabled = false;
-    };
+    byId(id).onclick = () =>
+      whileBusy(byId(id), async () => {
+        const [session, signal] = [this.#session, this.#signal];
+        say(this.#problem);
+        await run(session).catch((error) => {
+          if (error.status === 404) announceDeleted(session.id);
+          else if (!signal.aborted) report(this.#problem, error);
+        });
+      });
   }
 
-  async #stop({ id, finish_reason }) {
-    if (finish_reason) return;
-    this.#on.changed(await this.#api.read(sessionPath(id, "/cancel"), { method: "POST" }));
+  #stop(session) {
+    return stop(this.#api, session, this.#signal, this.#problem);
   }
 
-  async #edit(session) {
+  async #rework(view, session) {
     await this.#stop(session);
-    location.hash = `#/edit/${session.id}`;
+    location.hash = `#/${view}/${session.id}`;
   }
 
-  /** The new session is a sibling: its opening has the same origin as this one's. */
-  async #reseed(session) {
-    const { prompt, clause_start, parent } = session;
-    const body = { ...inherited(session), prompt, clause_start, parent };
-    const sibling = await start(this.#api, body, session.id).catch((error) => {
+  /** The new sessions are siblings: their opening has the same origin as this one's. */
+  async #reseed(session, count) {
+    const { id, prompt, clause_start, messages, parent, masking } = session;
+    const text = messages.length ? { messages } : { prompt, clause_start };
+    const body = { ...inherited(session), ...text, parent, mask: masking?.terms ?? false };
+    const signal = this.#signal;
+    await this.#stop(session);
+    const siblings = await start(this.#api, body, id, count).catch((error) => {
       if (error.param !== "parent") throw error;
-      return start(this.#api, { ...body, parent: session.id }, session.id); // The parent has been deleted.
+      return start(this.#api, { ...body, parent: id }, id, count); // The parent has been deleted.
     });
-    this.#on.started(sibling);
-    await this.#stop(session);
+    this.#on.started(siblings, signal);
   }
 
   async #copy() {
     if (!navigator.clipboard) throw new Error("This browser allows copying only over HTTPS. Select the text instead.");
     await navigator.clipboard.writeText(byId("clause").textContent);
-    say(byId("draft-problem"), "Copied to the clipboard.", "good");
+    say(this.#problem, "Copied to the clipboard.", "good");
   }
 
-  async #export({ id }) {
-    const file = await this.#api.read(sessionPath(id, "/export.docx"), { kind: "blob" });
+  async #export(session) {
+    const { id } = session;
+    const file = await this.#api.read(sessionPath(id, `/export.docx?tracked=${Number(isRevision(session))}`), { kind: "blob" });
     const href = URL.createObjectURL(file);
     element("a", { href, download: `clause-${id.slice(0, 8)}.docx` }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   }
 
-  async #delete(session) {
+  async #delete({ id }) {
     if (!confirm("Delete this draft and its prompt for good?")) return;
-    await this.#api.read(sessionPath(session.id), { method: "DELETE", kind: "text" });
-    announceDeleted(session.id);
+    await this.#api.read(sessionPath(id), { method: "DELETE", kind: "text" });
+    location.hash = "#/";
+    announceDeleted(id);
   }
 }
+
+/** By how many pixels the buttons, which stay at the foot of the window, cover the end of these lines. */
+const hiddenBelow = (lines) => lines.bottom + MARGIN_PX - byId("draft-footer").getBoundingClientRect().top;

@@ -1,6 +1,8 @@
 // The user's own drafts: searched and paged by the gateway, so the list is as quick with 10,000 as with 10.
 
+import { persist } from "./api.js";
 import { byId, dateTime, element, say } from "./dom.js";
+import { explain, retrying } from "./refusals.js";
 import { markState } from "./states.js";
 
 const PAGE = 40;
@@ -11,7 +13,7 @@ export class History {
   #api;
   #rows = new Map();
   #next = null;
-  #current = null;
+  #current = [];
   #request = new AbortController();
 
   constructor(api) {
@@ -27,13 +29,14 @@ export class History {
   }
 
   async reload() {
-    await Promise.all([this.#fetch(), this.#fetchMatters()]);
+    await this.#fetch();
+    await this.#fetchMatters();
   }
 
-  /** Mark the draft that is on screen. */
-  select(id) {
-    this.#current = id;
-    for (const [other, { link }] of this.#rows) link.ariaCurrent = other === id ? "page" : null;
+  /** Mark the drafts that are on screen. */
+  select(ids) {
+    this.#current = ids;
+    for (const [id, { link }] of this.#rows) link.ariaCurrent = ids.includes(id) ? "page" : null;
   }
 
   update(session) {
@@ -51,9 +54,10 @@ export class History {
   async #fetch(before = null) {
     this.#request.abort();
     const { signal } = (this.#request = new AbortController());
-    const page = await this.#api.read(this.#path(before), { signal }).catch((error) => error);
+    const ask = () => this.#api.read(this.#path(before), { signal });
+    const page = await persist(ask, signal, retrying(byId("history-note"))).catch((error) => error);
     if (signal.aborted) return;
-    if (page instanceof Error) return say(byId("history-note"), page.message);
+    if (page instanceof Error) return say(byId("history-note"), explain(page));
     if (!before) {
       this.#rows.clear();
       byId("drafts").replaceChildren();
@@ -80,18 +84,20 @@ export class History {
 
   /** Drafts go on being written while another is on screen. */
   async #poll() {
-    if (document.hidden || ![...this.#rows].some(([id, row]) => row.open && id !== this.#current)) return;
+    if (document.hidden || ![...this.#rows.values()].some((row) => row.open)) return;
     const page = await this.#api.read(this.#path()).catch(() => null);
     page?.data.forEach((session) => this.update(session));
   }
 
   #row(session) {
     const badge = markState(element("span", { className: "badge" }), session);
+    const { before, text, after } = session.match ?? {};
+    const passage = session.match ? [before, element("mark", {}, text), after] : [session.preview];
     const link = element(
       "a",
       { href: `#/draft/${session.id}` },
       element("span", { className: "matter" }, session.matter),
-      element("span", { className: "preview" }, session.preview),
+      element("span", { className: "preview", dir: "auto" }, ...passage),
       element("span", { className: "when" }, dateTime(session.created_at), badge),
     );
     this.#rows.set(session.id, { link, badge, open: !session.finish_reason });

@@ -4,7 +4,7 @@ import { sessionPath } from "./api.js";
 
 const PREFIX = "enbanc.#";
 export const STARTING = "starting";
-export const formSlot = (id = "") => `form/${id}`;
+export const formSlot = (view, id = "") => `${view}/${id}`;
 
 const otherTabs = new BroadcastChannel("enbanc.deleted");
 const slots = () =>
@@ -37,15 +37,15 @@ export function announceDeleted(id) {
 }
 
 function dropDraft(id) {
-  drop(formSlot(id));
+  slots().filter((slot) => slot.endsWith(`/${id}`)).forEach(drop);
   if (recall(STARTING)?.source === id) drop(STARTING);
   dispatchEvent(new CustomEvent("draft-deleted", { detail: id }));
 }
 
 /** Look for drafts that were deleted where no tab saw it: on another computer, or by the operator. */
-export function dropOrphans(api) {
-  const edited = slots().map((slot) => slot.match(/^form\/(.+)/)?.[1]);
-  for (const id of new Set([...edited, recall(STARTING)?.source].filter(Boolean))) {
+export function dropOrphans(api, onScreen = []) {
+  const edited = slots().map((slot) => slot.split("/")[1]);
+  for (const id of new Set([...onScreen, ...edited, recall(STARTING)?.source].filter(Boolean))) {
     api.read(sessionPath(id)).catch((error) => error.status === 404 && announceDeleted(id));
   }
 }

@@ -1,8 +1,9 @@
 // The panel that says which firms' models produced the draft, or the selected part of it.
 
-import { sessionPath } from "./api.js";
+import { persist, sessionPath } from "./api.js";
 import { byId, counted, element, percent } from "./dom.js";
 import { countWords } from "./prompt.js";
+import { explain } from "./refusals.js";
 
 const QUOTE = 110;
 
@@ -17,6 +18,16 @@ export class Sources {
   constructor(api) {
     this.#api = api;
     document.addEventListener("selectionchange", () => this.refresh());
+    // In a narrow window the panel shows only when it is asked for, or while words are selected.
+    byId("show-sources").onclick = () => {
+      byId("sources").classList.add("asked");
+      byId("hide-sources").focus({ preventScroll: true });
+    };
+    byId("hide-sources").onclick = () => {
+      getSelection().empty();
+      byId("sources").className = "";
+      byId("show-sources").focus({ preventScroll: true });
+    };
   }
 
   open(session, signal) {
@@ -24,6 +35,7 @@ export class Sources {
     byId("sources-firms").replaceChildren();
     byId("sources-summary").textContent = "Nothing has been written yet.";
     byId("sources-quote").hidden = true;
+    byId("sources").className = "";
   }
 
   /** While the text grows, the record is fetched again only if a selection reaches past it. */
@@ -31,6 +43,7 @@ export class Sources {
     const session = this.#session;
     if (!session?.text || this.#signal.aborted) return;
     const selection = selected();
+    byId("sources").classList.toggle("selecting", Boolean(selection));
     const needed = selection?.to ?? (session.finish_reason ? session.text.length : 1);
     if (this.#record && needed <= this.#record.length) this.#show(selection);
     else if (!this.#loading) this.#load(session, this.#signal);
@@ -38,13 +51,12 @@ export class Sources {
 
   async #load(session, signal) {
     this.#loading = true;
-    const record = await this.#api.read(sessionPath(session.id, "/passages"), { signal }).catch((error) => error);
+    const ask = () => this.#api.read(sessionPath(session.id, "/passages"), { signal });
+    const failed = (error) => (byId("sources-summary").textContent = explain(error));
+    const record = await persist(ask, signal, failed).catch((error) => error);
     if (signal.aborted) return;
     this.#loading = false;
-    if (record instanceof Error) {
-      byId("sources-summary").textContent = record.message;
-      return;
-    }
+    if (record instanceof Error) return failed(record);
     const known = this.#record?.length;
     record.length = 0;
     for (const passage of record.passages) {
@@ -58,11 +70,11 @@ export class Sources {
     const { from, to } = selection ?? { from: 0, to: Infinity };
     const { firms, passages } = this.#record;
     const within = passages.filter((passage) => passage.from < to && passage.to > from);
-    const shown = JSON.stringify([selection, this.#record.length]);
+    const quote = selection ? getSelection().toString().trim() : "";
+    const shown = JSON.stringify([selection, quote, this.#record.length]);
     if (shown === this.#record.shown) return;
     this.#record.shown = shown;
 
-    const quote = selection ? getSelection().toString().trim() : "";
     byId("sources-quote").textContent = quote.length > QUOTE ? `${quote.slice(0, QUOTE).toWellFormed()}…` : quote;
     byId("sources-quote").hidden = !quote;
     byId("sources-summary").textContent = this.#summary(selection);

@@ -1,0 +1,70 @@
+// Several drafts from the same words, side by side. Each is an ordinary session.
+
+import { byId, element, say, whileBusy } from "./dom.js";
+import { split } from "./prompt.js";
+import { report } from "./refusals.js";
+import { notice, stop, watch } from "./session.js";
+import { markState } from "./states.js";
+
+const NEAR_END_PX = 40;
+
+export class Alternatives {
+  #api;
+  #onChanged;
+
+  constructor(api, onChanged) {
+    this.#api = api;
+    this.#onChanged = onChanged;
+  }
+
+  /** Show the sessions, and follow them until they end or `signal` aborts. */
+  open(sessions, signal, remark) {
+    const problem = byId("alternatives-problem");
+    const stopThen = (button, unwanted, next) =>
+      whileBusy(button, () =>
+        Promise.all(unwanted.map((session) => stop(this.#api, session, signal, problem)))
+          .then(next)
+          .catch((error) => signal.aborted || report(problem, error)),
+      );
+    const title = byId("alternatives-title");
+    const cards = sessions.map((session, at) => {
+      const others = sessions.filter((other) => other !== session);
+      const onclick = ({ target }) => stopThen(target, others, () => (location.hash = `#/draft/${session.id}`));
+      return card(session, at + 1, element("button", { onclick }, "Choose this one"));
+    });
+    byId("stop-all").onclick = ({ target }) => stopThen(target, sessions, () => title.focus({ preventScroll: true }));
+    byId("cards").replaceChildren(...cards.map(({ box }) => box));
+    say(problem, remark, "plain");
+    byId("alternatives").hidden = false;
+    title.focus({ preventScroll: true });
+    const watching = sessions.map((session, at) =>
+      watch(this.#api, session, signal, (text) => {
+        cards[at].update(text);
+        byId("stop-all").hidden = sessions.every((each) => each.finish_reason);
+        this.#onChanged(session);
+      }),
+    );
+    return Promise.all(watching);
+  }
+
+  close() {
+    byId("alternatives").hidden = true;
+  }
+}
+
+function card(session, number, choose) {
+  const [badge, note] = [element("span", { className: "badge" }), element("p", { className: "notice", role: "status" })];
+  const text = new Text(session.text);
+  const opening = element("span", { className: "supplied" }, split(session).opening);
+  const clause = element("p", { className: "prose", tabIndex: 0 }, opening, text);
+  const heading = element("h2", {}, `Alternative ${number}`, badge);
+  function update(added) {
+    const fresh = !badge.textContent;
+    const following = fresh || clause.scrollHeight - clause.scrollTop - clause.clientHeight < NEAR_END_PX;
+    text.appendData(added);
+    markState(badge, session);
+    say(note, ...(["length", "cancelled"].includes(session.finish_reason) ? [] : notice(session)));
+    if (following) clause.scrollTop = fresh && session.finish_reason ? opening.offsetHeight - NEAR_END_PX : clause.scrollHeight;
+  }
+  return { update, box: element("section", { className: "card" }, heading, clause, note, choose) };
+}

@@ -1,0 +1,114 @@
+// What the firms will get: the gateway's placeholders for the text in the form, and her changes to them.
+
+import { persist } from "./api.js";
+import { byId, element, say } from "./dom.js";
+import { explain, retrying } from "./refusals.js";
+
+const TYPING_MS = 400;
+
+const outgoing = ({ prompt, messages }) => messages.map(({ content }) => content).join("\n\n") || prompt;
+
+/** The masked text, with each placeholder marked. */
+export function marked(masking) {
+  const real = new Map(masking.masks.map(({ placeholder, text }) => [placeholder, text]));
+  const parts = outgoing(masking).split(/(\[[^[\]]*\])/);
+  return parts.map((part) => (real.has(part) ? element("mark", { title: real.get(part) }, part) : part));
+}
+
+export class Masking {
+  #api;
+  #request;
+  #fields = byId("composer").elements;
+  #asked = null;
+  #preview = new AbortController();
+  #typing;
+
+  /** `request` gives the form's text, matter and parent, or false if it has no text. */
+  constructor(api, request) {
+    this.#api = api;
+    this.#request = request;
+    byId("hide-term").onclick = () => this.addTyped();
+    byId("term").onkeydown = (event) => {
+      if (event.key !== "Enter") return;
+      event.preventDefault();
+      this.addTyped();
+    };
+  }
+
+  /** A session's `mask`. */
+  get value() {
+    return this.#fields.masked.checked && JSON.parse(this.#fields.terms.value);
+  }
+
+  /** Hide the term that is in the box, if any. */
+  addTyped() {
+    const term = byId("term").value.trim().toWellFormed();
+    byId("term").value = "";
+    if (term) this.#choose(term, "hide");
+  }
+
+  refresh() {
+    const request = this.#request();
+    const body = { ...request, mask: this.value };
+    if (JSON.stringify(body) === this.#asked) return;
+    this.#cancel();
+    this.#asked = JSON.stringify(body);
+    byId("masking").hidden = !body.mask;
+    if (!body.mask || !request) return this.clear();
+    byId("masking").ariaBusy = true;
+    this.#typing = setTimeout(() => this.#fetch(body, this.#preview.signal), TYPING_MS);
+  }
+
+  clear() {
+    this.#cancel();
+    this.#show(null);
+  }
+
+  #cancel() {
+    clearTimeout(this.#typing);
+    this.#preview.abort();
+    [this.#preview, this.#asked] = [new AbortController(), null];
+  }
+
+  async #fetch(body, signal) {
+    const problem = byId("masking-problem");
+    try {
+      const ask = () => this.#api.read("v1/masks", { method: "POST", body, signal });
+      const masking = await persist(ask, signal, retrying(problem));
+      if (!signal.aborted) this.#show(masking);
+    } catch (error) {
+      if (signal.aborted) return;
+      this.#show(null);
+      say(problem, explain(error));
+    }
+  }
+
+  #show(masking) {
+    const chip = (term, list, title, ...content) =>
+      element("button", { type: "button", className: `chip ${list}`, title, onclick: () => this.#choose(term, list) }, ...content);
+    const hidden = masking?.masks.filter(({ placeholder }) => outgoing(masking).includes(placeholder)) ?? [];
+    const released = masking?.terms.release.filter((term) => outgoing(masking).toLowerCase().includes(term.toLowerCase())) ?? [];
+    byId("masks").replaceChildren(
+      ...hidden.map(({ placeholder, text }) =>
+        chip(text, "release", "Let the firms see this", element("bdi", {}, text), " ", element("mark", {}, placeholder)),
+      ),
+      ...released.map((term) => chip(term, "hide", "Hide this again", element("bdi", {}, term), " is sent as it is")),
+    );
+    byId("outgoing").replaceChildren(...(masking ? marked(masking) : []));
+    byId("outgoing-box").hidden = !masking;
+    byId("masking").ariaBusy = false;
+    say(byId("masking-problem"));
+  }
+
+  /** Put `term` on one list, and take it off the other. */
+  #choose(term, list) {
+    const { terms } = this.#fields;
+    const { hide = [], release = [] } = JSON.parse(terms.value);
+    const without = (others) => others.filter((other) => other.toLowerCase() !== term.toLowerCase());
+    const chosen = { hide: without(hide), release: without(release) };
+    chosen[list].push(term);
+    terms.value = JSON.stringify(chosen);
+    if (byId("masks").contains(document.activeElement)) byId("masks").focus({ preventScroll: true });
+    terms.dispatchEvent(new Event("input", { bubbles: true }));
+  }
+}

@@ -1,0 +1,60 @@
+// Refusals in a lawyer's words: what went wrong, and what to do about it.
+
+import { sleep } from "./api.js";
+import { counted, say } from "./dom.js";
+
+const PROBE_MS = 2000;
+const BUSY = "The service is busy. Try again in a minute.";
+const UNAVAILABLE = "The service is unavailable for the moment.";
+
+/** By the gateway's code, then by the field at fault, then by status. `words` counts her text, if it is known. */
+const WORDING = {
+  context_length_exceeded({ message, param }, words) {
+    if (param === "max_tokens") return WORDING.max_tokens;
+    const [has, limit] = message.match(/\d[\d,]*/g)?.map((figure) => Number(figure.replaceAll(",", ""))) ?? [];
+    const excess = 10 * Math.ceil((words * (1 - limit / has)) / 10);
+    return `The text is too long for the models. Cut ${excess > 0 ? `about ${counted(excess, "word")}` : "some"} of it.`;
+  },
+  body_too_large: "The text is far too long for the models. Keep only the clauses that matter.",
+  over_fair_share: "Many of your drafts are being written. Stop one, or try again in a minute.",
+  firm_unavailable: ({ message }) => message,
+  masking_unavailable: "Names cannot be found at the moment, so nothing was sent. If this lasts, tell the operator.",
+  masking_not_ready: "The server is getting ready to find names, so nothing was sent. Try again in a minute.",
+  unreadable_document: ({ message }) => message,
+  precedent_not_found: "The operator has just withdrawn that precedent.",
+  session_not_found: "You have no such draft. It may have been deleted.",
+  max_tokens: "The text leaves no room for a draft of this length. Choose a shorter limit, or cut the precedent.",
+  seed: "The seed must be a whole number of up to 15 digits. Leave it blank for a random one.",
+  matter: "The matter must be one line of up to 200 characters.",
+  mask: "You can hide or release up to 500 terms in one matter, each of up to 200 characters.",
+  prompt: "The models cannot read one of the characters in the text.",
+  messages: "The models that now serve cannot take this instruction. Reload the page, or write opening words.",
+  0: "The server could not be reached.",
+  401: "Your key no longer works.",
+  429: BUSY,
+  500: "Something went wrong on the server. If it happens again, tell the operator.",
+  502: UNAVAILABLE,
+  503: UNAVAILABLE,
+  504: UNAVAILABLE,
+};
+
+export function explain(error, words) {
+  const wording = WORDING[error.code] ?? WORDING[error.param] ?? WORDING[error.status] ?? error.message;
+  return typeof wording === "function" ? wording(error, words) : wording;
+}
+
+/** Say that something failed. If an outage was why, say so too when it is over. */
+export async function report(box, error, message = explain(error)) {
+  say(box, message);
+  if (![0, 502, 503, 504].includes(error.status) || error.code.startsWith("masking")) return;
+  const said = box.firstChild;
+  while (box.firstChild === said) {
+    await sleep(PROBE_MS);
+    const options = { signal: AbortSignal.timeout(PROBE_MS) };
+    const answer = await fetch(error.status === 503 ? "ready" : "health", options).catch(() => null);
+    if (answer?.ok && box.firstChild === said) say(box, "That did not go through, but you can try again now.", "wait");
+  }
+}
+
+/** What `persist` calls while it waits. */
+export const retrying = (box) => (error) => say(box, `${explain(error)} Trying again…`, "wait");

@@ -1,0 +1,71 @@
+// Loading, following and stopping a session, for any view that shows one.
+
+import { persist, sessionPath } from "./api.js";
+import { listed, say } from "./dom.js";
+import { announceDeleted } from "./kept.js";
+import { retrying } from "./refusals.js";
+import { follow } from "./stream.js";
+
+const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
+const NOTHING_ADDED =
+  "The models added nothing: they take the clause to be complete. " +
+  "To go on, choose “Edit and continue” and write the first words of the next sentence.";
+const ENDINGS = {
+  length: ["The length limit cut this clause off. Choose “Edit and continue” to carry on from here.", "wait"],
+  cancelled: ["This draft was stopped. What was written is saved.", "plain"],
+  roster_retired: ["The operator retired the models that were writing this. You can continue with the new ones."],
+  failed: ["This draft could not be finished. What was written is saved."],
+};
+
+/** The session, however long the gateway takes to come back. `box` says so meanwhile. */
+export async function load(api, id, signal, box) {
+  try {
+    const session = await persist(() => api.read(sessionPath(id), { signal }), signal, retrying(box));
+    say(box);
+    return session;
+  } catch (error) {
+    if (error.status === 404) announceDeleted(id);
+    throw error;
+  }
+}
+
+/** Keep `session` up to date until it ends, and call `onChange` with the text that each change adds. */
+export async function watch(api, session, signal, onChange) {
+  const change = (changes, text = "") => {
+    Object.assign(session, { lost: false, text: session.text + text }, changes);
+    onChange(text);
+  };
+  change({});
+  if (session.finish_reason) return;
+  const running = () => change({ state: "running", waiting_for: [] });
+  const { text, finish_reason, error } = await follow(api, session.id, session.count, signal, {
+    connected: running,
+    resumed: running,
+    paused: ({ waiting_for }) => change({ state: "paused", waiting_for }),
+    lost: () => change({ lost: true }),
+    commit: ({ start, tokens, text }) => change({ count: start + tokens.length }, text),
+  });
+  // Deleting a session ends its stream just as stopping it does.
+  if (finish_reason === "cancelled") await persist(() => api.read(sessionPath(session.id), { signal }), signal);
+  change({ finish_reason, error, waiting_for: [] }, text);
+}
+
+/** Keeps trying until `signal` aborts, and says in `box` that the draft goes on meanwhile. */
+export async function stop(api, session, signal, box) {
+  if (session.finish_reason) return;
+  const failed = () => say(box, "The draft could not be stopped yet, and is still being written. Trying again…", "wait");
+  await persist(() => api.read(sessionPath(session.id, "/cancel"), { method: "POST" }), signal, failed);
+  say(box);
+}
+
+/** The message and tone that explain the session's state, if it needs any. */
+export function notice({ lost, waiting_for, finish_reason, error, text }) {
+  if (lost) return [RECONNECTING, "wait"];
+  if (waiting_for.length) {
+    const why = "Every word needs every firm's model. Drafting will resume by itself.";
+    return [`Paused: waiting for ${listed(waiting_for)}. ${why}`, "wait"];
+  }
+  if (finish_reason === "stop" && !text.trim()) return [NOTHING_ADDED, "wait"];
+  const [message, tone] = ENDINGS[finish_reason] ?? [];
+  return [error ? `${message} The reason: ${error}` : message, tone];
+}

@@ -1,0 +1,55 @@
+"""Drafting and revising by instruction, on a roster with a chat template."""
+
+import io
+from pathlib import Path
+
+import docx
+from playwright.async_api import Page, expect
+
+from enbanc.domain.roster import Roster
+from enbanc.models.card import load_tokenizer
+from tests.gateway.page.browser import NEEDS_BROWSER, button, clause_is, press, sign_in
+from tests.gateway.rig import Rig
+from tests.models.tiny import add_conventions, save_tokenizer
+
+pytestmark = NEEDS_BROWSER
+
+
+async def test_an_instruction_a_continuation_and_a_revision(page: Page, rig: Rig, tmp_path: Path) -> None:
+    add_conventions(folder := save_tokenizer(tmp_path / "instruct"))
+    puppet, tokenizer = rig.puppet, load_tokenizer(folder)
+    puppet.tokenizer, puppet.roster = tokenizer, Roster(puppet.roster.members, tokenizer.vocabulary, 4096)
+    await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
+    await rig.store.rosters.add(puppet.roster)
+    puppet.report([])
+
+    async def write(button_name: str, text: str) -> str:
+        session = await press(page, button_name)
+        await puppet.commit(session, [*tokenizer.encode(text)[len(tokenizer.encode("")) :], 0])
+        await expect(page.locator("#draft-state")).to_have_text("Complete")
+        sent = tokenizer.decode((await rig.store.sessions.get(session)).prompt)
+        assert "[Party 1]" in sent and "Quillon" not in sent
+        return session
+
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("What to draft").fill("Draft a fee clause for Quillon Ltd")
+    await expect(page.locator("#outgoing")).to_have_text("Draft a fee clause for [Party 1]")
+    await write("Start drafting", "[Party 1] shall pay")
+    await clause_is(page, "Quillon Ltd shall pay")
+    await button(page, "Edit and continue").click()
+    await expect(page.get_by_label("The clause so far")).to_have_value("Quillon Ltd shall pay")
+    await write("Continue drafting", " monthly.\n\nNo set-off.")
+    await clause_is(page, "Quillon Ltd shall pay monthly.\n\nNo set-off.")
+
+    await button(page, "Revise this clause").click()
+    await expect(page.get_by_role("heading", name="Revise a clause")).to_be_visible()
+    await page.get_by_label("What to change").fill("Make it yearly")
+    await write("Start drafting", "[Party 1] shall pay yearly.")
+    await expect(page.locator("#redline ins")).to_have_text([" yearly"])
+    await expect(page.locator("#redline del")).to_have_text([" monthly", "\n\nNo set-off."])
+    async with page.expect_download() as download:
+        await button(page, "Export to Word").click()
+    body = docx.Document(io.BytesIO((await (await download.value).path()).read_bytes())).element
+    assert body.xpath("//w:ins//w:t/text()") == [" yearly"]
+    assert "".join(body.xpath("//w:del//w:delText/text()")) == " monthlyNo set-off."
+    assert len(body.xpath("//w:pPr/w:rPr/w:del")) == 1
