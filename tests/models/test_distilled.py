@@ -104,15 +104,19 @@ def growing(text, temperature, branch=5, count=600):
     return Batch(text, asks)
 
 
-@pytest.mark.parametrize("temperature", [0, 0.4, 1])
-def test_the_quick_search_nearly_always_finds_the_whole_rows_leader(temperature):
+@pytest.mark.parametrize(
+    ("temperature", "top_p", "least"),
+    [(0, 1, 0.98), (0.4, 1, 0.98), (1, 1, 0.98), (1, 0.9, 0.95), (1, 0.5, 0.9)],
+)
+def test_the_quick_search_nearly_always_finds_the_whole_rows_leader(temperature, top_p, least):
     drafter, batch = load_drafter(distilled_drafter()), growing(public_tokens()[:9000], temperature)
+    batch.asks["top_p"] = fixed(top_p)
     quick, whole = drafter.score(batch), Model.score(drafter, batch)
-    assert np.mean(leaders(batch.asks, quick) == leaders(batch.asks, whole)) > 0.98
+    assert np.mean(leaders(batch.asks, quick) == leaders(batch.asks, whole)) > least
     assert all((np.diff(entries >> 16) > 0).all() for entries in np.split(quick.entries, quick.ends[1:])[:-1])
 
 
-@pytest.mark.parametrize("other", [0, 4096, -4096])
+@pytest.mark.parametrize("other", [0, 1, -4096])
 def test_another_sessions_text_never_colours_the_guesses(other):
     drafter, batch = load_drafter(distilled_drafter()), growing(public_tokens()[:2000], 1)
     alone = drafter.score(batch)

@@ -201,7 +201,7 @@ def position_key(ask: np.void) -> int:
 
 @lean_kernel
 def prefix_of(batch: Batch, index: int) -> tuple[I32, I32]:
-    """The trunk and the branch of a position."""
+    """The trunk and the branch of a position. They count no reference, so only lean kernels may call this."""
     ask = batch.asks[index]
     trunk = batch.tokens[ask["trunk"] : ask["trunk"] + ask["trunk_size"]]
     return trunk, batch.tokens[ask["branch"] : ask["branch"] + ask["branch_size"]]

@@ -8,7 +8,8 @@ from enbanc.decoding.arrays import I32, U16, Records
 from enbanc.jit import lean_kernel
 
 _SESSIONS = 1 << 12
-"""Handles that are equal modulo this share a place, and each is then counted again in its turn."""
+_CHOICES = 4
+"""A handle may have any of this many places. If all are taken, it shares one and is often counted again."""
 _NARROWEST, _WIDEST = 1 << 8, 1 << 12
 _PLACE = np.dtype(
     [
@@ -34,8 +35,9 @@ def new_tallies() -> Tallies:
 
 
 @lean_kernel
-def first_cell(handle: int) -> int:
-    return (handle & _SESSIONS - 1) * _WIDEST
+def cells_of(tallies: Tallies, place: int) -> tuple[int, int]:
+    """The first cell of a place's table, and its width."""
+    return place * _WIDEST, int(np.int64(tallies.places[place]["width"]))
 
 
 @lean_kernel
@@ -51,28 +53,49 @@ def cell_of(tallies: Tallies, first: int, width: int, token: int) -> int:
 
 
 @lean_kernel
-def clear(tallies: Tallies, handle: int, width: int) -> None:
-    place, first = tallies.places[handle & _SESSIONS - 1], first_cell(handle)
-    for at in range(first, first + place["width"]):
+def _place_of(tallies: Tallies, handle: int) -> int:
+    """The place that `handle` has, or else the one that it should take."""
+    chosen = handle & _SESSIONS - 1
+    for choice in range(_CHOICES):
+        place = handle + choice & _SESSIONS - 1
+        if tallies.places[place]["size"] == 0:
+            chosen = place
+        elif tallies.places[place]["handle"] == handle:
+            return place
+    return chosen
+
+
+@lean_kernel
+def _clear(tallies: Tallies, place: int, new_width: int) -> None:
+    (first, width), state = cells_of(tallies, place), tallies.places[place]
+    for at in range(first, first + width):
         tallies.tokens[at] = tallies.counts[at] = 0
-    place["handle"], place["size"], place["width"], place["distinct"] = handle, 0, width, 0
+    state["size"], state["last"], state["width"], state["distinct"] = 0, 0, new_width, 0
+
+
+@lean_kernel
+def release(tallies: Tallies, handle: int) -> None:
+    place = _place_of(tallies, handle)
+    if tallies.places[place]["handle"] == handle:
+        _clear(tallies, place, 0)
 
 
 @lean_kernel
 def catch_up(tallies: Tallies, handle: int, trunk: I32) -> int:
-    """Count what is new in `trunk`, but never its BOS. Returns the width of the table."""
-    place, first = tallies.places[handle & _SESSIONS - 1], first_cell(handle)
-    size = place["size"]
-    if not (place["handle"] == handle and 0 < size <= len(trunk) and trunk[size - 1] == place["last"]):
-        clear(tallies, handle, _NARROWEST)
-    while place["size"] < len(trunk):
-        token, width = trunk[place["size"]], place["width"]
-        at, has_room = cell_of(tallies, first, width, token), 4 * place["distinct"] < 3 * width
+    """Count what is new in `trunk`, but never its BOS. Returns the place of the tally."""
+    place = _place_of(tallies, handle)
+    state, size = tallies.places[place], tallies.places[place]["size"]
+    if not (state["handle"] == handle and 0 < size <= len(trunk) and trunk[size - 1] == state["last"]):
+        _clear(tallies, place, _NARROWEST)
+        state["handle"] = handle
+    while state["size"] < len(trunk):
+        token, (first, width) = trunk[state["size"]], cells_of(tallies, place)
+        at, has_room = cell_of(tallies, first, width, token), 4 * state["distinct"] < 3 * width
         if not has_room and width < _WIDEST:
-            clear(tallies, handle, 2 * width)
+            _clear(tallies, place, 2 * width)
             continue
-        if place["size"] and (has_room or tallies.counts[at]):
-            place["distinct"] += tallies.counts[at] == 0
+        if state["size"] and (has_room or tallies.counts[at]):
+            state["distinct"] += tallies.counts[at] == 0
             tallies.tokens[at], tallies.counts[at] = token, min(tallies.counts[at] + 1, 0xFFFF)
-        place["size"], place["last"] = place["size"] + 1, token
-    return int(place["width"])
+        state["size"], state["last"] = state["size"] + 1, token
+    return place
