@@ -24,7 +24,7 @@ from enbanc.wire.scores import CAPPED, MODEL_FAILED, REMARK
 from enbanc.worker import containment
 
 _RESERVED_ONE_IN = 4
-"""The share of a cap that is kept for named tokens."""
+"""The share of a cap that is kept for named tokens, unless the cap covers the whole vocabulary."""
 _REMEMBERED = 1 << 16
 """The positions whose named tokens are remembered, newest first. Honest use adds one in some thousands."""
 _ROWS_AT_ONCE = 32
@@ -38,7 +38,7 @@ class _Special(NamedTuple):
     digest: int
     slot: np.void
     named: list[int]
-    reserve: int
+    cap: int
 
 
 class Questions(NamedTuple):
@@ -49,6 +49,24 @@ class Questions(NamedTuple):
     specials: list[_Special]
 
 
+@kernel
+def _cut_to_caps(
+    nodes: Records, slots: Records, chosen: I64, caps: I64, size: int, asks: Records
+) -> tuple[I64, I64]:
+    """Shorten the lists that are asked for. Returns the places to withhold, and the special ones."""
+    withheld, special = np.zeros(len(chosen), np.bool_), np.zeros(len(chosen), np.bool_)
+    for place in range(len(chosen)):
+        node, ask = nodes[chosen[place]], asks[place]
+        slot = slots[node["slot"]]
+        cap = caps[slot["audit"]]
+        if cap and slot["reach"]:
+            ask["k"] = min(ask["k"], cap if cap >= size else cap - cap // _RESERVED_ONE_IN)
+            special[place] = node["level"] > 1 or slot["rebuild"] != EXACT
+        elif ask["k"] > cap:
+            withheld[place], ask["k"] = True, 1  # the model still reads the position, for its cache
+    return np.flatnonzero(withheld), np.flatnonzero(special)
+
+
 class Disclosure:
     def __init__(self, *, max_entries: int, audits: bool) -> None:
         self._caps = np.array([max_entries, max_entries if audits else 0])
@@ -56,25 +74,15 @@ class Disclosure:
         """For a model and a node's digest, the tokens that its reserve has gone to."""
 
     def questions(self, forest: Forest, chosen: I64, size: int) -> Questions:
-        """`size` is the vocabulary's. A cap that covers it needs no reserve."""
-        batch, nodes, slots = forest.batch(chosen), forest.nodes[chosen], forest.slots
-        asks, caps = batch.asks, self._caps[slots["audit"][nodes["slot"]]]
-        proven = slots["reach"][nodes["slot"]] > 0
-        reserves = caps // _RESERVED_ONE_IN * (proven & (caps < size))
-        withheld = (caps == 0) | ~proven & (asks["k"] > caps)
-        asks["k"] = np.where(withheld, 1, np.minimum(asks["k"], caps - reserves))
-        special = ((nodes["level"] > 1) | (slots["rebuild"][nodes["slot"]] != EXACT)) & proven & ~withheld
-        specials = [
-            _Special(
-                place,
-                int(nodes[place]["digest"]),
-                slots[nodes[place]["slot"]].copy(),
-                forest.named(chosen[place]),
-                int(reserves[place] if caps[place] < size else size),
-            )
-            for place in np.flatnonzero(special).tolist()
-        ]
-        return Questions(batch, np.flatnonzero(withheld), specials)
+        """`size` is the vocabulary's."""
+        batch = forest.batch(chosen)
+        withheld, special = _cut_to_caps(forest.nodes, forest.slots, chosen, self._caps, size, batch.asks)
+        specials = []
+        for place in special.tolist():
+            node = forest.nodes[chosen[place]]
+            slot, named = forest.slots[node["slot"]].copy(), forest.named(chosen[place])
+            specials.append(_Special(place, int(node["digest"]), slot, named, int(self._caps[slot["audit"]])))
+        return Questions(batch, withheld, specials)
 
     def answer(self, model: Model, questions: Questions) -> tuple[Lists, Records]:
         """Run the model. Returns a list and a remark for each position."""
@@ -109,8 +117,10 @@ class Disclosure:
         granted = self._named[key] = self._named.pop(key, set())
         if len(self._named) > _REMEMBERED:
             self._named.popitem(last=False)
+        size = model.vocabulary.size
+        reserve = size if special.cap >= size else special.cap // _RESERVED_ONE_IN
         for token in beyond:
-            if len(granted) < special.reserve:
+            if len(granted) < reserve:
                 granted.add(token)
         return np.union1d(listed, np.array([token for token in beyond if token in granted], np.int64))
 
