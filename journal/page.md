@@ -58,10 +58,27 @@ of CPU (7d838b6) to 131 ms (9715f46), because python-docx searches all styles at
 formatting brought it to 55 ms (9f98360). These are medians of 21 interleaved runs; run one after another on
 the busy machine, the first had looked like 93 ms. The rest is mostly the same for any length, and runs in a thread.
 
+Exports also grew a gateway by 5.5 MB each. A python-docx document is a reference cycle of about 300 objects, so with the
+gateway's high threshold the collector rarely ran, and it cannot see lxml's memory. Emptying the parts after saving leaves 0.3 MB until
+the next collection (c5a36f4; 50 exports with the collector off).
+
 ## Tidying
 
-A prompt is tidied in the page and in the command, not in the gateway, whose text must be a function of the
-bytes that it was sent. One table of cases tests both. It caught the Python version keeping spaces before a plain
-line feed. Saving one prompt in 23 ways showed that decomposed accents silently gave another draft, so both now
-compose them. No-break spaces stay, since lawyers put them after a § on purpose, and hard-wrapped lines are not
-joined, since they cannot be told from a list.
+The page once tidied prompts itself, and dropped the line break after a heading. The gateway now does it for every interface (34a1fd8).
+
+## Signing out
+
+A storage event reached only tabs that used the remembered key. A broadcast would reach the open ones, but not a tab that is asleep, closed and
+restored, or at another site. So each tab holds a copy of a random mark in local storage, and trusts its key only while they match (0c22e75).
+The body is replaced before any request, since a reload leaves the old page on screen for as long as the gateway is frozen.
+
+## Staying in view
+
+Following the end of the page failed whenever the provenance or the history lay below the text. The page now measures the clause's last line
+against the buttons, which stay at the foot of the window together with every refusal (b449e21). Disabling a busy button dropped the focus, and did not
+stop a double click, whose second half landed on the next draft's button. Buttons are now only marked busy, and second clicks are ignored everywhere.
+
+## Revisions
+
+A revision is the conversation "the clause; revise it", so the original is the assistant's previous message and no new field is stored. The gateway draws the
+redline, since the export needs the same one.

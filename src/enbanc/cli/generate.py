@@ -38,6 +38,7 @@ def generate(
     stop: Annotated[list[str] | None, Option(help="End before this text. May be repeated.")] = None,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Write on past the end of a text.")] = False,
     matter: Annotated[str | None, Option(help="A label for your history.")] = None,
+    mask: Annotated[bool, Option("--mask", help="Hide names, addresses and amounts from firms.")] = False,
     tidy: Annotated[bool, Option(help="Drop the blank lines around the prompt.")] = True,
     as_json: Annotated[bool, Option("--json", help="Print the whole session at its end instead.")] = False,
     docx: Annotated[Path | None, Option(help="Also save a Word file with a provenance note.")] = None,
@@ -67,6 +68,7 @@ def generate(
             stop=stop,
             ignore_eos=ignore_eos,
             matter=matter,
+            mask=mask or None,
         )
     remote.note(f"session {session.id}, seed {session.seed}")
     try:

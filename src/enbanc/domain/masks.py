@@ -1,5 +1,6 @@
 """Placeholders that stand for a client's words in what the firms read and write."""
 
+import functools
 import re
 from typing import Annotated
 
@@ -9,7 +10,10 @@ from msgspec import Meta
 from enbanc.domain.turn import Turn
 
 MAX_TERMS = 500
-PLACEHOLDER = re.compile(r"\[[A-Za-z]+ [0-9-]+\]")
+MAX_MASKS = 2000
+PLACEHOLDER = re.compile(r"\[[A-Za-z]{1,8} [0-9-]{1,12}\]")
+UNFINISHED = re.compile(r"\[(?:[A-Za-z]{1,8}(?: [0-9-]{0,12})?)?\Z")
+"""The end of a text that may grow into a placeholder."""
 
 _Terms = Annotated[tuple[Annotated[str, Meta(max_length=200)], ...], Meta(max_length=MAX_TERMS)]
 
@@ -26,7 +30,7 @@ class Mask(msgspec.Struct, frozen=True):
     text: str
 
 
-class Masking(msgspec.Struct, frozen=True):
+class Masking(msgspec.Struct, frozen=True, dict=True):
     """The `prompt` and `messages` that the firms get, the `masks` that undo them, and the user's `terms`."""
 
     prompt: str
@@ -36,10 +40,11 @@ class Masking(msgspec.Struct, frozen=True):
 
     def reveal(self, text: str) -> str:
         """A placeholder that the models made up stays as it is."""
-        if "[" not in text:
-            return text
-        real = {mask.placeholder: mask.text for mask in self.masks}
-        return PLACEHOLDER.sub(lambda found: real.get(found[0], found[0]), text)
+        return PLACEHOLDER.sub(lambda found: self._real.get(found[0], found[0]), text)
+
+    @functools.cached_property
+    def _real(self) -> dict[str, str]:
+        return {mask.placeholder: mask.text for mask in self.masks}
 
 
 def fold(term: str) -> str:

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import re
+import time
 from collections import OrderedDict
 from concurrent.futures import ThreadPoolExecutor
 from weakref import WeakValueDictionary
@@ -16,6 +17,7 @@ from enbanc.gateway.replies import ApiError
 _PASSAGE = re.compile(r".{1,2000}(?:\Z|(?<=[a-z]{4}[.;])\s)|.{1,2000}\s|.{1,2000}", re.DOTALL)
 """A paragraph, or as many of its sentences as take about 0.15 s."""
 _LOADING_S = 20.0
+_RETRY_S = 30
 _REMEMBERED = 20_000
 """Passages. Only a digest and offsets are kept of each, so there is no text to erase."""
 
@@ -26,6 +28,7 @@ class Detector:
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._found: OrderedDict[bytes, list[Found]] = OrderedDict()
         self._loading: asyncio.Future[recogniser.Recogniser] | None = None
+        self._failed_at: float | None = None
 
     async def terms(self, user: str, text: str) -> dict[str, str]:
         """The kind of each term that is found in the text."""
@@ -53,6 +56,8 @@ class Detector:
 
     async def _model(self) -> recogniser.Recogniser:
         """Loaded when it is first needed. Without it a request is refused, never sent with names in it."""
+        if self._failed_at and time.monotonic() - self._failed_at > _RETRY_S:
+            self._loading = self._failed_at = None
         loading = self._loading = self._loading or asyncio.ensure_future(asyncio.to_thread(recogniser.load))
         try:
             return await asyncio.wait_for(asyncio.shield(loading), _LOADING_S)
@@ -60,7 +65,8 @@ class Detector:
             message = "the gateway is fetching the model that finds names"
             raise ApiError(503, "masking_not_ready", message, "mask", retry_after=10) from None
         except recogniser.RecogniserError as error:
-            self._loading = None
-            structlog.get_logger().error("names cannot be masked", reason=str(error))
+            if self._failed_at is None:
+                self._failed_at = time.monotonic()
+                structlog.get_logger().error("names cannot be masked", reason=str(error))
             message = "the gateway lacks the model that finds names; its log says why"
-            raise ApiError(503, "masking_unavailable", message, "mask", retry_after=30) from None
+            raise ApiError(503, "masking_unavailable", message, "mask", retry_after=_RETRY_S) from None

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
 
-from enbanc.domain.masks import MAX_TERMS, Masking, Terms, fold
+from enbanc.domain.masks import MAX_MASKS, MAX_TERMS, Masking, Terms, fold
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.turn import Turn
@@ -37,6 +37,8 @@ class Masker:
         found = await self.detector.terms(new.user, "\n\n".join(texts)) | found
         masks = inherited.masks if inherited else ()
         texts, masks = await asyncio.to_thread(hide, texts, found, terms, masks)
+        if len(masks) > MAX_MASKS:
+            raise RequestError(f"with its parent's, the prompt needs over {MAX_MASKS:,} placeholders", "mask")
         messages = tuple(Turn(message.role, text) for message, text in zip(new.messages, texts, strict=False))
         prompt = "" if messages else texts[0]
         sent = await tokenize(replace(request, prompt=prompt, messages=messages, clause_start=0))

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from enbanc.domain.masks import Masking
+from enbanc.domain.masks import UNFINISHED, Masking
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
 from enbanc.domain.text import Fed, TextStream
@@ -32,7 +32,5 @@ class RevealedStream(TextStream):
     def feed(self, tokens: Sequence[int]) -> Fed:
         taken, released = super().feed(tokens)
         text = self._unclosed + released
-        tail = "".join(text.rpartition("[")[1:]) if "[" in text else ""
-        growing = tail and any(mask.placeholder[:-1].startswith(tail) for mask in self._masking.masks)
-        self._unclosed = tail if growing else ""
+        self._unclosed = tail[0] if (tail := UNFINISHED.search(text)) else ""
         return Fed(taken, self._masking.reveal(text.removesuffix(self._unclosed)))
