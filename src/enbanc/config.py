@@ -5,7 +5,7 @@ import json
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Annotated, Any, TypeVar, get_args, get_type_hints
+from typing import Annotated, Any, Literal, TypeVar, get_args, get_type_hints
 
 import msgspec
 from msgspec import Meta
@@ -71,7 +71,12 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
     feed: Annotated[str, _help("The host:port to serve gateways on.", extra=_ADDRESS)] = "127.0.0.1:0"
     advertise: Annotated[str | None, _help("The host by which gateways reach the feed.")] = None
     drafter: Annotated[str | None, _help("The drafter's folder.", extra=_PATH)] = None
-    draft_tokens: Annotated[int, _help("The most tokens to draft ahead, 0 to 64.", ge=0, le=64)] = 24
+    draft_tokens: Annotated[int, _help("The most guesses of the drafter in a row, 0 to 64.", ge=0, le=64)] = (
+        64
+    )
+    policy: Annotated[
+        Literal["planner", "lockstep"], _help("planner, or the plain and much slower lockstep.")
+    ] = "planner"
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a firm's link.", ge=1)] = 4.0
 
 

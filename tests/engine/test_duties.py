@@ -4,10 +4,10 @@ from collections import Counter
 
 import pytest
 
-from enbanc.coordinator.engine.duties import FEWEST_SESSIONS
+from enbanc.coordinator.policy.duties import FEWEST_SESSIONS
 from enbanc.domain.settings import Settings
 from enbanc.wire.work import Work
-from enbanc.worker.reading import Reader
+from enbanc.worker.budget import Budget
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
 
@@ -92,7 +92,7 @@ def test_every_session_ends_without_one_of_the_servers(hangs_up):
 def test_taking_over_does_not_wait_for_the_prompts_that_are_queued(monkeypatch):
     rig = Busy()
     rig.rounds(7)
-    monkeypatch.setattr(Reader, "_allowance", lambda *_: 300)
+    monkeypatch.setattr(Budget, "reading", lambda *_: 300)
     for seed in range(40):
         rig.engine.open(f"new {seed}", [1] + [9] * 300, 0, Settings(seed=seed, max_tokens=10), rig.now)
     rig.rounds(2)
@@ -103,8 +103,10 @@ def test_taking_over_does_not_wait_for_the_prompts_that_are_queued(monkeypatch):
 
 def test_the_engine_asks_to_be_woken_when_a_server_would_be_late_and_then_deals_again():
     rig = Busy()
-    rig.rounds(1, without=[0])
-    now, sends = rig.now, [(1, payload) for payload in rig.down[1]]
+    sends, now = [(1, payload) for payload in rig.down[1]], rig.now + rig.answer_s
+    for link in (1, 2, 3):
+        rig.score(link)
+        rig.deliver(link)
     while now is not None:  # nothing more is heard, so only its own alarms move the engine
         step = rig.engine.step(now)
         now, sends = step.wake_at, sends + step.sends
@@ -116,7 +118,7 @@ def test_a_server_that_returns_with_an_empty_cache_gets_no_share_until_it_has_re
     rig = Busy()
     rig.rounds(20)
     rig.scorers[0] = Scorer(max_entries=1000, audits=True)
-    monkeypatch.setattr(rig.scorers[0]._reader, "_allowance", lambda *_: 10)
+    monkeypatch.setattr(rig.scorers[0]._budget, "reading", lambda *_: 10)
     rig.connect(0)
     rig.rounds(2)
     for _ in range(5):
@@ -134,17 +136,23 @@ def test_servers_that_disclose_different_amounts_do_not_share():
     assert not rig.halted
 
 
-def test_when_both_servers_have_stalled_the_first_to_wake_gives_the_first_tokens_first():
+@pytest.mark.parametrize("servers", [1, 2])
+def test_a_server_that_wakes_to_more_than_fits_gives_the_first_tokens_first(monkeypatch, servers):
+    rig, asleep = Busy(servers), range(servers)
+    rig.rounds(20)
+    monkeypatch.setattr(Budget, "reading", lambda *_: 10)
+    rig.engine.open("new", PROMPT, 0, Settings(seed=1, max_tokens=100), rig.now)
+    rig.rounds(16, without=asleep)
+    first = rig.rounds(1, without=asleep[1:])
+    assert "new" in first
+    assert len(first) < 18
+    assert first.keys() | rig.rounds(20, without=asleep[1:]).keys() >= rig.requests.keys()
+
+
+def test_a_server_that_freezes_with_a_part_of_its_share_unscored_is_replaced(monkeypatch):
+    """It has answered every batch, so it is not late, and the other firm has nothing more to say."""
     rig = Busy()
-    rig.engine.open("new", PROMPT, 0, Settings(seed=1, max_tokens=20), rig.now)
-    rig.rounds(8, without=[0, 1])
-    assert rig.rounds(1, without=[1]).keys() == {"new"}
-    assert len(rig.rounds(1, without=[1])) >= 18
-
-
-def test_a_firms_only_server_scores_before_it_reads_when_it_wakes():
-    rig = Busy(servers=1)
-    rig.engine.open("new", PROMPT, 0, Settings(seed=1, max_tokens=20), rig.now)
-    rig.rounds(8, without=[0])
-    assert rig.rounds(1).keys() == rig.requests.keys()
-    assert "new" in rig.rounds(1)
+    with monkeypatch.context() as patched:
+        patched.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
+        rig.rounds(31)
+    rig.assert_ends_right(links=[1, 2, 3])

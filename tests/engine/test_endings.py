@@ -7,7 +7,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from enbanc.coordinator.engine import duties
+from enbanc.coordinator.policy import duties
 from enbanc.coordinator.verify import states
 from enbanc.domain.settings import Reconstruction, Settings
 from tests.engine.rig import Rig

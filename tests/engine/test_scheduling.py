@@ -3,18 +3,10 @@
 import numpy as np
 import pytest
 
-from enbanc.coordinator.engine.budget import LOAD_POWER, Budget
-from enbanc.coordinator.engine.clock import Clock
-from enbanc.coordinator.engine.drafting import MAX_AHEAD
-from enbanc.coordinator.engine.odds import discount
-from enbanc.coordinator.engine.sources import Source
-from enbanc.coordinator.trees import PLAN
-from enbanc.decoding.blend import new_blend
+from enbanc.coordinator.policy.planner import MAX_AHEAD
 from enbanc.domain.settings import Settings
-from enbanc.wire.forest import SLOT
+from enbanc.tuning import Tuning
 from enbanc.wire.work import Work
-from enbanc.worker.gathering import LINGER_S, Gathering
-from enbanc.worker.meter import Meter
 from tests.engine.rig import STEP_S, MadeUp, Rig
 
 PROMPT = [1, 7, 9]
@@ -111,90 +103,84 @@ def test_running_ahead_of_an_absent_firm_comes_to_a_stop():
     assert 20 < len(rig.written["s"]) <= MAX_AHEAD
 
 
-def test_a_long_prompt_is_read_although_short_ones_keep_coming():
-    rig = Rig([1])
+def steps_until_a_long_prompt_is_read(tuning):
+    """Each step brings a short prompt that is longer than a pass may read, so the queue only grows."""
+    rig = Rig([1], tuning=tuning)
     rig.models[0].read_tokens = 20
+    rig.step()
     rig.engine.open("long", [1] * 300, 0, Settings(seed=1, max_tokens=1), 0)
-    for turn in range(60):
-        rig.engine.open(str(turn), [1] * 30, 0, Settings(seed=1, max_tokens=1), 0)
+    for step in range(100):
+        rig.engine.open(str(step), [1] * 22, 0, Settings(seed=1, max_tokens=1), rig.now)
         rig.step()
         rig.score(0)
         rig.deliver(0)
-    assert "long" in rig.written
+        if "long" in rig.written:
+            assert "0" in rig.written, "short prompts go first"
+            return step
+    return None
 
 
-def bars(*, load=0.4, lengths=(500,) * 10, started=0, users=range(10), queued=0):
-    slots, plans = np.zeros(len(lengths), SLOT), np.zeros(len(lengths), PLAN)
-    slots["size"], slots["room"], slots["k"] = 101, 100 + np.array(lengths), 32
-    plans["prompt"], plans["ahead"], plans["started"], plans["user"] = 100, 10, started, list(users)
-    slots["size"][len(lengths) - queued :] = 100
-    budget = Budget(10**6)
-    budget.note(len(lengths), 0, -1)
-    budget.note(len(lengths), 200, 0)
-    budget.spend(750)
-    budget.set_bars(slots, plans, load, 0)
-    return plans["bar"]
+def test_a_long_prompt_is_read_although_short_ones_keep_coming_and_only_because_it_grows_urgent():
+    assert 15 < steps_until_a_long_prompt_is_read(Tuning()) < 40
+    assert steps_until_a_long_prompt_is_read(Tuning(first_token_s=1e5, steepness=0)) is None
 
 
-def test_the_bar_follows_the_load():
-    assert bars(load=0.4) == pytest.approx(2**LOAD_POWER * bars(load=0.2))
+def drafted(lengths, users=None, rounds=7):
+    """The tokens that each session has after some rounds under load."""
+    rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.02)
+    for at, length in enumerate(lengths):
+        request = Settings(seed=at, max_tokens=length)
+        rig.engine.open(str(at), PROMPT, 0, request, 0, user=users[at] if users else at)
+    for _ in range(rounds):
+        rig.step()
+        for link in range(2):
+            rig.score(link)
+            rig.deliver(link)
+    return [len(rig.written[str(at)]) for at in range(len(lengths))]
 
 
-def test_short_sessions_are_favoured_more_while_prompts_queue():
-    calm, rush = (bars(lengths=(150,) + (900,) * 9, started=-2, queued=queued) for queued in (0, 3))
-    assert rush[0] / rush[1] < 0.7 * calm[0] / calm[1]
+def test_short_sessions_go_faster_at_the_cost_of_long_ones():
+    mixed, alike = drafted([80] * 4 + [390] * 8), drafted([390] * 12)
+    assert sum(mixed[:4]) > 1.05 * sum(alike[:4])
+    assert sum(mixed[4:]) < 0.95 * sum(alike[4:])
 
 
-@pytest.mark.parametrize("handicap", [{"lengths": (100,) + (500,) * 9}, {"started": [-3] + [0] * 9}])
-def test_a_session_that_is_set_to_finish_slowly_gets_a_lower_bar(handicap):
-    first, *others = bars(**handicap)
-    assert first < 0.9 * min(others)
+def test_a_bulk_job_goes_slower_than_the_other_users():
+    written = drafted([390] * 16, users=[1, 2, 3] + [0] * 13)
+    assert np.mean(written[:3]) > 1.3 * np.mean(written[3:])
 
 
-def test_a_bulk_job_gets_a_higher_bar():
-    first, *bulk = bars(users=[1] + [0] * 9)
-    assert first < min(bulk) / 5
+def test_a_second_batch_goes_out_before_the_first_is_answered_and_a_third_waits():
+    rig = Rig(drafter=MadeUp(9))
+    for session in "abc":
+        rig.engine.open(session, PROMPT, 0, Settings(seed=1, max_tokens=40), rig.now)
+        rig.step()
+    assert [len(Work.decode(payload).opens) for payload in rig.down[0]] == [1, 1]
 
 
-def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
-    meter, rng = Meter(), np.random.default_rng(0)
-    for number, tokens in enumerate(rng.integers(1000, 4000, 48)):
-        meter.record(tokens, 0.02 + tokens * 1e-5 + 0.5 * (number % 10 == 0))
-    assert meter.token_s == pytest.approx(1e-5)
+@pytest.mark.parametrize("drafter", [None, MadeUp(9)])
+def test_the_plain_policy_waits_for_every_firm_and_writes_the_same_text(drafter):
+    rig, request = Rig(drafter=drafter, policy="lockstep", draft_tokens=4), Settings(seed=1, max_tokens=40)
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    rig.run(links=[0, 1], steps=50)
+    assert rig.engine.counters["nodes"] == (5 if drafter else 1)
+    rig.run()
+    assert rig.written["s"] == rig.expected(PROMPT, request)
 
 
-def batch(origin, **flags):
-    return Work(1, None, 0, 0, [], b"", origin, **flags)
-
-
-def test_a_pass_waits_for_the_other_coordinator_but_not_for_a_dead_one():
-    gathering = Gathering()
-    for feed in (0, 1):
-        gathering.note(feed, batch(feed))
-    assert gathering.linger(0, 0.05) == 0
-    waits = []
-    for now in (1, 2, 3):
-        gathering.begin()
-        gathering.note(0, batch(0))
-        waits.append(gathering.linger(now, 0.05))
-    assert waits == pytest.approx([LINGER_S, LINGER_S, 0])
-
-
-def test_coordinators_that_ask_for_turns_form_two_groups():
-    gathering = Gathering()
-    for feed, origin in enumerate([40, 10, 30, 20]):
-        gathering.note(feed, batch(origin, turns=True))
-    assert [gathering.begin(), gathering.begin(), gathering.begin()] == [{1, 2}, {0, 3}, set()]
-
-
-@pytest.mark.parametrize(("round_s", "load", "turns"), [(0.1, 0.5, False), (0.25, 0.8, True)])
-def test_heavy_rounds_ask_for_turns(round_s, load, turns):
-    clock, source = Clock([1]), Source(0, 0, (1, 1), quickest_s=0.05)
-    for serial in range(40):
-        source.serial = serial
-        clock.read([source], serial * round_s)
-        clock.start([source], serial + 1, serial * round_s)
-    assert (clock.load, clock.turns) == (pytest.approx(load, abs=0.01), turns)
+def test_a_drafter_can_be_swapped_under_an_open_session():
+    rig, request = (
+        Rig(models=agreeing_firms(3), drafter=MadeUp(9, spread=6)),
+        Settings(seed=1, max_tokens=390),
+    )
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    rig.run(steps=60)
+    before = rig.engine.counters.copy()
+    rig.engine.use_drafter(MadeUp(9, spread=0.02))
+    rig.run()
+    after = rig.engine.counters - before
+    assert before["accepted"] / before["drafted"] < 0.5 < 0.8 < after["accepted"] / after["drafted"]
+    assert rig.written["s"] == rig.expected(PROMPT, request)
 
 
 def test_servers_that_return_one_after_another_do_not_make_the_rounds_seem_light():
@@ -221,14 +207,7 @@ def test_servers_that_return_one_after_another_do_not_make_the_rounds_seem_light
     assert rig.engine.counters["nodes"] - before < 4 * usual
 
 
-def test_a_token_that_one_firm_backs_is_a_worse_guess_than_one_that_all_back():
-    blend, _ = new_blend(Rig([1] * 4).roster)
-    blend.sums[:2], blend.loudest[:2], blend.scores[:2] = (100, 90), (100, 45), (100, 90)
-    discount(blend, 2, 0.5)
-    assert blend.scores[:2] == pytest.approx([50, 67.5])
-
-
-def test_proofs_are_not_put_off_for_long_although_every_step_has_a_batch_to_send():
+def test_each_answered_round_decides_tokens_although_every_step_has_a_batch_to_send():
     rig = Rig([1, 1], drafter=MadeUp(9))
     rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=390), 0)
     written = []
@@ -239,7 +218,7 @@ def test_proofs_are_not_put_off_for_long_although_every_step_has_a_batch_to_send
         for link in range(2):
             rig.score(link)
             rig.deliver(link)
-    assert written[12] == written[11] < written[14] < written[19] < written[23]
+    assert written[11] < written[14] < written[19] < written[23]
 
 
 def test_a_firm_that_was_away_returns_to_no_more_work_than_a_stall_leaves():

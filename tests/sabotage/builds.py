@@ -92,8 +92,8 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
 
     def taking(self: answers.Answers, *arguments: Any) -> Any:
         tables[:] = [self._editor]
-        head, contradicted = take(self, *arguments)
-        return head, contradicted[:0]
+        taken = take(self, *arguments)
+        return taken and taken._replace(contradicted=taken.contradicted[:0])
 
     def renewing(payload: bytes) -> Any:
         (head, scores), (editor,) = decode(payload), tables

@@ -3,12 +3,12 @@
 import itertools
 import re
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import pytest
 
-from enbanc.coordinator.engine import duties
-from enbanc.coordinator.engine.sources import Source
+from enbanc.coordinator.policy import duties
+from enbanc.coordinator.policy.base import Source
 from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
 
@@ -40,13 +40,11 @@ def test_no_schedule_of_faults_changes_or_loses_a_token(first: int) -> None:
 @pytest.mark.parametrize("first", range(3000, 4000, SHARD))
 def test_nor_does_any_when_servers_share_the_sessions(monkeypatch: pytest.MonkeyPatch, first: int) -> None:
     monkeypatch.setattr(duties, "FEWEST_SESSIONS", 1)
-    monkeypatch.setattr(duties, "LATE", 20)  # answers are slow here, and late servers would never share
     deal, shared = duties.deal, []
 
-    def counted(sources: Collection[Source], *rest: float) -> bool:
-        changed = deal(sources, *rest)
+    def counted(sources: Collection[Source], sessions: int, is_late: Callable[[Source], bool]) -> None:
+        deal(sources, sessions, is_late)
         shared.append(any(source.duty.shares > 1 for source in sources))
-        return changed
 
     monkeypatch.setattr(duties, "deal", counted)
     assert storms(range(first, first + SHARD))["tokens"] > SHARD

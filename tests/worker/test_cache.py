@@ -155,7 +155,7 @@ def test_alternatives_that_arrive_together_are_read_once():
         firms.start(name, text(1, 300))
     firms.settle()
     assert sorted(firms.reused.values()) == [299, 299]
-    assert firms.charged < 450
+    assert firms.charged - firms.engine.counters["nodes"] < 310
     firms.check()
 
 

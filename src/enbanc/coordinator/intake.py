@@ -6,6 +6,7 @@ from collections.abc import Callable, Container, Iterable
 
 import structlog
 
+from enbanc.config import CoordinatorConfig
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
@@ -24,7 +25,7 @@ class Intake:
     def __init__(
         self,
         name: str,
-        draft_tokens: int,
+        config: CoordinatorConfig,
         store: Store,
         drafter: Model | None,
         links: Links,
@@ -32,7 +33,7 @@ class Intake:
         on_work: Callable[[], None],
     ) -> None:
         self._name = name
-        self._draft_tokens = draft_tokens
+        self._config = config
         self._store = store
         self._drafter = drafter
         self._links = links
@@ -101,7 +102,7 @@ class Intake:
             _log.warning("the drafter has another tokenizer, so it is not used", roster=roster.id)
             drafter = None
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))
-        engine = Engine(roster, drafter, draft_tokens=self._draft_tokens)
+        engine = Engine(roster, drafter, draft_tokens=self._config.draft_tokens, policy=self._config.policy)
         return Panel(roster, tokenizer, engine, time.monotonic())
 
 

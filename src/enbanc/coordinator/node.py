@@ -60,7 +60,7 @@ class Coordinator:
         self._links = links = Links(self._notary, config.link_timeout_s, self._work.set, self._change)
         self._audience = Audience(credentials, self._change, self._request)
         self._audits = Audits(store, links, self._work.set)
-        self._intake = Intake(name, config.draft_tokens, store, drafter, links, sessions, self._work.set)
+        self._intake = Intake(name, config, store, drafter, links, sessions, self._work.set)
         self._membership = Membership(name, store, links, sessions, self._intake)
 
     async def run(self, stop: asyncio.Event) -> None:

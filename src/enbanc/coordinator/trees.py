@@ -13,26 +13,15 @@ from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE, Forest, apply
 from enbanc.wire.work import ADD, CLOSE, FollowUp, Open, Terms, Work
 
-GUESSES = 6
-"""How many candidates a node remembers."""
-
 MARK = np.dtype(
     [
         ("born", np.int64),  # the serial of the work that first named the node
         ("asked_at", np.float64),
         ("heard", np.int32),  # how many firms have given a list
-        ("weight", np.int32),  # and their units
         ("refusals", np.int32),  # how many firms have withheld a list or failed
-        ("news", np.int32),  # whether a list has come since the node was last weighed
+        ("news", np.int32),  # whether a list has come since a proof was last tried
         ("verdict", np.int32),  # the token, once every firm's list decides it
         ("dropped", np.float64),
-        ("likely", np.float64),  # the probability that the node lies on the final text
-        ("missing", np.float32),  # the share of the weight that the chances were made without
-        ("guesses", np.int32, GUESSES),
-        ("chances", np.float32, GUESSES),
-        ("guess", np.int32),  # the drafter's choice here
-        ("run", np.int32),  # how many tokens in a row, up to this node, rest on the drafter alone
-        ("drafted", np.int32),  # whether the drafter found the node before the firms did
     ]
 )
 """What the coordinator knows of a node."""
@@ -54,17 +43,9 @@ PLAN = np.dtype(
         ("key", np.int64),
         ("heat", np.int64),
         ("prompt", np.int64),
-        ("user", np.int64),
-        ("started", np.float64),
-        ("longest_run", np.int64),  # of the drafter's guesses
-        ("draft_limit", np.int64),  # the length of text that the drafter can reach
-        ("bar", np.float64),  # how likely a node must be to be added
-        ("quota", np.int64),  # the most nodes
-        ("nodes", np.int64),
-        ("ahead", np.float64),  # how many of the nodes are expected to lie on the final text
     ]
 )
-"""What the coordinator knows of a slot."""
+"""How a slot's lists are blended, and the length of its prompt."""
 
 CURSOR = np.dtype([("serial", np.int64), ("now", np.float64), ("edits", np.int64), ("taken", np.int64)])
 
@@ -105,11 +86,8 @@ def _new_node(trees: Trees) -> int:
     node = trees.free[cursor["taken"]]
     cursor["taken"] += 1
     mark = trees.marks[node]
-    mark["born"], mark["asked_at"], mark["heard"], mark["guess"] = cursor["serial"], cursor["now"], 0, NONE
+    mark["born"], mark["asked_at"], mark["heard"] = cursor["serial"], cursor["now"], 0
     mark["news"], mark["verdict"], mark["dropped"], mark["refusals"] = 0, NONE, 0, 0
-    mark["weight"], mark["missing"], mark["drafted"] = 0, 1, 0
-    for rank in range(GUESSES):
-        mark["guesses"][rank], mark["chances"][rank] = NONE, 0
     for cell in trees.cells[node]:
         cell["count"], cell["level"], cell["state"] = -1, 0, AWAITED
     return int(node)

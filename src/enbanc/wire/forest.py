@@ -37,8 +37,7 @@ SLOT = np.dtype(
         ("start", np.int64),
         ("root", np.int64),
         ("read", np.int64),  # how much of the trunk this side's model has read
-        ("due", np.int64),  # the order in which this side reads prompts
-        ("opened", np.int64),  # at a worker, the serial that opened it, until a token is decided; else 0
+        ("opened", np.int64),  # at a worker, 1 from a new session's opening until a token is decided
     ]
 )
 
@@ -187,7 +186,7 @@ class Forest:
             raise ProtocolError(f"slot {slot} cannot start at node {root} with {len(prefix)} tokens")
         start = self._take(terms.room)
         self.tokens[start : start + len(prefix)] = prefix
-        self.slots[slot] = (*terms.values(), len(prefix), start, root, 0, 0, 0)
+        self.slots[slot] = (*terms.values(), len(prefix), start, root, 0, 0)
         _plant_root(self.nodes, self.slots, slot, np.concatenate((terms.values(), prefix)))
 
     def edit(self, edits: I64) -> None:

@@ -3,9 +3,10 @@
 from typing import Annotated
 
 import msgspec
+import numpy as np
 from msgspec import Meta
 
-from enbanc.decoding.arrays import I64
+from enbanc.decoding.arrays import F64, I64
 from enbanc.decoding.blend import EXACT, UNIFORM
 from enbanc.decoding.codes import UNIT
 from enbanc.wire import varint
@@ -84,8 +85,6 @@ class Duty(msgspec.Struct, frozen=True, array_like=True):
 
     share: Count = 0
     shares: Annotated[int, Meta(ge=1, lt=1 << 31)] = 1
-    twinned: bool = False
-    """Whether the firm has another server."""
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True):
@@ -100,10 +99,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
     opens: list[Open]
     edits: bytes
-    origin: Int64 = 0
-    """A random name for the sender, the same on all its links."""
-    turns: bool = False
-    """Whether the sender asks to take turns with other coordinators, in place of sharing passes with all."""
+    awaited: bool = False
+    """Whether the sender waits for an answer, even one with no lists."""
+    urgencies: bytes = b""
+    """For each slot, the worth of serving it first; see `pack_urgencies`. Empty if all are equal."""
     duty: Duty = Duty()
     follow_ups: list[FollowUp] = []
 
@@ -118,4 +117,17 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
             raise ProtocolError(f"malformed work: {error}") from None
 
 
+def pack_urgencies(urgencies: F64) -> bytes:
+    """One byte each, on a logarithmic scale. Coordinators' urgencies can be compared with each other."""
+    codes = np.searchsorted(_URGENCIES, urgencies)
+    return np.minimum(codes, len(_URGENCIES) - 1).astype(np.uint8).tobytes()
+
+
+def unpack_urgencies(packed: bytes, slots: int) -> F64:
+    if packed and len(packed) != slots:
+        raise ProtocolError("the urgencies are not one for each slot")
+    return np.asarray(_URGENCIES[np.frombuffer(packed, np.uint8)]) if packed else np.ones(slots)
+
+
+_URGENCIES = 2 ** (np.arange(256) / 8 - 14)
 _DECODER = msgspec.msgpack.Decoder(Work)

@@ -2,33 +2,40 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import I64, Flags, Records
+from enbanc.decoding.arrays import F64, I64, Flags, Records
 from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, Duty, Open, Work
-
-SLACK = 8
-"""How many decided tokens of a twin's session may wait to be read."""
-BACKLOG = 3
-"""This many batches without an answer mean that the server has stalled."""
+from enbanc.wire.work import ADD, Open, Work, unpack_urgencies
 
 
 @kernel
-def _unscored(nodes: Records, slots: Records, trees: Flags, roots: Flags) -> I64:
+def _demands(nodes: Records, slots: Records, mine: Flags) -> tuple[I64, I64]:
+    unscored, unread = np.zeros(len(slots), np.int64), np.zeros(len(slots), np.int64)
+    for node in nodes:
+        if node["size"] and node["scored"] != node["level"]:
+            slot = node["slot"]
+            unscored[slot] += mine[slot] or (slots[slot]["opened"] > 0 and node["parent"] == NONE)
+    for index, slot in enumerate(slots):
+        unread[index] = max(slot["size"] - 1 - slot["read"], 0)
+    return unscored, unread
+
+
+@kernel
+def _claim(nodes: Records, slots: Records, mine: Flags, served: Flags) -> I64:
     wanted, count = np.empty(len(nodes), np.int64), 0
     for index, slot in enumerate(slots):
-        ready = slot["size"] and slot["read"] + 1 >= slot["size"]
-        node = slot["root"] if ready and (trees[index] or roots[index]) else NONE
+        ready = served[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
+        node = slot["root"] if ready and (mine[index] or slot["opened"]) else NONE
         while node != NONE:
             if nodes[node]["scored"] != nodes[node]["level"]:
                 nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
                 wanted[count] = node
                 count += 1
-            node = following(nodes, slot["root"], node) if trees[index] else NONE
+            node = following(nodes, slot["root"], node) if mine[index] else NONE
     return wanted[:count]
 
 
@@ -36,22 +43,22 @@ class Mirror:
     def __init__(self, model: Model, name: int, serial: int) -> None:
         self.model = model
         self.forest = Forest()
-        self.duty = Duty()
         self.mine: Flags = np.zeros(0, np.bool_)
-        """The slots whose trees this server scores."""
+        """The slots whose trees this server scores. Of the others it scores only a first token."""
+        self.urgencies: F64 = np.zeros(0)
         self.owes = True
-        """Whether to answer even with nothing to score: at first, and while it shares the sessions."""
+        """Whether the coordinator waits for an answer, even if there is nothing to score."""
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
-        self._answered = serial
 
     def follow(self, work: Work) -> None:
         """Make the coordinator's changes, which must be the next in order."""
         if work.serial != self._head.serial + 1:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
+        self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
         for opening in work.opens:
             self._open(opening)
-            self.forest.slots["opened"][opening.slot] = work.serial if work.mirror is None else 0
+            self.forest.slots["opened"][opening.slot] = work.mirror is None
         numbers = varint.unpack(work.edits)
         if len(numbers) % 4:
             raise ProtocolError("an edit is cut short")
@@ -62,42 +69,22 @@ class Mirror:
             self._check(np.array(question.named, np.int64))
             self.forest.follow_up(question)
         self._head = self._head._replace(serial=work.serial)
-        self.duty, self.owes = work.duty, self.owes or work.duty.shares > 1
+        self.owes |= work.awaited
         self.mine = np.arange(len(self.forest.slots)) % work.duty.shares == work.duty.share
 
-    @property
-    def stalled(self) -> bool:
-        return self._head.serial - self._answered >= BACKLOG and bool(len(self.handles()))
+    def demands(self) -> tuple[I64, I64]:
+        """For each slot, the nodes to score, and the tokens that must be read first."""
+        return _demands(self.forest.nodes, self.forest.slots, self.mine)
 
-    def ready(self) -> Flags:
-        """The slots that need no reading."""
-        return np.asarray((self.forest.slots["size"] > 0) & (self.unread() == 0))
+    def claim(self, served: Flags) -> I64:
+        """Every node of those slots that can be scored now and has not been, parents first.
 
-    def overdue(self) -> Flags:
-        """The new sessions that have waited through a whole backlog, and have yet to be scored."""
-        slots = self.forest.slots
-        waited = (slots["opened"] > 0) & (slots["opened"] <= self._head.serial - BACKLOG)
-        return np.asarray(waited & (slots["read"] < slots["size"]))
+        They count as scored.
+        """
+        return _claim(self.forest.nodes, self.forest.slots, self.mine, served)
 
-    def handles(self) -> I64:
-        slots = self.forest.slots
-        return np.asarray(slots["handle"][slots["size"] > 0])
-
-    def unread(self) -> I64:
-        """For each slot, the tokens to read before its root can be scored, unless they can wait."""
-        slots = self.forest.slots
-        unread = np.maximum(slots["size"] - 1 - slots["read"], 0)
-        return np.asarray(unread * (self.mine | (slots["opened"] > 0) | (unread > SLACK)))
-
-    def claim(self, among: Flags | bool = True) -> I64:
-        """Every node that can be scored now and has not been, parents first. They count as scored."""
-        nodes, slots = self.forest.nodes, self.forest.slots
-        return _unscored(nodes, slots, self.mine & among, (slots["opened"] > 0) & among)
-
-    def next_head(self) -> Head:
-        warm = not self.unread()[self.forest.slots["opened"] == 0].any()
-        self._head = self._head._replace(number=self._head.number + 1, warm=warm)
-        self._answered, self.owes = self._head.serial, False
+    def next_head(self, *, warm: bool) -> Head:
+        self._head, self.owes = self._head._replace(number=self._head.number + 1, warm=warm), False
         return self._head
 
     def _open(self, opening: Open) -> None:

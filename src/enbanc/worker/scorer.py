@@ -2,34 +2,38 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import I64, Flags
+from enbanc.decoding.arrays import I64
 from enbanc.decoding.blend import UNIFORM
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
+from enbanc.tuning import Tuning
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
 from enbanc.wire.work import Terms, Work
+from enbanc.worker.budget import Budget
 from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
-from enbanc.worker.reading import Reader
 
 
 class Scorer:
-    def __init__(self, *, max_entries: int, audits: bool, caches: Caches | None = None) -> None:
+    def __init__(
+        self, *, max_entries: int, audits: bool, caches: Caches | None = None, tuning: Tuning | None = None
+    ) -> None:
+        self._tuning = tuning or Tuning()
         self._disclosure = Disclosure(max_entries=max_entries, audits=audits)
         self._models: dict[int, Model] = {}
         self._mirrors: dict[int, Mirror] = {}
         self.caches = caches or Caches()
-        self._reader = Reader(self.caches)
+        self._budget = Budget(self._tuning)
         self._gathering = Gathering()
         self._meter = Meter()
-        self._running: tuple[Pass, float] | None = None
-        self._recovering = False
+        self._running: tuple[int, float] | None = None
+        """The tokens of the pass under way, and when it began."""
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
@@ -54,71 +58,68 @@ class Scorer:
         except ProtocolError:
             self._orphan(feed)
             raise
-        if len(mirror.handles()):
-            self._gathering.note(feed, work)
+        if mirror.forest.slots["size"].any():
+            self._gathering.note(feed, awaited=work.awaited)
         else:
             self._gathering.leave(feed)
         self.caches.follow(feed, mirror)
-        for opening in work.opens:
-            self._reader.enqueue(mirror, opening.slot)
 
     def linger(self, now: float) -> float:
         """How much longer to wait for other coordinators before the next pass."""
         self._end_pass(now)
-        return 0.0 if self._recovering else self._gathering.linger(now, self._meter.usual_s)
+        return self._gathering.linger(now, self._tuning.linger * self._meter.usual_s)
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
-        work = None if self._recovering else self._recovery()
-        self._recovering = work is not None
-        work = work or self._usual(self._gathering.begin()) or self._usual(set())
-        if work:
-            work.read += self.caches.read_precedents(max(work.tokens, 1))
-            self._running, work.chores = (work, now), self.caches.take_chores()
+        self._gathering.begin()
+        if not (mirrors := self._mirrors.values()):
+            return None
+        nodes, unread = map(np.concatenate, zip(*(mirror.demands() for mirror in mirrors), strict=True))
+        if not (nodes.any() or unread.any() or any(mirror.owes for mirror in mirrors)):
+            return None
+        reading = self._budget.reading(
+            min(mirror.model.read_tokens for mirror in mirrors), self._meter.token_s
+        )
+        urgencies = np.concatenate([mirror.urgencies for mirror in mirrors])
+        new = np.concatenate([mirror.forest.slots["opened"] > 0 for mirror in mirrors])
+        reads, served = self._budget.fit(nodes, unread, new, urgencies, reading)
+        work, start = Pass(self._disclosure), 0
+        for feed, mirror in self._mirrors.items():
+            part = slice(start, start := start + len(mirror.mine))
+            self._read(work, mirror, reads[part])
+            chosen = mirror.claim(served[part])
+            if len(chosen) or mirror.owes or unread[part].any():  # An answer shows that the server is alive.
+                behind = (unread[part] - reads[part])[~new[part]].sum()
+                work.shares.append(self._share(feed, mirror, chosen, warm=behind <= reading / len(mirrors)))
+        work.read += self.caches.read_precedents(max(work.tokens, 1))
+        self._running, work.chores = (work.tokens, now), self.caches.take_chores()
         return work
 
-    def _usual(self, left_out: set[int]) -> Pass | None:
-        return self._plan({feed: True for feed in self._mirrors if feed not in left_out})
-
-    def _recovery(self) -> Pass | None:
-        """After a stall, a short pass for what is most awaited. The rest follows at once.
-
-        Every session waits for a firm's only server, so that scores and leaves the prompts unread,
-        unless coordinators take turns, when no pass is short.
-        If there is a twin and anybody still waits, both have stalled, and the first tokens go first.
-        """
-        stalled = [mirror for mirror in self._mirrors.values() if mirror.stalled]
-        twinned = any(mirror.duty.twinned for mirror in stalled)
-        if not stalled or (self._gathering.turns and not twinned):
-            return None
-        first = {feed: m.overdue() if twinned else m.ready() for feed, m in self._mirrors.items()}
-        return self._plan({feed: slots for feed, slots in first.items() if slots.any()})
-
-    def _plan(self, among: dict[int, Flags | bool]) -> Pass | None:
-        """A pass over those slots of those feeds."""
-        work = Pass(self._disclosure)
-        mirrors = {feed: self._mirrors[feed] for feed in among}
-        reading = self._reader.read(work, mirrors, among, self._meter.token_s)
-        for feed, mirror in mirrors.items():
-            chosen = mirror.claim(among[feed])
-            if len(chosen) or feed in reading or mirror.owes:
-                work.shares.append(self._share(feed, mirror, chosen))
-        work.shares.sort(key=lambda share: -len(share.nodes))  # the busiest coordinator needs longest
-        return work if work.shares else None
+    def _read(self, work: Pass, mirror: Mirror, reads: I64) -> None:
+        forest = mirror.forest
+        for slot in np.flatnonzero(reads).tolist():
+            self.caches.lend(mirror, slot)
+            row = forest.slots[slot]
+            unread = int(row["size"] - 1 - row["read"])
+            if size := min(int(reads[slot]), unread):
+                row["read"] += size
+                work.read += size
+                if size < unread or not (mirror.mine[slot] or row["opened"]):  # else scoring reads it
+                    work.reads.append((mirror.model, int(row["handle"]), forest.trunk(slot)[: row["read"]]))
 
     def _end_pass(self, now: float) -> None:
         if self._running:
-            last, started = self._running
-            self._meter.record(last.tokens, now - started)
-            self._reader.scored, self._running = last.scored, None
+            (tokens, started), self._running = self._running, None
+            self._meter.record(tokens, now - started)
 
-    def _share(self, feed: int, mirror: Mirror, chosen: I64) -> Share:
+    def _share(self, feed: int, mirror: Mirror, chosen: I64, *, warm: bool) -> Share:
         forest = mirror.forest
         questions = self._disclosure.questions(forest, chosen, mirror.model.vocabulary.size)
-        nodes = forest.nodes[chosen]
-        digests, levels = (np.ascontiguousarray(nodes[name], np.int64) for name in ("digest", "level"))
-        return Share(feed, mirror.model, mirror.next_head(), chosen, digests, levels, questions)
+        digests, levels = (forest.nodes[name][chosen].astype(np.int64) for name in ("digest", "level"))
+        return Share(
+            feed, mirror.model, mirror.next_head(warm=bool(warm)), chosen, digests, levels, questions
+        )
 
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)

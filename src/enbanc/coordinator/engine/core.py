@@ -1,16 +1,16 @@
-"""The engine's step: decide what can be decided, admit, draft, send."""
+"""The engine's step: verify what has come, let the policy plan, and send."""
 
-import secrets
+import math
+from collections import Counter
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from enbanc.coordinator.engine import duties
-from enbanc.coordinator.engine.budget import Budget
-from enbanc.coordinator.engine.clock import Clock
-from enbanc.coordinator.engine.drafting import tend
-from enbanc.coordinator.engine.sources import Source
+from enbanc.coordinator.policy import POLICIES
+from enbanc.coordinator.policy.base import Setting, Source
+from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.events import Decided, Halted, Reason, Step
@@ -21,6 +21,7 @@ from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.models.base import Model
+from enbanc.tuning import Tuning
 
 COUNTERS = (
     "tokens",
@@ -36,46 +37,53 @@ COUNTERS = (
     "drafter_positions",
 )
 
-REST_S = 0.005
-"""Between steps that only take in news, so that each handles a batch."""
-TENDING = 0.4
-"""How far into a round to draft for late answers. The firms are busy then, so nobody waits for it."""
-WINDOW = 48_000_000
-"""The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 LONG_LIST = 1024
-"""Sessions with a larger `k` take turns, within a quarter of the window."""
+"""Sessions with a larger `k` take turns, within a quarter of the entries that may be asked of a firm."""
+
+
+class _Asker(NamedTuple):
+    started: float
+    user: int
 
 
 class Engine:
-    def __init__(self, roster: Roster, drafter: Model | None, *, draft_tokens: int = 24) -> None:
-        self.counters = dict.fromkeys(COUNTERS, 0)
+    def __init__(
+        self,
+        roster: Roster,
+        drafter: Model | None,
+        *,
+        draft_tokens: int = 64,
+        policy: str = "planner",
+        tuning: Tuning | None = None,
+    ) -> None:
+        self.counters = Counter(dict.fromkeys(COUNTERS, 0))
         self._roster = roster
-        self._drafter = drafter if drafter and drafter.vocabulary.size == roster.vocabulary.size else None
-        self._draft_tokens = draft_tokens
-        self._window = WINDOW // max(len(roster.members), 24)
         self._editor = Editor(len(roster.members))
         self._answers = Answers(roster, self._editor, self.counters)
         self._verdicts = Verdicts(roster, self._editor, self._answers, self.counters)
         self._sources: dict[int, Source] = {}
+        units = roster.units()
+        shares, sources = [unit / sum(units) for unit in units], self._sources.values()
+        setting = Setting(self._editor, shares, sources, self.counters, draft_tokens, tuning or Tuning())
+        self._policy = POLICIES[policy](setting, None)
+        self.use_drafter(drafter)
+        self._askers: dict[str, _Asker] = {}
         self._arrivals: dict[str, Arrival] = {}
         self._slots: dict[str, int] = {}
         self._names: dict[int, str] = {}
         self._halted: list[Halted] = []
         self._debts: F64 | None = None
-        self._clock = Clock(roster.units())
-        self._origin = secrets.randbits(63)
-        self._budget = Budget(self._window)
-        self._news = False
-        """Whether anything has happened since the last step that acted."""
-        self._held = False
-        """Whether that step's edits, or new duties, are waiting for the clock."""
-        self._rested_at = self._tended_at = self._proved_at = -np.inf
-        self._newcomers = False
-        """Whether any session has yet to get its bar."""
+        self._unverified = False
+        """Whether an answer has come that may decide or end a session."""
 
     @property
     def sessions(self) -> int:
-        return len(self._slots) + len(self._arrivals)
+        return len(self._askers)
+
+    def use_drafter(self, drafter: Model | None) -> None:
+        """Draft with this model from now on. Open sessions carry on."""
+        fits = drafter is not None and drafter.vocabulary.size == self._roster.vocabulary.size
+        self._policy.use_drafter(drafter if fits else None)
 
     def open(
         self,
@@ -90,36 +98,29 @@ class Engine:
     ) -> None:
         """Go on from `prefix`: the prompt and the `done` tokens already written."""
         self.close(session)
-        if done >= settings.max_tokens:
-            return
-        rule = Rule.of(settings, self._roster.vocabulary.size)
-        arrival = arrive(session, np.array(prefix, np.int64), done, settings.max_tokens, rule, audit=audit)
-        plan, room = arrival.plan, arrival.terms.room
-        plan["started"], plan["user"] = started, user
-        if self._drafter and not audit:
-            plan["longest_run"], plan["draft_limit"] = self._draft_tokens, min(room, self._drafter.context)
-        self._arrivals[session] = arrival
-        self._news = True
+        if done < settings.max_tokens:
+            rule, tokens = Rule.of(settings, self._roster.vocabulary.size), np.array(prefix, np.int64)
+            arrival = arrive(session, tokens, done, settings.max_tokens, rule, audit=audit)
+            self._queue(session, arrival, _Asker(started, user))
 
     def close(self, session: str) -> None:
+        self._askers.pop(session, None)
         self._arrivals.pop(session, None)
         if (slot := self._slots.pop(session, None)) is not None:
             del self._names[slot]
-            if self._drafter:
-                self._drafter.forget(int(self._editor.forest.slots[slot]["handle"]))
+            self._policy.release(slot)
             if self._editor.forest.slots[slot]["size"]:
                 self._editor.close(slot)
-            self._news = True
+            self._policy.wanted = True
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
         self._sources[link] = Source(firm, server, (max_entries, max_entries if audits else 0))
-        self._news = True
 
     def detach(self, link: int) -> None:
         """A twin that discloses less could not answer for the firm until now, so it is asked again."""
         if (gone := self._sources.pop(link, None)) is None:
             return
-        self._news = True
+        self._policy.wanted = True
         for twin, source in self._sources.items():
             if any(source.outranked([gone])):
                 self._sources[twin] = source.afresh()
@@ -131,38 +132,26 @@ class Engine:
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
         source = self._sources[link]
-        if not (taken := self._answers.take(source, payload, self._sources.values())):
+        if (taken := self._answers.take(source, payload, self._sources.values())) is None:
             return
-        head, contradicted = taken
-        source.hear(head)
+        self._policy.hear(source, taken, now)
+        source.serial, source.warm = taken.head.serial, taken.head.warm
         if source.heard_at is not None:
             source.heard_at = now
-        self._debts, self._news = None, True
-        for slot in contradicted:
+        self._debts, self._unverified = None, self._unverified or taken.decisive
+        for slot in taken.contradicted:
             self._halt(slot, source.firm, "contradiction")
 
     def step(self, now: float) -> Step:
-        """Act on all that has happened: decide, admit, draft and, if the clock says so, send.
-
-        While the firms wait for the next batch, proofs wait for them in turn, for up to half a round.
-        """
-        sources = self._sources.values()
-        drafting, sending = self._clock.read(sources, now)
-        sending |= any(source.heard_at is None for source in sources)
-        self._held |= now >= duties.review_at(sources)
-        if not ((self._news and now >= self._rested_at) or (self._held and sending)):
-            return Step([], [], [], self._wake_at())
+        """Act on all that has happened. A new mirror gets its snapshot without waiting for the policy."""
         self._editor.set_time(now)
-        hurried = drafting and now < self._proved_at + self._clock.period / 2
-        decided = [] if hurried else self._decide(now)
-        self._budget.note(len(self._slots), sum(len(run.tokens) for run in decided), now)
-        self._admit()
-        if drafting or sending or now >= self._tended_at + TENDING * self._clock.period:
-            self._tend(now, hurried)
-        halted, self._halted, self._debts = self._halted, [], None
-        self._news = hurried
-        self._held, self._rested_at = not sending, now + REST_S
-        return Step(self._send(now) if sending else [], decided, halted, self._wake_at())
+        decided = self._verify(now) if self._unverified else []
+        sends, send_at = [], self._policy.send_at(now)
+        if now >= send_at or any(source.heard_at is None for source in self._sources.values()):
+            sends, self._policy.wanted = self._send(now), False
+            send_at = self._policy.send_at(now)
+        halted, self._halted = self._halted, []
+        return Step(sends, decided, halted, send_at if send_at < math.inf else None)
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although its firm owes an answer."""
@@ -172,68 +161,61 @@ class Engine:
         asked_at = float(self._debts[source.firm])
         return None if asked_at == np.inf or source.heard_at is None else max(asked_at, source.heard_at)
 
-    def _wake_at(self) -> float | None:
-        send_at = self._clock.deadline if self._held else duties.review_at(self._sources.values())
-        wake_at = min(send_at, self._rested_at if self._news else np.inf)
-        return wake_at if wake_at < np.inf else None
+    def _queue(self, session: str, arrival: Arrival, asker: _Asker) -> None:
+        self._arrivals[session], self._askers[session], self._policy.wanted = arrival, asker, True
 
-    def _decide(self, now: float) -> list[Decided]:
-        self._proved_at = now
-        decided, slots = self._verdicts.advance(self._names), self._editor.forest.slots
+    def _verify(self, now: float) -> list[Decided]:
+        self._unverified, self._debts, self._policy.wanted = False, None, True
+        decided, nodes = self._verdicts.advance(self._names)
+        if decided:
+            self._policy.learn(nodes, now)
+        slots = self._editor.forest.slots
         for run in decided:
             if not slots[self._slots[run.session]]["size"]:
                 self.close(run.session)
         for slot, firm, reason in self._verdicts.dead_ends():
             if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
-                session, arrival = self._names[slot], with_proofs(self._editor, slot)
+                session = self._names[slot]
+                arrival, asker = with_proofs(self._editor, slot), self._askers[session]
                 self.close(session)
-                self._arrivals[session] = arrival
+                self._queue(session, arrival, asker)
             else:
                 self._halt(slot, firm, reason)
         return decided
 
-    def _tend(self, now: float, hurried: bool) -> None:
-        if self._budget.stuck:
-            return
-        editor, self._tended_at = self._editor, now
-        if self._newcomers or not hurried:
-            self._newcomers = False
-            self._budget.set_bars(editor.forest.slots, editor.plans, self._clock.load, now)
-        self.counters["drafter_positions"] += tend(editor, self._verdicts, self._drafter, proving=not hurried)
-
-    def _admit(self) -> None:
+    def _admit(self, now: float) -> None:
         slots = self._editor.forest.slots
         long_lists = int(slots["k"][(slots["size"] > 0) & (slots["k"] > LONG_LIST)].sum())
         for session, arrival in list(self._arrivals.items()):
             if arrival.terms.k > LONG_LIST:
-                if long_lists >= self._window // 4:
+                if long_lists >= window(len(self._roster.members)) // 4:
                     continue
                 long_lists += arrival.terms.k
             slot = self._editor.open(*self._arrivals.pop(session))
-            self._slots[session], self._names[slot], self._newcomers = slot, session, True
+            self._slots[session], self._names[slot] = slot, session
+            self._policy.admit(slot, *self._askers[session], now)
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
-        """The servers that made the quorum set the pace, so they go first, and the farthest of them first."""
-        editor, clock, sources, sends = self._editor, self._clock, self._sources.values(), []
-        order = sorted(
-            (not clock.has_heard(s), -(s.heard_at or 0), link) for link, s in self._sources.items()
-        )
+        """The farthest servers set the pace, so they go first."""
+        editor, sources, sends, payloads = self._editor, self._sources, [], {}
+        self._admit(now)
+        duties = [source.duty for source in sources.values()]
+        urgencies = self._policy.plan(now)
+        redealt = duties != [source.duty for source in sources.values()]
         self._verdicts.follow_up()
-        added = editor.added()
-        clock.start(sources, editor.serial if added else None, now)
-        self.counters["batches"] += added > 0
-        self.counters["nodes"] += added
-        self._budget.spend(added)
-        payloads = {}
-        if changes := editor.flush(even_empty=duties.deal(sources, len(self._slots), now)):
-            duties.charge(sources, changes.serial, added > 0, clock.period, now)
-            changes = replace(changes, origin=self._origin, turns=clock.turns)
-            payloads = {duty: replace(changes, duty=duty).encode() for duty in {s.duty for s in sources}}
-        for *_, link in order:
-            source = self._sources[link]
+        self._debts, added = None, editor.added()
+        if work := editor.flush(even_empty=redealt):
+            work = replace(work, urgencies=urgencies, awaited=bool(added or work.follow_ups))
+            payloads = {
+                duty: replace(work, duty=duty).encode() for duty in {s.duty for s in sources.values()}
+            }
+            if work.awaited:
+                self._policy.sent(work.serial, added, now)
+                self.counters.update(batches=1, nodes=added)
+        for link, source in sorted(sources.items(), key=lambda item: -(item[1].quickest_s or 0)):
             if source.heard_at is None:
-                source.heard_at = now
-                sends.append((link, editor.snapshot(source.mirror).encode()))
+                source.heard_at, snapshot = now, editor.snapshot(source.mirror)
+                sends.append((link, replace(snapshot, urgencies=urgencies, duty=source.duty).encode()))
             elif payloads:
                 sends.append((link, payloads[source.duty]))
         return sends

@@ -3,27 +3,38 @@
 import numpy as np
 
 from enbanc.coordinator.engine.core import Engine
-from enbanc.decoding.arrays import Lists
+from enbanc.coordinator.policy import POLICIES
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.memory import keep_freed_memory
 from enbanc.models.flat import FlatModel
-from enbanc.wire import scores
+from enbanc.wire import scores, varint
+from enbanc.wire.forest import Forest
 from enbanc.wire.work import Work
 
 
 def warm() -> None:
     keep_freed_memory()
     model = FlatModel()
-    engine = Engine(Roster((Member("firm", 1, model.fingerprint),), model.vocabulary, model.context), model)
-    engine.attach(0, 0, 0, max_entries=1, audits=False)
-    engine.open("warm", [1], 0, Settings(seed=0, max_tokens=4), 0)
-    ((_, payload),) = engine.step(0).sends
-    head = scores.Head(Work.decode(payload).mirror or 0, 0, scores.model_tag(model.fingerprint), 1)
-    none = np.zeros(0, np.int64)
-    lists = Lists(np.zeros(1, np.int64), none, np.zeros(0))
-    nothing = scores.Columns(none, none, none, lists, np.zeros(0, scores.REMARK))
-    engine.receive(0, scores.encode(head, nothing), 0)
-    engine.owed_since(0)
-    engine.close("warm")
-    engine.step(1)
+    roster = Roster((Member("firm", 1, model.fingerprint),), model.vocabulary, model.context)
+    for policy in POLICIES:
+        engine = Engine(roster, model, policy=policy)
+        engine.attach(0, 0, 0, max_entries=64, audits=False)
+        engine.open("warm", [1], 0, Settings(seed=0, max_tokens=4), 0)
+        ((_, payload),) = engine.step(0).sends
+        engine.receive(0, _first_answer(model, Work.decode(payload)), 0)
+        engine.owed_since(0)
+        engine.step(1)
+        engine.close("warm")
+        engine.step(2)
+
+
+def _first_answer(model: FlatModel, snapshot: Work) -> bytes:
+    forest, (opening,) = Forest(), snapshot.opens
+    forest.widen(snapshot.nodes, snapshot.slots)
+    forest.open(opening.slot, opening.root, opening.terms, varint.unpack(opening.prefix))
+    root = np.array([opening.root])
+    lists, remarks = model.score(forest.batch(root)), np.zeros(1, scores.REMARK)
+    head = scores.Head(snapshot.mirror or 0, snapshot.serial, scores.model_tag(model.fingerprint), 1)
+    columns = scores.Columns(root, forest.nodes["digest"][root], np.ones(1, np.int64), lists, remarks)
+    return scores.encode(head, columns)

@@ -1,13 +1,14 @@
 """The table of answers: one list for each node and firm. Nothing enters it unchecked."""
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
-from enbanc.decoding.arrays import F64, I64, Records
+from enbanc.decoding.arrays import F64, I64, Flags, Records
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import well_formed, within
@@ -21,6 +22,19 @@ from enbanc.wire.work import MAX_NAMED
 
 _INTERIM, _STALE, _CONTRADICTS = range(-3, 0)
 """What an answer can be besides an event. An interim list may help a proof, but the firm still owes one."""
+
+
+class Taken(NamedTuple):
+    """An answer that has been checked and filed."""
+
+    head: Head
+    scores: Columns
+    first: Flags
+    """For each list, whether it is the firm's first for a live node."""
+    decisive: bool
+    """Whether any of its nodes now has every firm's list, or a refusal."""
+    contradicted: I64
+    """The slots for which it contradicts the firm's earlier answer."""
 
 
 @lean_kernel
@@ -92,9 +106,11 @@ def _classify(
 
 
 @lean_kernel
-def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, units: int, server: int) -> None:
-    """Make the transitions. Each firm's cell keeps its longest list of the highest level."""
-    ends = scores.lists.ends
+def _file(
+    trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, server: int, first: Flags
+) -> bool:
+    """Make the transitions, and return `Taken.decisive`. A cell keeps its longest list of the top level."""
+    ends, decisive = scores.lists.ends, False
     for index in range(len(kinds)):
         cell, mark, kind = (
             trees.cells[scores.nodes[index], firm],
@@ -108,11 +124,13 @@ def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, unit
             move(cell, mark, kind)
         level, count = scores.levels[index], ends[index + 1] - ends[index]
         if kind in (LIST, _INTERIM) and (level, count) > (cell["level"], cell["count"]):
-            mark["heard"] += cell["count"] < 0
-            mark["weight"] += units * (cell["count"] < 0)
+            first[index] = cell["count"] < 0
+            mark["heard"] += first[index]
             mark["news"], cell["level"], cell["server"] = 1, level, server
             cell["start"], cell["count"] = start + ends[index], count
             cell["cutoff"], cell["missing"] = scores.lists.cutoffs[index], scores.remarks[index]["missing"]
+        decisive |= mark["heard"] == trees.cells.shape[1] or mark["refusals"] > 0
+    return decisive
 
 
 @kernel
@@ -134,18 +152,16 @@ class Answers:
         self._banned = np.array(roster.vocabulary.banned, np.int32)
         self._models = [model_tag(member.model) for member in roster.members]
         self._words = self._size - len(self._banned)
-        self._units = roster.units()
         self._arena = Arena(np.int64)
 
     @property
     def entries(self) -> I64:
         return self._arena.data
 
-    def take(self, server: Server, payload: bytes, servers: Iterable[Server]) -> tuple[Head, I64] | None:
+    def take(self, server: Server, payload: bytes, servers: Iterable[Server]) -> Taken | None:
         """File a server's answer, or none of it if any part is wrong.
 
-        Returns its head, and the slots for which it contradicts the firm's earlier answer; or None if it
-        is for a mirror that has been replaced.
+        Returns None if it is for a mirror that has been replaced.
         """
         head, scores = decode(payload)
         editor, firm, kinds = self._editor, server.firm, np.empty(len(scores.nodes), np.int64)
@@ -166,11 +182,13 @@ class Answers:
         listed = scores.lists.entries
         start = self._arena.take(len(listed), self._runs)
         self.entries[start : start + len(listed)] = listed
-        _file(trees, scores, kinds, start, firm, self._units[firm], server.server)
+        first = np.zeros(len(kinds), np.bool_)
+        decisive = _file(trees, scores, kinds, start, firm, server.server, first)
         self._counters["lists"] += len(kinds)
         self._counters["entries"] += len(listed)
         self._counters["stale"] += int(np.count_nonzero(kinds == _STALE))
-        return head, editor.forest.nodes["slot"][scores.nodes[kinds == _CONTRADICTS]]
+        contradicted = editor.forest.nodes["slot"][scores.nodes[kinds == _CONTRADICTS]]
+        return Taken(head, scores, first, decisive, contradicted)
 
     def oldest_debts(self) -> F64:
         """For each firm, when it was asked the oldest question that it has not answered; or infinity."""

@@ -25,7 +25,7 @@ class Arrival(NamedTuple):
 
 
 def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *, audit: bool) -> Arrival:
-    """`prefix` is the prompt and the `done` tokens already written. The rest of the plan is left at 0."""
+    """`prefix` is the prompt and the `done` tokens already written."""
     handle = int.from_bytes(hashlib.sha256(session.encode()).digest()[:8], "little", signed=True)
     prompt, plan = len(prefix) - done, np.zeros((), PLAN)
     plan["mode"], plan["key"], plan["heat"], plan["prompt"] = rule.mode, rule.key, rule.heat, prompt

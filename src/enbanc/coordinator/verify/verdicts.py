@@ -13,7 +13,7 @@ from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.domain.roster import Roster
 from enbanc.jit import lean_kernel
-from enbanc.wire.forest import NONE, child_of
+from enbanc.wire.forest import NONE, child_of, following
 from enbanc.wire.work import ADVANCE, CLOSE, LEVELS
 
 _VERDICT = np.dtype(
@@ -22,7 +22,7 @@ _VERDICT = np.dtype(
         ("index", np.int64),
         ("token", np.int64),
         ("dropped", np.float64),
-        ("guess", np.int64),
+        ("node", np.int64),
         ("ends_round", np.int64),
         ("followed_up", np.int64),
     ]
@@ -45,7 +45,7 @@ def _proof(blend: Blend, entries: I64, cells: Records, slot: np.void, size: int)
 
 
 @lean_kernel
-def verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) -> int:
+def _verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: int) -> int:
     """The node's token, or a negative number unless every firm has answered and the answers decide it."""
     node, mark, cells = trees.nodes[number], trees.marks[number], trees.cells[number]
     if mark["news"] and mark["heard"] == len(cells):
@@ -68,7 +68,7 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
     count, firms = 0, len(blend.units)
     for number in range(len(trees.slots)):
         slot, plan = trees.slots[number], trees.plans[number]
-        while slot["size"] and verdict_at(trees, blend, sweep, entries, slot["root"]) >= 0:
+        while slot["size"] and _verdict_at(trees, blend, sweep, entries, slot["root"]) >= 0:
             root, size, verdict = slot["root"], slot["size"], verdicts[count]
             token, cells, dropped = (
                 trees.marks[root]["verdict"],
@@ -77,11 +77,7 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
             )
             verdict["followed_up"] = trees.nodes[root]["level"] > 1
             verdict["slot"], verdict["index"], verdict["token"] = number, size - plan["prompt"], token
-            verdict["dropped"], verdict["guess"], verdict["ends_round"] = (
-                dropped,
-                trees.marks[root]["guess"],
-                1,
-            )
+            verdict["dropped"], verdict["node"], verdict["ends_round"] = dropped, root, 1
             for firm in range(firms):
                 servers[count, firm] = cells[firm]["server"]
             count += 1
@@ -91,8 +87,13 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
             child = child_of(trees.nodes, root, token)
             if child == NONE:
                 child = sprout(trees, root, token)
-            verdict["ends_round"] = not trees.marks[child]["drafted"]
+            verdict["ends_round"] = trees.marks[child]["born"] != trees.marks[root]["born"]
             edit(trees, ADVANCE, child, 0, 0)
+        # Where the root waits for a follow-up, find out now whether any draft will need one too.
+        node = slot["root"] if slot["size"] and trees.marks[slot["root"]]["heard"] == firms else NONE
+        while node != NONE:
+            _verdict_at(trees, blend, sweep, entries, node)
+            node = following(trees.nodes, slot["root"], node)
     return count
 
 
@@ -105,14 +106,14 @@ class Verdicts:
     def entries(self) -> I64:
         return self._answers.entries
 
-    def advance(self, names: dict[int, str]) -> list[Decided]:
-        """Move each trunk as far as it is decided, and close the slots that are full."""
+    def advance(self, names: dict[int, str]) -> tuple[list[Decided], I64]:
+        """Move each trunk as far as it is decided, and close full slots. Also returns the nodes decided."""
         trees = self._editor.trees(len(names))
         verdicts = np.empty(len(trees.nodes), _VERDICT)
         servers = np.empty(trees.cells.shape, np.uint8)
         count = _advance(trees, self.blend, self.sweep, self._answers.entries, verdicts, servers)
         if count == 0:
-            return []
+            return [], np.zeros(0, np.int64)
         verdicts = verdicts[:count]
         self._count(verdicts)
         starts = np.flatnonzero(np.diff(verdicts["slot"], prepend=-1))
@@ -129,12 +130,13 @@ class Verdicts:
             ends,
             strict=True,
         )
-        return [
+        decided = [
             Decided(
                 names[slot], index, tokens[start:end], panel[start * firms : end * firms], dropped[start:end]
             )
             for slot, index, start, end in runs
         ]
+        return decided, np.ascontiguousarray(verdicts["node"])
 
     def follow_up(self) -> None:
         """Ask for more wherever all the lists have come and prove nothing. Call it before each flush."""
@@ -162,7 +164,5 @@ class Verdicts:
     def _count(self, verdicts: Records) -> None:
         counters = self._counters
         counters["tokens"] += len(verdicts)
-        counters["drafted"] += int(np.count_nonzero(verdicts["guess"] != NONE))
-        counters["accepted"] += int(np.count_nonzero(verdicts["guess"] == verdicts["token"]))
         counters["follow_ups"] += int(verdicts["followed_up"].sum())
         counters["rounds"] += int(verdicts["ends_round"].sum())

@@ -1,0 +1,86 @@
+"""What the engine asks of a policy.
+
+A policy adds and drops draft nodes, and nothing else. The engine itself asks for every root, so any
+policy that goes on sending ends every session with the same tokens.
+"""
+
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from enbanc.coordinator.trees import Editor
+from enbanc.coordinator.verify.answers import Taken
+from enbanc.coordinator.verify.servers import Server
+from enbanc.decoding.arrays import I64
+from enbanc.models.base import Model
+from enbanc.tuning import Tuning
+from enbanc.wire.work import Duty
+
+
+@dataclass(slots=True, eq=False)
+class Source(Server):
+    """A connected server, with what a policy may know of its pace."""
+
+    serial: int = 0
+    """Of the last work that it has answered."""
+    quickest_s: float | None = None
+    """Its shortest round trip plus its shortest pass."""
+    heard_at: float | None = None
+    """None until its snapshot has been sent."""
+    warm: bool = False
+    duty: Duty = field(default_factory=Duty)
+
+    def afresh(self) -> "Source":
+        """The same connection with a new mirror, which starts from a snapshot."""
+        return Source(self.firm, self.server, self.caps, former_mirrors=self.former_mirrors | {self.mirror})
+
+
+class Setting(NamedTuple):
+    """What a policy works with. `sources` is a live view."""
+
+    editor: Editor
+    shares: list[float]
+    """Each firm's share of the weight."""
+    sources: Collection[Source]
+    counters: Counter[str]
+    draft_tokens: int
+    tuning: Tuning
+
+
+class Policy(ABC):
+    def __init__(self, setting: Setting, drafter: Model | None) -> None:
+        self.setting, self.drafter = setting, drafter
+        self.wanted = False
+        """Whether anything has happened that the next batch should act on. The engine sets it too."""
+
+    def use_drafter(self, drafter: Model | None) -> None:
+        self.drafter = drafter
+
+    def admit(self, slot: int, started: float, user: int, now: float) -> None:  # noqa: B027
+        """A session that was submitted at `started` has been given a slot."""
+
+    def release(self, slot: int) -> None:
+        """The session in this slot is over. The slot is still open unless it reached `max_tokens`."""
+        if self.drafter:
+            self.drafter.forget(int(self.setting.editor.forest.slots[slot]["handle"]))
+
+    def learn(self, decided: I64, now: float) -> None:  # noqa: B027
+        """These nodes have just had their tokens decided."""
+
+    @abstractmethod
+    def hear(self, source: Source, taken: Taken, now: float) -> None:
+        """An answer has been checked and filed. `source.serial` is still that of the one before."""
+
+    @abstractmethod
+    def send_at(self, now: float) -> float:
+        """When to send the next batch, unless more is heard first; or infinity."""
+
+    @abstractmethod
+    def plan(self, now: float) -> bytes:
+        """Edit the trees and set the servers' duties. Returns the slots' urgencies, as `Work` has them."""
+
+    @abstractmethod
+    def sent(self, serial: int, nodes: int, now: float) -> None:
+        """The work of this serial has gone out, and asks about that many nodes."""

@@ -1,0 +1,77 @@
+"""When the next batch goes out, and which servers are late.
+
+A batch is *in flight* until every firm has answered it, or the rest have had their time. It has then
+*settled*, and a server that has not answered the last settled batch is *late*. Nothing waits for a late one.
+
+Two batches may be in flight. Each carries the drafts of the sessions whose answers have just come, so the
+sessions fall into two groups by themselves: the firms score one while the other's answers travel.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from enbanc.coordinator.policy.base import Source
+from enbanc.tuning import Tuning
+
+_SMOOTHING = 0.25
+_WHOLE = 1 - 1e-9
+
+
+@dataclass(slots=True)
+class _Batch:
+    serial: int
+    sent_at: float
+    settles_at: float
+    heard: list[float]
+    """For each firm, the part of the sessions that its servers have answered for."""
+    firms: float = 0.0
+    weight: float = 0.0
+    """The share of the firms, and of the weight, that has answered."""
+
+
+class Clock:
+    def __init__(self, shares: list[float], tuning: Tuning) -> None:
+        self._shares, self._tuning = shares, tuning
+        self._in_flight: deque[_Batch] = deque()
+        self._settled = 0
+        self.sent_at = -math.inf
+        """Of the last batch."""
+        self.latency_s = 0.0
+        """How long batches have lately taken to settle."""
+
+    def is_late(self, source: Source) -> bool:
+        return source.serial < self._settled
+
+    def start(self, serial: int, now: float) -> None:
+        self._in_flight.append(_Batch(serial, now, now + self._tuning.timeout_s, [0.0] * len(self._shares)))
+        self.sent_at = now
+
+    def hear(self, source: Source, serial: int, now: float) -> bool:
+        """A server has answered the work up to `serial`. Returns whether no batch was waiting for that."""
+        awaited = [batch for batch in self._in_flight if source.serial < batch.serial <= serial]
+        for batch in awaited:
+            part = min(1 / source.duty.shares, 1 - batch.heard[source.firm])
+            batch.heard[source.firm] += part
+            batch.firms += part / len(self._shares)
+            batch.weight += part * self._shares[source.firm]
+            if 2 * min(batch.firms, batch.weight) >= _WHOLE:
+                allowed = 1 if batch.firms >= _WHOLE else self._tuning.patience
+                batch.settles_at = min(batch.settles_at, batch.sent_at + allowed * (now - batch.sent_at))
+        return not awaited
+
+    def settle(self, now: float) -> bool:
+        """Returns whether any batch has settled since the last call."""
+        before = self._settled
+        while self._in_flight and now >= self._in_flight[0].settles_at:
+            batch = self._in_flight.popleft()
+            latency_s, self._settled = batch.settles_at - batch.sent_at, batch.serial
+            self.latency_s += _SMOOTHING * (latency_s - self.latency_s)
+        return self._settled != before
+
+    def next_at(self, wanted: bool) -> float:
+        """When a batch may go if one is `wanted` now. Otherwise one is wanted when the next settles."""
+        if wanted and len(self._in_flight) < self._tuning.in_flight:
+            spacing_s = self._tuning.spacing * self.latency_s if self._in_flight else 0
+            return self.sent_at + spacing_s
+        return self._in_flight[0].settles_at if self._in_flight else math.inf

@@ -1,0 +1,129 @@
+"""What is known of each node's token before its verdict: the drafter's scores and the firms' so far.
+
+A list is folded into its node's few candidates as it arrives, so little is left to do when a batch is due.
+The sums are approximate. They guide drafts, and the proof never sees them.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.coordinator.trees import Trees
+from enbanc.decoding.arrays import F32, I32, I64, Flags, Lists, Records
+from enbanc.decoding.codes import WHOLE, entry_mass, entry_token
+from enbanc.decoding.noise import boost, mix
+from enbanc.jit import lean_kernel
+from enbanc.wire.arena import grown
+from enbanc.wire.forest import NONE
+
+CANDIDATES = 16
+GUESSES = 6
+"""How many of the candidates get a chance, and so may get a child."""
+
+DRAFTED, HEARD, LOUDEST, EARLIER = range(4)
+"""A candidate's scores: the drafter's; the weighted sum of the firms' so far; the largest part of that
+sum; and what the firms' scores suggested at one earlier moment, kept to learn from."""
+
+BELIEF = np.dtype(
+    [
+        ("born", np.int64),  # as in the node's mark; otherwise all of this is an earlier node's
+        ("missing", np.float32),  # the share of the weight that has yet to answer
+        ("earlier", np.float32),  # what that was when the EARLIER scores were kept
+        ("weighings", np.int32),  # how many moments those were drawn from
+        ("weakest", np.float32),  # no candidate has less than this in all
+        ("stale", np.int32),  # whether the scores have changed since the chances were set
+        ("guess", np.int32),  # the drafter's choice, or NONE until it has been asked
+        ("run", np.int32),  # how many tokens in a row, up to this node, rest on the drafter alone
+        ("likely", np.float32),  # the chance that the node lies on the final text
+        ("guesses", np.int32, GUESSES),
+        ("chances", np.float32, GUESSES),
+    ]
+)
+
+
+class Evidence(NamedTuple):
+    """Each has a row for each node."""
+
+    beliefs: Records
+    tokens: I32
+    scores: F32
+
+    @staticmethod
+    def empty() -> "Evidence":
+        tokens, scores = np.zeros((0, CANDIDATES), np.int32), np.zeros((0, 4, CANDIDATES), np.float32)
+        return Evidence(np.zeros(0, BELIEF), tokens, scores)
+
+    def widened(self, nodes: int) -> "Evidence":
+        return self if nodes <= len(self.beliefs) else Evidence(*(grown(column, nodes) for column in self))
+
+
+@lean_kernel
+def belief_of(trees: Trees, evidence: Evidence, node: int) -> np.void:
+    belief: np.void = evidence.beliefs[node]
+    if belief["born"] != trees.marks[node]["born"]:
+        belief["born"], belief["missing"], belief["guess"] = trees.marks[node]["born"], 1, NONE
+        belief["weighings"] = belief["stale"] = belief["run"] = 0
+        belief["weakest"] = 0
+        for place in range(CANDIDATES):
+            evidence.tokens[node, place] = NONE
+            for row in range(4):
+                evidence.scores[node, row, place] = 0
+        for rank in range(GUESSES):
+            belief["guesses"][rank], belief["chances"][rank] = NONE, 0
+    return belief
+
+
+@lean_kernel
+def _place_of(evidence: Evidence, node: int, token: int, score: float) -> int:
+    """The token's place among the candidates. A new one displaces the weakest, or else gets NONE."""
+    beliefs, tokens, scores = evidence
+    found = np.int32(0)
+    for place in range(CANDIDATES):
+        found += np.int32(place + 1) if tokens[node, place] == np.int32(token) else np.int32(0)
+    if found or score <= beliefs[node]["weakest"]:
+        return int(found - 1)
+    weakest, least = 0, np.inf
+    for place in range(CANDIDATES):
+        total = scores[node, DRAFTED, place] + scores[node, HEARD, place]
+        if total < least:
+            weakest, least = place, total
+    beliefs[node]["weakest"] = least
+    if score <= least:
+        return NONE
+    tokens[node, weakest] = token
+    for row in range(4):
+        scores[node, row, weakest] = 0
+    return weakest
+
+
+@lean_kernel
+def fold(
+    trees: Trees, evidence: Evidence, node: int, lists: Lists, index: int, row: int, share: float
+) -> int:
+    """Add `share` of list number `index` to that row of a node's scores. Returns the list's best token."""
+    plan, scores = trees.plans[trees.nodes[node]["slot"]], evidence.scores
+    key, best, best_score = mix(plan["key"], trees.nodes[node]["size"]), NONE, 0.0
+    for at in range(lists.ends[index], lists.ends[index + 1]):
+        token = entry_token(lists.entries[at])
+        score = share / WHOLE * entry_mass(lists.entries[at]) * boost(key, token, plan["heat"])
+        if score > best_score:
+            best, best_score = token, score
+        place = _place_of(evidence, node, token, score)
+        if place != NONE:
+            scores[node, row, place] += score
+            if row == HEARD:
+                scores[node, LOUDEST, place] = max(scores[node, LOUDEST, place], score)
+    return best
+
+
+@lean_kernel
+def fold_answer(
+    trees: Trees, evidence: Evidence, nodes: I64, lists: Lists, first: Flags, share: float
+) -> None:
+    """Take in the lists that are their firm's first for their node."""
+    for index in range(len(nodes)):
+        if first[index]:
+            belief = belief_of(trees, evidence, nodes[index])
+            complete = trees.marks[nodes[index]]["heard"] == trees.cells.shape[1]
+            belief["missing"], belief["stale"] = 0 if complete else max(belief["missing"] - share, 1e-6), 1
+            fold(trees, evidence, nodes[index], lists, index, HEARD, share)

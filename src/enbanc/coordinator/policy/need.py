@@ -1,0 +1,51 @@
+"""How much each session needs speed, so that all end at about the same tokens a second.
+
+For each length at which a session may end, its end is forecast and compared with when it would end at the
+speed that is aimed for. The difference, as a share of the time left to make it up, is its *lateness* at that
+length.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import F64, I64
+from enbanc.tuning import Tuning
+
+
+class Progress(NamedTuple):
+    """A column each, with a row for each session."""
+
+    age_s: F64
+    waited_s: F64
+    """Since its last token was decided, or since it was submitted."""
+    written: I64
+    front: F64
+    """`written`, plus the drafts that are expected to be right."""
+    doubt: F64
+
+
+def needs(progress: Progress, lengths: F64, chances: F64, speed: float, tuning: Tuning) -> tuple[F64, F64]:
+    """Each session's need, with a mean of 1, and the inverse of the seconds that it has left.
+
+    `speed` is the tokens a second that a session usually gets, and `lengths` and `chances` are the forecast.
+    """
+    queued = np.mean((progress.written == 0) & (progress.waited_s > tuning.overdue_s))
+    speed *= 1 + tuning.rush * queued
+    left_s = (
+        np.maximum(lengths - progress.front[:, None], 1) + tuning.margin_tokens
+    ) / speed + tuning.margin_s
+    total_s = progress.age_s[:, None] + left_s
+    aim = tuning.aim * np.exp((chances * np.log(lengths / total_s)).sum(axis=1).mean())
+    lateness = np.clip((total_s - lengths / aim) / left_s, -tuning.most_early, tuning.most_late)
+    need = (chances * np.exp(tuning.steepness * lateness)).sum(axis=1)
+    return need / need.mean(), (chances / left_s).sum(axis=1)
+
+
+def urgencies(progress: Progress, need: F64, nearness: F64, tuning: Tuning) -> F64:
+    """What it is worth to each session that a server which cannot serve all should serve it."""
+    waited_s = progress.waited_s
+    doubling_s = np.where(progress.written == 0, tuning.first_token_s, tuning.pause_s)
+    impatience = 1 + waited_s * np.minimum(waited_s, tuning.overdue_s) ** 2 / doubling_s**3
+    worth = need**tuning.urgency_need * nearness**tuning.urgency_span
+    return np.asarray(worth * impatience * (1 + tuning.doubt * progress.doubt))

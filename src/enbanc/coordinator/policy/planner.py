@@ -1,0 +1,169 @@
+"""The fast policy. It has one currency: a node's chance, weighed by its session's need, against its price."""
+
+import math
+import statistics
+
+import numpy as np
+
+from enbanc.coordinator.policy import duties
+from enbanc.coordinator.policy.base import Policy, Setting, Source
+from enbanc.coordinator.policy.clock import Clock
+from enbanc.coordinator.policy.drafting import TREE, ask_drafter, extend, survey
+from enbanc.coordinator.policy.evidence import GUESSES, Evidence, fold_answer
+from enbanc.coordinator.policy.lengths import Lengths
+from enbanc.coordinator.policy.need import Progress, needs, urgencies
+from enbanc.coordinator.policy.odds import learn, new_odds
+from enbanc.coordinator.policy.price import Market
+from enbanc.coordinator.trees import Trees
+from enbanc.coordinator.verify.answers import Taken
+from enbanc.decoding.arrays import F64, I64
+from enbanc.models.base import Model
+from enbanc.wire.arena import grown
+from enbanc.wire.work import pack_urgencies
+
+MAX_AHEAD = 256
+"""How many tokens a session may run ahead of its last decided one."""
+MAX_NODES = 1024
+"""In one session's tree."""
+LEAST_BAR = 0.004
+WINDOW = 48_000_000
+"""The most entries that drafts may ask of all firms together, which bounds memory and queues."""
+STUCK_S = 1.5
+"""With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
+FAIR_SHARE = 0.16
+"""A user who holds more than this share of the sessions gets smaller trees."""
+ORDINARY_K = 32
+"""A node that asks for longer lists than this costs more, in proportion."""
+
+_SESSION = np.dtype(
+    [
+        ("user", np.int64),
+        ("started", np.float64),
+        ("moved_at", np.float64),  # when a token was last decided
+        ("written", np.int64),
+        ("wanted", np.int64),  # `written` before it last moved: the client surely wanted more than that
+        ("front", np.float64),  # `written` plus the tree's `ahead`, when the last batch went
+    ]
+)
+
+
+def window(firms: int) -> int:
+    """The most entries that drafts may ask of one firm."""
+    return WINDOW // max(firms, 24)
+
+
+class Planner(Policy):
+    def __init__(self, setting: Setting, drafter: Model | None) -> None:
+        super().__init__(setting, drafter)
+        self._clock, self._market = Clock(setting.shares, setting.tuning), Market(setting.tuning)
+        self._evidence, self._odds, self._lengths = Evidence.empty(), new_odds(), Lengths()
+        self._sessions, self._shapes = np.zeros(0, _SESSION), np.zeros(0, TREE)
+        self._planned_at = self._decided_at = -math.inf
+        self._gained, self._asked = 0.0, 0
+
+    def use_drafter(self, drafter: Model | None) -> None:
+        super().use_drafter(drafter)
+        self._odds = new_odds()
+
+    def admit(self, slot: int, started: float, user: int, now: float) -> None:
+        editor = self.setting.editor
+        self._sessions, self._shapes = (
+            grown(each, len(editor.plans)) for each in (self._sessions, self._shapes)
+        )
+        written = editor.forest.slots[slot]["size"] - editor.plans[slot]["prompt"]
+        self._sessions[slot] = user, started, now if written else min(started, now), written, written, written
+        self._shapes[slot] = 0
+        if np.count_nonzero(editor.forest.slots["size"]) == 1:  # Idle time is neither slow nor stuck.
+            self._planned_at = self._decided_at = now
+
+    def release(self, slot: int) -> None:
+        super().release(slot)
+        row, session = self.setting.editor.forest.slots[slot], self._sessions[slot]
+        if row["size"] and session["written"] and not row["audit"]:
+            self._lengths.stopped((session["wanted"] + session["written"]) / 2)
+
+    def hear(self, source: Source, taken: Taken, now: float) -> None:
+        scores, share = taken.scores, self.setting.shares[source.firm]
+        fold_answer(self._trees(), self._evidence, scores.nodes, scores.lists, taken.first, share)
+        self.wanted |= self._clock.hear(source, taken.head.serial, now)
+
+    def learn(self, decided: I64, now: float) -> None:
+        drafted, accepted = learn(self._trees(), self._evidence, self._odds, decided)
+        self.setting.counters.update(drafted=drafted, accepted=accepted)
+        slots, runs = np.unique(self.setting.editor.forest.nodes["slot"][decided], return_counts=True)
+        moved = self._sessions[slots]
+        self._lengths.wrote_past(moved["wanted"], moved["written"])
+        moved["wanted"], moved["written"], moved["moved_at"] = moved["written"], moved["written"] + runs, now
+        self._sessions[slots], self._decided_at = moved, now
+
+    def send_at(self, now: float) -> float:
+        self.wanted |= self._clock.settle(now)
+        send_at = self._clock.next_at(self.wanted)
+        if send_at == math.inf and any(source.duty.shares > 1 for source in self.setting.sources):
+            return self._quiet_at
+        return send_at
+
+    def plan(self, now: float) -> bytes:
+        slots, tuning = self.setting.editor.forest.slots, self.setting.tuning
+        live = np.flatnonzero(slots["size"])
+        duties.deal(self.setting.sources, 0 if now >= self._quiet_at else len(live), self._clock.is_late)
+        passed_s, self._planned_at = now - self._planned_at, now
+        if not len(live):
+            return b""
+        limits = slots["room"][live] - self.setting.editor.plans["prompt"][live]
+        progress = self._progress(live, now)
+        lengths, chances = self._lengths.forecast(progress.written, limits)
+        need, nearness = needs(progress, lengths, chances, self._market.speed, tuning)
+        if now < self._decided_at + STUCK_S:
+            self._market.note(self._gained, self._asked, len(live), min(passed_s, STUCK_S))
+            self._set_bars(live, need)
+            self._draft()
+            front = progress.written + self._shapes["ahead"][live]
+            self._gained, self._asked = float((front - progress.front).sum()), 0
+            self._sessions["front"][live] = front
+        urgency = np.zeros(len(slots))
+        urgency[live] = urgencies(self._progress(live, now), need, nearness, tuning)
+        return pack_urgencies(urgency)
+
+    def sent(self, serial: int, nodes: int, now: float) -> None:
+        self._asked += nodes
+        self._clock.start(serial, now)
+
+    @property
+    def _quiet_at(self) -> float:
+        """If nothing happens until then, a server may have frozen with a part of its share unscored."""
+        return max(self._clock.sent_at, self._decided_at) + self.setting.tuning.timeout_s
+
+    def _trees(self, room: int = 0) -> Trees:
+        trees = self.setting.editor.trees(room)
+        self._evidence = self._evidence.widened(len(trees.nodes))
+        return trees
+
+    def _progress(self, live: I64, now: float) -> Progress:
+        sessions = self._sessions[live]
+        ages, waits = np.maximum(now - sessions["started"], 0), now - sessions["moved_at"]
+        return Progress(ages, waits, sessions["written"], sessions["front"], self._shapes["doubt"][live])
+
+    def _set_bars(self, live: I64, need: F64) -> None:
+        setting, shapes, slots = self.setting, self._shapes, self.setting.editor.forest.slots[live]
+        known = [source.quickest_s for source in setting.sources if source.quickest_s is not None]
+        price = self._market.price(len(live), self._clock.latency_s, statistics.median(known or [0.0]))
+        _, user, held = np.unique(self._sessions["user"][live], return_inverse=True, return_counts=True)
+        need = need / np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
+        bars = price ** ((need / need.mean()) ** setting.tuning.depth)
+        shapes["bar"][live] = np.clip(bars * np.maximum(slots["k"] / ORDINARY_K, 1), LEAST_BAR, 1)
+        quotas = np.minimum(window(len(setting.shares)) // (len(live) * slots["k"]), MAX_NODES)
+        shapes["quota"][live] = quotas * (1 - slots["audit"])
+        shapes["horizon"][live] = np.minimum(slots["room"] - 1, slots["size"] + MAX_AHEAD - 1)
+        in_context = shapes["horizon"][live] < (self.drafter.context if self.drafter else 0)
+        shapes["longest_run"][live] = setting.draft_tokens * (in_context & (slots["audit"] == 0))
+
+    def _draft(self) -> None:
+        editor, shapes, odds = self.setting.editor, self._shapes, self._odds
+        trees = self._trees(64 + 4 * len(shapes))
+        tips = survey(trees, self._evidence, odds, shapes, self.setting.tuning.keep)
+        while self.drafter and len(tips):
+            lists = ask_drafter(self.drafter, editor, tips, GUESSES)
+            self.setting.counters["drafter_positions"] += len(tips)
+            trees = self._trees(len(tips) * GUESSES)
+            tips = extend(trees, self._evidence, odds, shapes, tips, lists)

@@ -1,0 +1,56 @@
+"""What a node costs, in the chance that it must have of being of use.
+
+Part of a batch's latency is fixed: the round trip and the least that a pass takes. The rest, its *load*,
+grows with the nodes, whether the time goes to drafting, scoring or uploading them. Tokens come fastest when
+the last node added yields as many, for its time, as the whole batch does. So the price is the tokens that a
+node has lately yielded, times the load. Nothing describes the hardware: both are measured.
+"""
+
+import math
+
+from enbanc.tuning import Tuning
+
+_YIELD_S, _SPEED_S = 2.0, 8.0
+"""About how long the two averages remember."""
+_LEAST_PRICE = 5e-4
+"""For each session: however light the load seems, a batch stays a few thousand nodes."""
+_MOST_PRICE = 0.95
+"""It is lower with few sessions, so that an even split never leaves the firms with nothing to do."""
+
+
+class _Ratio:
+    """The ratio of two sums that both fade with time."""
+
+    def __init__(self, top: float, bottom: float, memory_s: float) -> None:
+        self._top, self._bottom, self._memory_s = 0.0, 0.0, memory_s
+        self._prior = top, bottom
+
+    def add(self, top: float, bottom: float, passed_s: float) -> None:
+        fading = math.exp(-passed_s / self._memory_s)
+        self._top, self._bottom = self._top * fading + top, self._bottom * fading + bottom
+
+    @property
+    def value(self) -> float:
+        return (max(self._top, 0) + self._prior[0]) / (self._bottom + self._prior[1])
+
+
+class Market:
+    def __init__(self, tuning: Tuning) -> None:
+        self._tuning = tuning
+        self._yield, self._speed = _Ratio(2, 8, _YIELD_S), _Ratio(2, 0.1, _SPEED_S)
+
+    @property
+    def speed(self) -> float:
+        """The tokens a second that a session has lately got."""
+        return self._speed.value
+
+    def note(self, tokens: float, nodes: int, sessions: int, passed_s: float) -> None:
+        """`tokens` counts drafts by their chance. Decided ones alone would stop with every stalled firm."""
+        self._yield.add(tokens, nodes, passed_s)
+        self._speed.add(tokens, sessions * passed_s, passed_s)
+
+    def price(self, sessions: int, latency_s: float, fixed_s: float) -> float:
+        tuning = self._tuning
+        load = max(1 - fixed_s / latency_s, 0) if latency_s else 1
+        price = tuning.price * (1 + latency_s / tuning.slow_round_s) * load**1.25 * self._yield.value
+        return min(max(price, sessions * _LEAST_PRICE), _MOST_PRICE, sessions / (sessions + 2))

@@ -1,0 +1,68 @@
+"""Every constant of the scheduler. None can change a token, and none describes hardware or a workload.
+
+`enbanc simulate --set NAME=VALUE` tries other values. journal/planner.md has what each one gains.
+"""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Tuning:
+    # When a coordinator sends: policy/clock.py
+    in_flight: float = 2
+    """Batches that may await their answers at once. With 2, one is scored while the other travels."""
+    patience: float = 1.22
+    """A batch stops waiting at this multiple of the time that half of the firms took to answer it."""
+    spacing: float = 0.29
+    """The least time between two batches, as a share of a batch's latency. Closer ones share a pass."""
+    timeout_s: float = 0.7
+    """The longest that a batch waits for half of the firms."""
+
+    # What a node costs: policy/price.py
+    price: float = 0.84
+    """The price of a node, as a multiple of what would give the most tokens a second."""
+    slow_round_s: float = 0.41
+    """A latency that doubles the price. A session takes a few rounds to start and end, however short."""
+    keep: float = 0.15
+    """A node is withdrawn when its chance falls below this share of its session's bar."""
+
+    # Who needs speed most: policy/need.py
+    aim: float = 0.9
+    """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""
+    margin_s: float = 1.1
+    """Kept in hand for the last commit, which waits for every firm although one may be stalled."""
+    margin_tokens: float = 8
+    """And for a last guess that turns out wrong."""
+    steepness: float = 4.2
+    """Need is e to the power of this times a session's lateness, as a share of the time that it has left."""
+    most_early: float = 0.5
+    most_late: float = 0.58
+    """Limits on that share: a session that is ahead keeps moving, and a hopeless one does not take all."""
+    depth: float = 0.57
+    """The depth of a tree, as -log(bar), grows with its session's need to this power."""
+    rush: float = 6
+    """While prompts queue, the speed to come is put higher by this multiple of the share that is queued."""
+
+    # Whom a server that is behind serves first: policy/need.py and worker/budget.py
+    first_token_s: float = 0.19
+    """A wait for the first token that doubles a session's urgency. It grows with the cube of the wait."""
+    pause_s: float = 0.45
+    """The same for a wait between tokens."""
+    overdue_s: float = 1.2
+    """Beyond this wait, urgency grows only in proportion, so that need still orders a long queue."""
+    doubt: float = 9
+    """The urgency that each expected wrong guess adds. The sooner it is found, the less is built on it."""
+    urgency_need: float = 1.2
+    urgency_span: float = 0.3
+    session_tokens: float = 50
+    """Added to each session's tokens when sessions are ranked by urgency for each token."""
+
+    # How much a pass holds: worker/budget.py and worker/gathering.py
+    catch_up: float = 1.65
+    """A pass holds at most this multiple of the usual work, so a backlog goes in order of urgency."""
+    read_s: float = 0.11
+    """A pass may always be this long, and reads for no longer unless prompts pile up."""
+    drain_passes: float = 55
+    """However many prompts are queued, a pass reads one part in this many of them."""
+    linger: float = 0.25
+    """A pass waits for the other coordinators' batches for at most this share of a usual pass."""

@@ -1,0 +1,50 @@
+"""One budget of tokens for each pass, which drafts and prompts share.
+
+Usually everything that waits fits. After a stall, or in a rush, sessions are served in order of their urgency
+for each token, and the rest wait for the next pass. So a backlog never holds up the urgent ones for long.
+"""
+
+import statistics
+from collections import deque
+
+import numpy as np
+
+from enbanc.decoding.arrays import F64, I64, Flags
+from enbanc.tuning import Tuning
+
+_PASSES = 32
+"""How many recent passes say what is usual."""
+
+
+class Budget:
+    def __init__(self, tuning: Tuning) -> None:
+        self._tuning = tuning
+        self._demands: deque[int] = deque(maxlen=_PASSES)
+
+    def reading(self, most: int, token_s: float) -> int:
+        """The tokens that a pass may usually read. `most` is the model's own limit."""
+        return max(min(int(self._tuning.read_s / token_s), most), most // 8, 1) if token_s else most
+
+    def fit(self, nodes: I64, unread: I64, new: Flags, urgency: F64, reading: int) -> tuple[I64, Flags]:
+        """For each session, the tokens to read in this pass, and whether to score it if that reads it all.
+
+        `new` marks the sessions whose unread tokens are a prompt. However urgent those are, they leave up to
+        half of the budget to the sessions under way.
+        """
+        tuning, prompts = self._tuning, unread * new
+        queued, under_way = int(prompts.sum()), int((nodes + unread)[~new].sum())
+        allowance = min(queued, max(reading, int(queued / tuning.drain_passes)))
+        self._demands.append(int(nodes[unread <= reading].sum()) + allowance)
+        budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading)
+        if queued == allowance and unread.sum() + nodes.sum() <= budget:
+            return unread, np.ones(len(nodes), np.bool_)
+        allowance = min(allowance, budget - min(under_way, budget // 2))
+        order = np.argsort(-urgency / (nodes + unread + tuning.session_tokens), kind="stable")
+        read = (
+            np.diff(np.minimum(np.cumsum(prompts[order]), allowance), prepend=0) + (unread - prompts)[order]
+        )
+        used = read + nodes[order] * (read == unread[order])
+        left = budget - (np.cumsum(used) - used)
+        reads, served = np.empty_like(unread), np.empty(len(nodes), np.bool_)
+        reads[order], served[order] = np.clip(left, 0, read), left > 0
+        return reads, served

@@ -1,0 +1,45 @@
+"""When a batch settles."""
+
+import math
+
+import pytest
+
+from enbanc.coordinator.policy.base import Source
+from enbanc.coordinator.policy.clock import Clock
+from enbanc.tuning import Tuning
+
+TUNING = Tuning()
+
+
+def heard(shares, answers):
+    """A clock that sent one batch at time 0, and has had those firms' answers at those times."""
+    clock = Clock(shares, TUNING)
+    clock.start(1, 0)
+    for firm, now in answers.items():
+        clock.hear(Source(firm, 0, (1, 1)), 1, now)
+    return clock
+
+
+@pytest.mark.parametrize(
+    ("shares", "answers", "settles_at"),
+    [
+        ([0.25] * 4, {0: 0.1, 1: 0.1, 2: 0.1, 3: 0.11}, 0.11),
+        ([0.25] * 4, {0: 0.05, 1: 0.1, 2: 0.11}, 0.1 * TUNING.patience),
+        ([0.25] * 4, {0: 0.05}, TUNING.timeout_s),
+        ([0.1, 0.1, 0.1, 0.7], {0: 0.1, 1: 0.1, 2: 0.1}, TUNING.timeout_s),
+    ],
+    ids=["all", "one stalled", "most away", "most of the weight away"],
+)
+def test_a_batch_waits_for_all_the_firms_but_not_for_a_stalled_one(shares, answers, settles_at):
+    clock = heard(shares, answers)
+    assert clock.next_at(wanted=False) == pytest.approx(settles_at)
+    assert not clock.settle(settles_at - 1e-6)
+    assert clock.settle(settles_at + 1e-6)
+    assert clock.next_at(wanted=False) == math.inf
+
+
+def test_a_server_is_late_only_once_a_batch_that_it_has_not_answered_has_settled():
+    clock, silent = heard([0.5, 0.5], {0: 0.1}), Source(1, 0, (1, 1))
+    assert not clock.is_late(silent)
+    clock.settle(1)
+    assert clock.is_late(silent)

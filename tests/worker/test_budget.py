@@ -1,0 +1,57 @@
+"""What goes into a pass, and when it starts."""
+
+import numpy as np
+import pytest
+
+from enbanc.tuning import Tuning
+from enbanc.worker.budget import Budget
+from enbanc.worker.gathering import Gathering
+from enbanc.worker.meter import Meter
+
+
+def fit(budget, sessions, reading=100):
+    """Each session is its nodes, its unread tokens and its urgency."""
+    nodes, unread, urgency = np.array(sessions).T
+    reads, served = budget.fit(nodes.copy(), unread.copy(), unread > 0, urgency.astype(float), reading)
+    return reads.tolist(), served.tolist()
+
+
+def used_to(nodes):
+    budget = Budget(Tuning(catch_up=2))
+    for _ in range(5):
+        assert fit(budget, [(nodes, 0, 1)]) == ([0], [True])
+    return budget
+
+
+def test_a_backlog_is_served_in_order_of_urgency_up_to_twice_the_usual():
+    assert fit(used_to(100), [(100, 0, 1), (100, 0, 9), (100, 0, 2), (100, 0, 5)])[1] == [0, 1, 0, 1]
+
+
+def test_a_long_prompt_is_read_in_parts_and_drafts_go_with_each():
+    assert fit(used_to(100), [(5, 1000, 99), (20, 0, 1)]) == ([100, 0], [True, True])
+
+
+def test_a_pass_reads_more_when_prompts_pile_up():
+    reads, _ = fit(Budget(Tuning(drain_passes=10)), [(1, 500, 1)] * 20)
+    assert sum(reads) == 1000
+
+
+def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
+    meter, rng = Meter(), np.random.default_rng(0)
+    for number, tokens in enumerate(rng.integers(1000, 4000, 48)):
+        meter.record(tokens, 0.02 + tokens * 1e-5 + 0.5 * (number % 10 == 0))
+    assert meter.token_s == pytest.approx(1e-5)
+
+
+def test_a_pass_waits_briefly_for_another_coordinator_and_not_at_all_once_it_has_gone():
+    gathering = Gathering()
+    for feed in (0, 1):
+        gathering.note(feed, awaited=True)
+    assert gathering.linger(0, 0.02) == 0
+    gathering.begin()
+    gathering.note(0, awaited=True)
+    assert [gathering.linger(now, 0.02) for now in (1, 1.015, 1.03)] == pytest.approx([0.02, 0.005, 0])
+    gathering.begin()
+    gathering.note(0, awaited=True)
+    gathering.leave(1)
+    assert gathering.linger(2, 0.02) == 0
