@@ -1,0 +1,164 @@
+"""What stands around a real engine and a real scorer: their processes' loops, links and processor time."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from enbanc.coordinator.engine import Decided, Engine
+from enbanc.lab.conditions import Firm
+from enbanc.lab.links.shaping import Cap
+from enbanc.lab.sim.timeline import Timeline
+from enbanc.tuning import Tuning
+from enbanc.worker.passes import Pass
+from enbanc.worker.scorer import Scorer
+
+
+@dataclass(frozen=True)
+class Costs:
+    """What the conditions do not say. Times are in seconds."""
+
+    answer: float = 150e-6
+    list: float = 0.5e-6
+    step: float = 60e-6
+    drafted: float = 6e-6
+    proof: float = 10e-6
+    send: float = 80e-6
+    hop: float = 1e-3
+    """Sockets, TLS and the link emulator's timers, each way."""
+    between_passes: float = 1e-3
+    submit: float = 8e-3
+    commit: float = 8e-3
+    list_bytes: int = 36
+    frame_bytes: int = 80
+
+
+class Link:
+    """One direction of a firm's link, and perhaps a bottleneck that all firms share at its far end."""
+
+    def __init__(self, time: Timeline, firm: Firm, costs: Costs, shared: Cap | None = None) -> None:
+        self._time, self._cap, self._shared = time, Cap(firm.link_mbit_s), shared
+        self._delay = firm.rtt_ms / 2000 + costs.hop
+        self.carried = 0
+
+    def send(self, size: int, deliver: Callable[..., None], *arguments: Any) -> None:
+        self.carried += size
+        last = self._cap.send(size, self._time.now) + self._delay
+        if self._shared is None:
+            self._time.at(last, deliver, *arguments)
+        else:
+            self._time.at(last - size / self._cap.bytes_per_s, self._share, size, last, deliver, arguments)
+
+    def _share(self, size: int, last: float, deliver: Callable[..., None], arguments: Any) -> None:
+        assert self._shared
+        self._time.at(max(self._shared.send(size, self._time.now), last), deliver, *arguments)
+
+
+class Coordinator:
+    """It handles all that has come, takes a step, and is deaf for as long as that took."""
+
+    def __init__(
+        self, time: Timeline, number: int, engine: Engine, costs: Costs, commit: Callable[[Decided], None]
+    ) -> None:
+        self.engine, self.number, self.busy_s = engine, number, 0.0
+        self.servers: list[Server] = []
+        self._time, self._costs, self._commit = time, costs, commit
+        self._inbox: list[tuple[int, bytes]] = []
+        self._free_at, self._wake_at = 0.0, math.inf
+
+    def hear(self, link: int, payload: bytes) -> None:
+        self._inbox.append((link, payload))
+        self.wake(self._time.now)
+
+    def wake(self, when: float) -> None:
+        if (when := max(when, self._free_at)) < self._wake_at:
+            self._wake_at = when
+            self._time.at(when, self._turn, when)
+
+    def _turn(self, due: float) -> None:
+        if due != self._wake_at:
+            return
+        costs, counters, now = self._costs, self.engine.counters, self._time.now
+        before = counters["lists"], counters["drafter_positions"], counters["tokens"]
+        for link, payload in self._inbox:
+            self.engine.receive(link, payload, now)
+        now += len(self._inbox) * costs.answer + (counters["lists"] - before[0]) * costs.list
+        self._inbox.clear()
+        step = self.engine.step(now)
+        now += costs.step + (counters["drafter_positions"] - before[1]) * costs.drafted
+        now += (counters["tokens"] - before[2]) * costs.proof
+        for link, payload in step.sends:
+            now += costs.send
+            server = self.servers[link]
+            self._time.at(now, server.down.send, len(payload), server.hear, self.number, payload)
+        for decided in step.decided:
+            self._time.at(now + costs.commit, self._commit, decided)
+        self.busy_s += now - self._time.now
+        self._free_at, self._wake_at = now, math.inf
+        if step.wake_at is not None:
+            self.wake(step.wake_at + 1e-6)
+
+
+class Server:
+    def __init__(
+        self,
+        time: Timeline,
+        link: int,
+        firm: Firm,
+        paths: tuple[Link, Link],
+        costs: Costs,
+        seed: int,
+        tuning: Tuning,
+    ) -> None:
+        self.scorer = Scorer(max_entries=128, audits=False, tuning=tuning)
+        self.up, self.down = paths
+        self.coordinators: list[Coordinator] = []
+        self.totals: Counter[str] = Counter()
+        self._time, self._link, self._firm, self._costs = time, link, firm, costs
+        self._random = random.Random(f"stalls {seed} {link}")
+        self._passing, self._frozen_s, self._frozen_until = False, 0.0, 0.0
+        if firm.stalls_per_s:
+            time.at(self._random.expovariate(firm.stalls_per_s), self._stall_by_time)
+
+    def hear(self, feed: int, payload: bytes) -> None:
+        self.scorer.receive(feed, payload)
+        self._begin()
+
+    def _begin(self) -> None:
+        time, firm = self._time, self._firm
+        if self._passing:
+            return
+        if wait_s := max(self._frozen_until - time.now, 0) or self.scorer.linger(time.now):
+            time.at(time.now + wait_s + 1e-9, self._begin)
+        elif work := self.scorer.next_pass(time.now):
+            self._passing = True
+            lasts = firm.pass_ms / 1e3 + work.tokens * firm.position_us / 1e6
+            self.totals.update(passes=1, scored=work.scored, read=work.read)
+            time.at(time.now + lasts, self._end, work, self._frozen_s, True)
+
+    def _end(self, work: Pass, frozen_s: float, may_stall: bool) -> None:
+        if may_stall and self._random.random() < self._firm.stall_rate:
+            self._freeze()
+        if self._frozen_s > frozen_s:
+            self._time.at(self._time.now + self._frozen_s - frozen_s, self._end, work, self._frozen_s, False)
+            return
+        for answer in work.run():
+            size = self._costs.frame_bytes + answer.lists * self._costs.list_bytes
+            self.up.send(size, self.coordinators[answer.feed].hear, self._link, answer.payload)
+        self._time.at(self._time.now + self._costs.between_passes, self._rest)
+
+    def _rest(self) -> None:
+        self._passing = False
+        self._begin()
+
+    def _stall_by_time(self) -> None:
+        self._freeze()
+        self._time.at(self._time.now + self._random.expovariate(self._firm.stalls_per_s), self._stall_by_time)
+
+    def _freeze(self) -> None:
+        seconds = self._random.uniform(*self._firm.stall_ms) / 1e3
+        self._frozen_s += seconds
+        self._frozen_until = max(self._frozen_until, self._time.now) + seconds
+        self.totals["stalled_ms"] += round(seconds * 1e3)

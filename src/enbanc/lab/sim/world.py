@@ -1,0 +1,158 @@
+"""A simulated cluster, and the lanes of a workload that play against it as `enbanc bench` would."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from enbanc.coordinator.engine import Decided, Engine
+from enbanc.decoding.arrays import U16
+from enbanc.domain.roster import Member, Roster
+from enbanc.domain.settings import Settings
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.lab.bench.client import Record
+from enbanc.lab.bench.load import Timing
+from enbanc.lab.bench.workloads import Request, Workload, blinded
+from enbanc.lab.conditions import Conditions, firm_name
+from enbanc.lab.links.shaping import Cap
+from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
+from enbanc.lab.sim.timeline import Timeline
+from enbanc.lab.sim.trace import CANDIDATES, Replay
+from enbanc.tuning import Tuning
+
+_POLL_S = 0.5
+
+
+@dataclass(frozen=True)
+class Scenario:
+    conditions: Conditions
+    timing: Timing = field(default_factory=Timing)
+    blind: bool = False
+    coordinators: int = 6
+    servers_per_firm: int = 1
+    seed: int = 0
+    policy: str = "planner"
+    draft_tokens: int = 64
+    tuning: Tuning = field(default_factory=Tuning)
+    costs: Costs = field(default_factory=Costs)
+
+
+@dataclass(slots=True)
+class _Playing:
+    record: Record
+    owner: Coordinator
+    rest: Iterator[Request]
+    output: list[int]
+
+
+class World:
+    def __init__(self, scenario: Scenario, codes: U16, tokenizer: Tokenizer) -> None:
+        self.time = time = Timeline()
+        self._scenario, self._tokenizer = scenario, tokenizer
+        firms, costs = scenario.conditions.firms, scenario.costs
+        models = [Replay(firm_name(index), codes[index]) for index in range(len(firms))]
+        members = (Member(m.fingerprint, f.weight, m.fingerprint) for m, f in zip(models, firms, strict=True))
+        roster = Roster(tuple(members), Replay.vocabulary, Replay.context)
+        self.coordinators = [
+            Coordinator(
+                time,
+                number,
+                Engine(
+                    roster,
+                    Replay("drafter", codes[-1]),
+                    draft_tokens=scenario.draft_tokens,
+                    policy=scenario.policy,
+                    tuning=scenario.tuning,
+                ),
+                costs,
+                self._commit,
+            )
+            for number in range(scenario.coordinators)
+        ]
+        self.servers: list[Server] = []
+        ingress = Cap(scenario.conditions.ingress_mbit_s)
+        for index, firm in enumerate(firms):
+            paths = Link(time, firm, costs, ingress), Link(time, firm, costs)
+            for twin in range(scenario.servers_per_firm):
+                link = len(self.servers)
+                server = Server(time, link, firm, paths, costs, scenario.seed, scenario.tuning)
+                server.coordinators = self.coordinators
+                self.servers.append(server)
+                for coordinator in self.coordinators:
+                    coordinator.servers = self.servers
+                    server.scorer.attach(coordinator.number, models[index])
+                    coordinator.engine.attach(link, index, twin, max_entries=128, audits=False)
+                    coordinator.engine.expect(link, (firm.rtt_ms + firm.pass_ms) / 1e3 + 2 * costs.hop)
+                    coordinator.wake(0)
+        self._playing: dict[str, _Playing] = {}
+        self._records: list[Record] = []
+        self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
+
+    def play(self, workload: Workload) -> tuple[list[Record], Counter[str]]:
+        """Returns the sessions that count, and what was used inside the window."""
+        time, timing = self.time, self._scenario.timing
+        for lane in range(workload.lanes):
+            output: list[int] = []
+            self._next(lane, iter(workload.requests(lane, output.copy)), output)
+        time.run(timing.window[0])
+        before = self._totals()
+        time.run(timing.window[1])
+        used = self._totals() - before
+        while any(
+            timing.counts(playing.record) and time.now - playing.record.submitted < timing.limit_s
+            for playing in self._playing.values()
+        ):
+            time.run(time.now + _POLL_S)
+        for playing in self._playing.values():
+            playing.record.ended = time.now
+        return list(filter(timing.counts, self._records)), used
+
+    def _totals(self) -> Counter[str]:
+        totals: Counter[str] = Counter(link_up=sum(link.carried for link in {s.up for s in self.servers}))
+        for server in self.servers:
+            totals.update({f"server_{name}": count for name, count in server.totals.items()})
+        for coordinator in self.coordinators:
+            totals.update({f"engine_{name}": count for name, count in coordinator.engine.counters.items()})
+            totals["coordinator_ms"] += round(coordinator.busy_s * 1e3)
+        return totals
+
+    def _next(self, lane: int, rest: Iterator[Request], output: list[int]) -> None:
+        if request := next(rest, None):
+            request = blinded(request) if self._scenario.blind else request
+            self.time.at(request.at_s, self._submit, lane, request, rest, output)
+
+    def _submit(self, lane: int, request: Request, rest: Iterator[Request], output: list[int]) -> None:
+        now, name = self.time.now, next(self._names)
+        record = Record(
+            lane=lane, user=request.user, body=request.body, submitted=now, stop_at=request.stop_at
+        )
+        held = Counter(playing.owner.number for playing in self._playing.values())
+        owner = min(self.coordinators, key=lambda coordinator: held[coordinator.number])
+        self._playing[name] = _Playing(record, owner, rest, output)
+        self._records.append(record)
+        self.time.at(now + self._scenario.costs.submit, self._open, name)
+
+    def _open(self, name: str) -> None:
+        record, owner = self._playing[name].record, self._playing[name].owner
+        prompt = np.array(self._tokenizer.encode(record.body["prompt"])) % CANDIDATES
+        settings = Settings(seed=0, max_tokens=record.body["max_tokens"], temperature=0)
+        owner.engine.open(name, prompt.tolist(), 0, settings, record.submitted, user=hash(record.user))
+        owner.wake(self.time.now)
+
+    def _commit(self, decided: Decided) -> None:
+        if (playing := self._playing.get(decided.session)) is None:
+            return
+        record, now = playing.record, self.time.now
+        record.receive(decided.tokens, now, self._scenario.timing.window)
+        if record.stopped or len(record.tokens) == record.body["max_tokens"]:
+            record.ended, record.outcome = now, "finished"
+            del self._playing[decided.session]
+            self.time.at(now + self._scenario.costs.submit, self._cancel, decided.session, playing.owner)
+            playing.output[:] = record.tokens
+            self._next(record.lane, playing.rest, playing.output)
+
+    def _cancel(self, name: str, owner: Coordinator) -> None:
+        owner.engine.close(name)
+        owner.wake(self.time.now)
