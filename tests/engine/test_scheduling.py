@@ -125,24 +125,31 @@ def test_a_long_prompt_is_read_although_short_ones_keep_coming_and_only_because_
     assert steps_until_a_long_prompt_is_read(Tuning(first_token_s=1e5, steepness=0)) is None
 
 
-def drafted(lengths, users=None, rounds=7):
-    """The tokens that each session has after some rounds under load."""
-    rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.02)
-    for at, length in enumerate(lengths):
-        request = Settings(seed=at, max_tokens=length)
-        rig.engine.open(str(at), PROMPT, 0, request, 0, user=users[at] if users else at)
-    for _ in range(rounds):
-        rig.step()
-        for link in range(2):
-            rig.score(link)
-            rig.deliver(link)
-    return [len(rig.written[str(at)]) for at in range(len(lengths))]
+def drafted(lengths, users=None):
+    """Each session's tokens after 8 rounds, once the planner has seen others run to their limits."""
+    rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.04)
+    for link in range(2):
+        rig.engine.expect(link, 0.02)  # so half of each round is load
+
+    def play(names, rounds):
+        for at, (name, length) in enumerate(names.items()):
+            request = Settings(seed=at, max_tokens=length)
+            rig.engine.open(name, PROMPT, 0, request, rig.now, user=users[at] if users else at)
+        for _ in range(rounds):
+            rig.step()
+            for link in range(2):
+                rig.score(link)
+                rig.deliver(link)
+        return [len(rig.written[name]) for name in names]
+
+    assert play({f"earlier {at}": 150 for at in range(len(lengths))}, 100) == [150] * len(lengths)
+    return play({str(at): length for at, length in enumerate(lengths)}, 8)
 
 
 def test_short_sessions_go_faster_at_the_cost_of_long_ones():
-    mixed, alike = drafted([80] * 4 + [390] * 8), drafted([390] * 12)
-    assert sum(mixed[:4]) > 1.05 * sum(alike[:4])
-    assert sum(mixed[4:]) < 0.95 * sum(alike[4:])
+    mixed, alike = drafted([60] * 4 + [390] * 8), drafted([390] * 12)
+    assert sum(mixed[:4]) > 1.2 * sum(alike[:4])
+    assert sum(mixed[4:]) < 0.9 * sum(alike[4:])
 
 
 def test_a_bulk_job_goes_slower_than_the_other_users():

@@ -1,6 +1,5 @@
 """What the firms are asked for a session, and how their lists are to be blended."""
 
-import hashlib
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +9,7 @@ from enbanc.coordinator.trees import PLAN, Editor
 from enbanc.decoding.arrays import I64, Records
 from enbanc.decoding.blend import EXACT
 from enbanc.decoding.rule import Rule
+from enbanc.wire.reuse import handle_of
 from enbanc.wire.work import Terms
 
 FIRST_LIST, REACH = 32, 15
@@ -26,10 +26,11 @@ class Arrival(NamedTuple):
 
 def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *, audit: bool) -> Arrival:
     """`prefix` is the prompt and the `done` tokens already written."""
-    handle = int.from_bytes(hashlib.sha256(session.encode()).digest()[:8], "little", signed=True)
     prompt, plan = len(prefix) - done, np.zeros((), PLAN)
     plan["mode"], plan["key"], plan["heat"], plan["prompt"] = rule.mode, rule.key, rule.heat, prompt
-    terms = Terms(handle, prompt + max_tokens, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit))
+    terms = Terms(
+        handle_of(session), prompt + max_tokens, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit)
+    )
     return Arrival(_proven(terms, plan) if rule.mode == EXACT else terms, prefix, plan)
 
 
