@@ -94,7 +94,7 @@ async def test_a_primary_whose_disk_hangs_is_replaced_only_by_sounder_nodes(trio
 
 async def _ailing(trio: Trio, index: int) -> None:
     async with asyncio.timeout(120):
-        while not any(each and each.ailing for each in await survey([trio.nodes[index]], trio.identity)):  # noqa: ASYNC110
+        while (await survey(trio.nodes, trio.identity))[index].disk != "stuck":  # noqa: ASYNC110
             await asyncio.sleep(0.1)
 
 

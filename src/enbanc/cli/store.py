@@ -15,9 +15,11 @@ from rich.progress import Progress, SpinnerColumn, TextColumn
 from enbanc import log
 from enbanc.cli.node import configured, serve
 from enbanc.replica.config import StoreConfig
+from enbanc.replica.fitness import problems
 from enbanc.replica.node import run
 from enbanc.replica.status import Status, survey
 from enbanc.store import StoreError, backups
+from enbanc.store.address import is_replicated
 from enbanc.store.postgres.servers import parse_address
 
 app = typer.Typer(
@@ -39,19 +41,21 @@ def node(config: StoreConfig) -> None:
 @app.command()
 def status(store: _Address) -> None:
     """Show each store node. Exits with 1 unless all three are in service and their certificates will last."""
+    if not is_replicated(store):
+        raise StoreError("only the replicated store has nodes to show; for any store, see `enbanc status`")
     nodes, identity = parse_address(store)
     statuses = asyncio.run(survey(nodes, identity))
-    heard = [each for each in statuses if each]
-    newest = max((each.position.lsn for each in heard), default=0)
+    heard = {index: each for index, each in enumerate(statuses) if each}
+    newest = max((each.position.lsn for each in heard.values()), default=0)
     for address, each in zip(nodes, statuses, strict=True):
         if each is None:
             typer.echo(f"{address}  no answer")
             continue
         lag = f", {newest - each.position.lsn:,} bytes behind" if each.role == "standby" else ""
-        disk = "; its disk is full or stuck" if each.ailing else ""
-        typer.echo(f"{address}  {each.role}{lag}{disk}; certificate good for {_days_left(each):.0f} days")
-    in_service = sorted(each.role for each in heard if not each.ailing) == ["primary", "standby", "standby"]
-    if not in_service or min(map(_days_left, heard)) < _RENEW_DAYS:
+        typer.echo(f"{address}  {each.role}{lag}; certificate good for {_days_left(each):.0f} days")
+    for problem in (found := problems(heard)):
+        typer.echo(problem)
+    if found or min(map(_days_left, heard.values())) < _RENEW_DAYS:
         raise typer.Exit(1)
 
 

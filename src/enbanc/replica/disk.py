@@ -16,26 +16,26 @@ from enbanc.replica.installed import postgres_for
 from enbanc.replica.programs import Process, ProgramFailed, Programs
 from enbanc.wire import address
 
-LIMITS = {"max_connections": 400, "max_wal_senders": 10}
-"""A standby needs these at least as high as its primary had them."""
-
 _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
 """Left alone, a program that only reads takes two hours to learn that its server has gone."""
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
 
 
 class Disk:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, scratch: Path) -> None:
         self.data = folder / "postgres"
         self.run = folder / "run"
-        self.etcd = self.run / "etcd"
+        self.scratch = scratch
+        self.etcd = scratch / "etcd"
+        self.settings = scratch / "settings"
+        """PostgreSQL's, which Patroni rewrites for each election."""
         self.identity = self.run / "identity"
         self.revoked_pem = self.run / "crl.pem"
         self.revoked_der = self.run / "crl.der"
         """The same list for etcd, which since 3.6 reads no PEM."""
         self.careful_rewind = self.run / "pg_rewind"
         self.pulse = self.run / "pulse"
-        self.permit = self.run / "permit"
+        self.permit = scratch / "permit"
         """Patroni must remove this file to promote, and only winning an election creates it."""
         self._incoming = folder / "postgres.new"
         self._rewinding = folder / "rewinding"
@@ -61,6 +61,8 @@ class Disk:
         shutil.rmtree(self.run, ignore_errors=True)
         shutil.rmtree(self._incoming, ignore_errors=True)
         self.identity.mkdir(parents=True)
+        self.settings.mkdir(parents=True, exist_ok=True)
+        self.programs.hand_over(self.scratch)
         for name in "ca.pem", "cert.pem", "key.pem":
             Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
         self.write_revocations((identity / "crl.pem").read_bytes())
@@ -89,7 +91,8 @@ class Disk:
         """
         self.write(self.careful_rewind.name, script).chmod(0o700)
 
-    def write(self, name: str, content: str | bytes) -> Path:
+    def write(self, name: str | Path, content: str | bytes) -> Path:
+        """A relative name is in `run`."""
         path = self.run / name
         path.write_bytes(content.encode() if isinstance(content, str) else content)
         self.programs.hand_over(path)
@@ -108,40 +111,38 @@ class Disk:
         }
         files = {"sslrootcert": "ca.pem", "sslcert": "cert.pem", "sslkey": "key.pem"}
         values |= {key: self.identity / name for key, name in files.items()}
-        return " ".join(f"{key}={_quoted(value)}" for key, value in values.items())
+        return " ".join(f"{key}={quoted(value)}" for key, value in values.items())
 
-    async def settle(self, bind: str, port: int) -> None:
-        """Finishes a crashed primary's recovery as a standby, which adds nothing to its log.
+    async def start_as_standby(self) -> None:
+        """Starts PostgreSQL for Patroni to adopt, so that recovery need not wait for etcd or Patroni.
 
-        Patroni would recover it as a primary. The checkpoint that this appends makes an old disk's log
-        longer than it ever really was, and different from everyone else's at the same position.
+        A crashed primary must recover in this way, which adds nothing to its log. Patroni would recover it
+        as a primary, and the checkpoint that this appends makes an old disk's log longer than it ever
+        really was, and different from everyone else's at the same position.
         """
         self.data.chmod(0o700)
         (self.data / "postmaster.pid").unlink(missing_ok=True)
-        if not _LEFT_BY_A_PRIMARY.search(await self._postgres("pg_controldata", self.data)):
-            return
-        settings = LIMITS | {
-            "listen_addresses": bind,
-            "port": port,
-            "unix_socket_directories": "",
-            "dynamic_shared_memory_type": "mmap",
-            "hba_file": self.write("closed_hba.conf", "host all all all reject\n"),
-            "wal_keep_size": "1GB",
-            "log_min_messages": "fatal",
-        }
-        file = self.write("settling.conf", "".join(f"{k} = {_quoted(v)}\n" for k, v in settings.items()))
+        was_primary = _LEFT_BY_A_PRIMARY.search(await self._postgres("pg_controldata", self.data))
         await self.programs.run("touch", self.data / "standby.signal")
-        options = shlex.join(["-c", f"config_file={file}"])
-        await self._postgres("pg_ctl", "start", "-D", self.data, "-t", "3600", "-o", options)
-        await self._postgres("pg_ctl", "stop", "-D", self.data, "-t", "3600")
+        options = shlex.quote(f"--config-file={self.settings / 'postgresql.conf'}")
+        start = "start", "-D", self.data, "-t", "3600" if was_primary else "5", "-o", options
+        try:
+            await self.programs.run(self.programs.postgres / "pg_ctl", "--silent", *start, capture=False)
+        except ProgramFailed:
+            if was_primary:
+                raise
+            await self._stop_postgres()  # it may need log that only a primary has, so Patroni must start it
 
     async def shut_down(self, *, sparing: Process | None = None) -> None:
         """Ends every program. Patroni goes first, or it would start PostgreSQL again."""
         self.programs.kill_started(sparing=sparing)
+        await self._stop_postgres()
+        await self.programs.kill_all(sparing=sparing)
+
+    async def _stop_postgres(self) -> None:
         for mode in "fast", "immediate":
             with contextlib.suppress(ProgramFailed, OSError):
                 await self._postgres("pg_ctl", "stop", "-D", self.data, "-m", mode, "-t", "3")
-        await self.programs.kill_all(sparing=sparing)
 
     async def create(self) -> None:
         script = self.write("create.sql", "CREATE ROLE enbanc LOGIN\nCREATE DATABASE enbanc OWNER enbanc\n")
@@ -182,5 +183,5 @@ class Disk:
         return await self.programs.run(self.programs.postgres / program, *arguments)
 
 
-def _quoted(value: object) -> str:
+def quoted(value: object) -> str:
     return "'" + re.sub(r"['\\]", r"\\\g<0>", str(value)) + "'"

@@ -74,6 +74,7 @@ class Etcd:
             "unsafe_no_fsync": "true",
             "auto_compaction_retention": "1",
             "snapshot_count": "10000",
+            "max_wals": "1",
             "logger": "zap",
             "log_level": "error",
         }

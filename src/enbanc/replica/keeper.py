@@ -1,6 +1,7 @@
 """Keeps a database running on this node, and replaces one that is missing or cannot catch up."""
 
 import asyncio
+import contextlib
 import time
 
 import structlog
@@ -9,9 +10,10 @@ from enbanc.replica import patroni
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.disk import Disk
 from enbanc.replica.member import Member
+from enbanc.replica.probe import Probe
 from enbanc.replica.programs import Process, ProgramFailed
+from enbanc.replica.settings import Settings
 from enbanc.replica.status import POLL_S
-from enbanc.wire import address
 
 _STUCK_S = 20.0
 """How long a running standby may neither receive nor replay, while there is a primary."""
@@ -28,6 +30,7 @@ class Keeper:
         self._disk = disk
         self._member = member
         self._etcd = etcd
+        self._settings = Settings(config, bind, disk)
 
     async def run(self) -> None:
         while True:
@@ -79,7 +82,8 @@ class Keeper:
     async def _serve(self) -> bool:
         """Runs Patroni until it ends, or, returning False, until this copy proves useless."""
         try:
-            await self._disk.settle(self._bind, address.split(self._config.node)[1])
+            self._settings.reset()
+            await self._disk.start_as_standby()
         except ProgramFailed as error:
             log.error("the database does not recover", reason=str(error))
             await self._stop()
@@ -108,9 +112,17 @@ class Keeper:
             if time.monotonic() - moved_at > (_STUCK_S if reading else _STARTING_S):
                 log.warning("the database cannot follow the primary")
                 return False
+            await self._tune()
             await asyncio.sleep(POLL_S)
         log.warning("restarting Patroni")
         return True
+
+    async def _tune(self) -> None:
+        if (duty := self._member.duty()) != self._settings.duty:
+            self._settings.assume(duty)
+            probe = Probe(self._config.node, self._disk, self._config.failover_after_s)
+            with contextlib.closing(probe):
+                await probe.reload()
 
     async def _stop(self) -> None:
         self._member.distrust_disk()

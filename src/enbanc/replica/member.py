@@ -3,27 +3,32 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Iterable
 
 import structlog
+from msgspec.structs import replace
 
-from enbanc.replica import election
+from enbanc.replica import election, fitness, witnesses
 from enbanc.replica.config import NODES, StoreConfig, member_name
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import EMPTY, Position, Term, Vote
 from enbanc.replica.etcd import Etcd, EtcdError, Record
-from enbanc.replica.patroni import any_one_of
+from enbanc.replica.losses import Losses
 from enbanc.replica.probe import Probe, Reading
 from enbanc.replica.pulse import Pulse
+from enbanc.replica.settings import Duty
 from enbanc.replica.status import POLL_S, Peers, Role, Status
 
 _PROMOTION_S = 30.0
 _ESTRANGED_S = 10.0
+_SLOW_FOR_S = 10.0
+"""A slow disk that is spared seems faster, so it counts as slow for this long after it was seen to be."""
 
 log = structlog.get_logger()
 
 
 class Estranged(Exception):
-    """This node's etcd member cannot reach a majority, although both other nodes answer."""
+    """This node's etcd member will reach no majority, although both other nodes answer."""
 
 
 class Member:
@@ -39,14 +44,18 @@ class Member:
         self._etcd = etcd
         self._peers = peers
         self._pulse = Pulse(disk.pulse, config.failover_after_s)
+        self._losses = Losses(peers.nodes, config.failover_after_s * 2 / 3)
         self._proven = False
         self._target: Position | None = None
         self._vote: Vote | None = None
         self._won = ""
-        self._promoting_until = 0.0
-        self._primary_seen_at = time.monotonic()
+        self._promoting_until = self._slow_until = 0.0
+        self._primary_seen_at = self._term_began_at = time.monotonic()
 
     def status(self) -> Status:
+        return replace(self._condition(), suspects=self.term.id if self.term and self._complaint() else "")
+
+    def _condition(self) -> Status:
         term, reading = self.term, self.reading
         return Status(
             name=self._config.name,
@@ -54,8 +63,12 @@ class Member:
             position=reading.position if reading else EMPTY,
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
-            suspects=term.id if term and self._suspects() else "",
-            ailing=self._pulse.ailing,
+            disk=self._pulse.state,
+            flush_s=self._pulse.flush_s,
+            hears=tuple(self._peers.current()),
+            resent=self._losses.shares,
+            callers=tuple(reading.callers) if reading else None,
+            seekers=tuple(reading.seekers) if reading else (),
             vote=self._vote,
         )
 
@@ -72,6 +85,11 @@ class Member:
         theirs = None if primary is None else self._peers.current().get(primary)
         return bool(self.reading and theirs and self.reading.timeline == theirs.position.timeline)
 
+    def duty(self) -> Duty:
+        if self._leads():
+            return "primary"
+        return "slow standby" if time.monotonic() < self._slow_until else "standby"
+
     def all_empty(self) -> bool:
         return bool(self.term and election.all_empty(self.term, self._ballots()))
 
@@ -83,7 +101,8 @@ class Member:
         async with asyncio.TaskGroup() as tasks:
             for job in self._observe, self._follow_terms, self._qualify, self._admit, self._excuse:
                 tasks.create_task(job())
-            tasks.create_task(self._pulse.run())
+            for job in self._examine, self._pulse.run, self._losses.run:
+                tasks.create_task(job())
 
     async def _observe(self) -> None:
         with contextlib.closing(self._probe(self._config.index)) as probe:
@@ -122,13 +141,15 @@ class Member:
         term = record.term
         if term and term != self.term:
             log.info("term", primary="none" if term.primary is None else member_name(term.primary))
-            self.term, self._target, self._primary_seen_at = term, None, time.monotonic()
+            self.term, self._target = term, None
+            self._primary_seen_at = self._term_began_at = time.monotonic()
         if not (term and term.primary == self._config.index):
             self._disk.permit.unlink(missing_ok=True)
         self._note_primary()
+        winners = election.winners(term, self._ballots()) if term else set()
         if term is None or not record.agreed or self._deposed(term):
             await self._etcd.call_recess(record)
-        elif self._vote and self._config.index in election.winners(term, self._ballots()):
+        elif self._vote and self._config.index in winners and not self._yields_to(winners):
             reign = Term(f"{term.id}+{self._config.index}", False, self._config.index, self._vote.position[0])
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
@@ -146,32 +167,33 @@ class Member:
                 await asyncio.sleep(POLL_S / 2)
 
     async def _admit(self) -> None:
-        """As primary, lets only those standbys confirm commits that have been seen on its timeline.
-
-        PostgreSQL believes whatever position a standby reports, even one on a branch that was abandoned.
-        """
-        admitted: set[str] = set()
-        timeline = 0
         with contextlib.closing(self._probe(self._config.index)) as probe:
-            while True:
-                if (reading := self.reading) and reading.primary:
-                    if reading.timeline != timeline:
-                        admitted, timeline = set(), reading.timeline
-                    for peer in self._peers.current().values():
-                        if peer.position.timeline == reading.timeline:
-                            admitted.add(peer.name)
-                        elif not peer.proven:
-                            admitted.discard(peer.name)
-                    if reading.witnesses != any_one_of(admitted):
-                        now = await probe.read()
-                        if now and now.primary and now.timeline == timeline:
-                            await probe.accept_witnesses(admitted)
-                await asyncio.sleep(POLL_S / 2)
+            await witnesses.admit(probe, lambda: self.reading, self._peers)
+
+    async def _examine(self) -> None:
+        """Logs what ails any node, once it has been seen twice running."""
+        seen: dict[int, str | None] = {}
+        logged = dict(seen)
+        while True:
+            await asyncio.sleep(5 * POLL_S)
+            statuses = self._statuses()
+            if fitness.is_slow(self._config.index, statuses):
+                self._slow_until = time.monotonic() + _SLOW_FOR_S
+            for node in range(NODES):
+                kind, cause = fitness.ailment(node, statuses) or (None, "")
+                if kind == seen.get(node) != logged.get(node):
+                    logged[node] = kind
+                    if kind:
+                        log.warning("a store node is unwell", cause=cause)
+                seen[node] = kind
 
     async def _cast(self, recess: Term, probe: Probe) -> None:
         if self.empty:
             self._vote = Vote(recess.id, EMPTY, proven=False)
         elif self._vote is None or self._vote.recess != recess.id:
+            proven = [node for node, peer in self._peers.current().items() if peer.proven]
+            if len(proven) == NODES - 1 and self._yields_to(proven):
+                return  # those two can decide, and this node's log, perhaps the longest, would win
             if found := await probe.final_position(recess.id):
                 self._vote = Vote(recess.id, found[1], self._proven, found[0])
                 log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=self._proven)
@@ -204,19 +226,39 @@ class Member:
         working = (self.reading and self.reading.primary) or time.monotonic() < self._promoting_until
         return bool(self.term and self.term.id == self._won and working)
 
-    def _suspects(self) -> bool:
+    def _complaint(self) -> str:
+        """Why this node wants the primary replaced, if it does."""
         self._note_primary()
-        silent = time.monotonic() - self._primary_seen_at > self._config.failover_after_s
-        return bool(self.term and not self.term.in_recess and (silent or self._fitter_than_primary()))
-
-    def _fitter_than_primary(self) -> bool:
-        primary = self.working_primary()
-        theirs = None if primary is None else self._peers.current().get(primary)
-        return bool(theirs and theirs.ailing and self._proven and self._pulse.sound)
+        if not self.term or self.term.in_recess:
+            return ""
+        if time.monotonic() - self._primary_seen_at > self._config.failover_after_s:
+            return "The primary is silent, or its PostgreSQL has stopped."
+        primary, statuses = self.working_primary(), self._statuses()
+        theirs = fitness.ailment(primary, statuses) if primary is not None else None
+        ours = fitness.ailment(self._config.index, statuses)
+        able = self._proven and self._pulse.prompt and not (ours and ours.stops_commits)
+        return theirs.sentence if able and theirs and theirs.stops_commits else ""
 
     def _deposed(self, term: Term) -> bool:
         """It takes two, so that one node's bad link does not end a healthy reign."""
-        return self._suspects() and any(peer.suspects == term.id for peer in self._peers.current().values())
+        seconded = any(peer.suspects == term.id for peer in self._peers.current().values())
+        if complaint := seconded and self._complaint():
+            log.warning("replacing the primary", cause=complaint)
+        return bool(complaint)
+
+    def _yields_to(self, rivals: Iterable[int]) -> bool:
+        """Whether this node ails and one of the rivals does not. It holds only early in a recess.
+
+        Holding back a vote or a claim looks to the others like a slow network, so it cannot harm safety.
+        """
+        if time.monotonic() - self._term_began_at > 2 * self._config.failover_after_s:
+            return False
+        statuses = self._statuses()
+        fit = {node for node in statuses if not fitness.ailment(node, statuses)}
+        return self._config.index not in fit and not fit.isdisjoint(rivals)
+
+    def _statuses(self) -> dict[int, Status]:
+        return self._peers.current() | {self._config.index: self._condition()}
 
     def _ballots(self) -> dict[int, Vote | None]:
         theirs = {index: peer.vote for index, peer in self._peers.current().items()}

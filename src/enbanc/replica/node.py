@@ -6,6 +6,7 @@ import fcntl
 import functools
 import secrets
 import socket
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from enbanc.replica.etcd import Etcd, EtcdError
 from enbanc.replica.keeper import Keeper
 from enbanc.replica.member import Estranged, Member
 from enbanc.replica.programs import Process, ProgramFailed
+from enbanc.replica.scratch import scratch
 from enbanc.replica.status import POLL_S, Peers, Status, https, publishing
 from enbanc.store import StoreError
 from enbanc.wire import address
@@ -39,7 +41,8 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
             fcntl.flock(stack.enter_context((folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
             others = {index: node for index, node in enumerate(config.nodes) if index != config.index}
             peers = Peers(client, others, config.failover_after_s)
-            node = Node(config, bind, Disk(folder), Etcd(config, bind, client), peers)
+            disk = Disk(folder, stack.enter_context(scratch(folder / "run" / "scratch")))
+            node = Node(config, bind, disk, Etcd(config, bind, client), peers)
             status = functools.partial(node.status, credentials.identity.expires_at)
             await stack.enter_async_context(publishing(status, bind, port + Port.STATUS, credentials))
         except BlockingIOError:
@@ -72,6 +75,7 @@ class Node:
         reaping = asyncio.create_task(self._reap())
         try:
             while True:
+                began = time.monotonic()
                 try:
                     self._disk.prepare(credentials.folder)
                     await self._serve(await self._join(), credentials)
@@ -80,7 +84,7 @@ class Node:
                 finally:
                     self._seat, self._serving = Status(name=self._config.name), None
                     await self._disk.shut_down()
-                await asyncio.sleep(1)
+                await asyncio.sleep(began + 1 - time.monotonic())
         finally:
             reaping.cancel()
 
@@ -117,8 +121,11 @@ class Node:
             tasks.create_task(member.run())
             tasks.create_task(keeper.run())
             tasks.create_task(revocations.enforce(self._config.node, credentials, self._disk))
-            while etcd.poll() is None:  # noqa: ASYNC110
-                await asyncio.sleep(POLL_S)
+            while etcd.poll() is None:
+                tickets = {peer.ticket for peer in self._peers.current().values()}
+                if len(tickets - {"", *self._seat.founders}) == NODES - 1:
+                    raise Estranged("both other store nodes have restarted")
+                await asyncio.sleep(POLL_S / 2)
             raise ProgramFailed(f"etcd ended with status {etcd.returncode}")
 
     async def _reap(self) -> None:

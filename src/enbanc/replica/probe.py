@@ -7,8 +7,9 @@ from typing import NamedTuple
 
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import Position
-from enbanc.replica.patroni import any_one_of, recess_socket
+from enbanc.replica.patroni import recess_socket
 from enbanc.replica.programs import ProgramFailed
+from enbanc.replica.settings import any_one_of
 from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glance
 
 _REPLAY_RETRY_S = 0.15
@@ -19,7 +20,15 @@ _NUDGE = (
     "SELECT pg_logical_emit_message(true, 'enbanc', '') WHERE NOT pg_is_in_recovery()",
 )
 """Commits that are already waiting go on only at a standby's next reply, which a write brings at once."""
+_CALLERS = """
+    SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
+        backend_start < now() - '1 s'::interval AS stays
+    FROM pg_stat_activity JOIN pg_stat_ssl USING (pid)
+    WHERE usename = 'enbanc' AND (state = 'active' OR state_change > now() - '1 s'::interval)
+"""
+"""Gateways and coordinators each ask the primary something four times a second."""
 _QUESTION = f"""
+    WITH callers AS (SELECT * FROM ({_CALLERS}) AS busy WHERE role IS NOT NULL)
     SELECT NOT standby,
         CASE WHEN standby THEN coalesce((SELECT received_tli FROM pg_stat_wal_receiver
                                          WHERE status = 'streaming'), 0) ELSE {TIMELINE} END,
@@ -29,7 +38,9 @@ _QUESTION = f"""
         current_setting('primary_conninfo'),
         current_setting('synchronous_standby_names'),
         EXISTS (SELECT FROM pg_stat_activity
-                WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval')
+                WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'),
+        ARRAY(SELECT DISTINCT role FROM callers),
+        ARRAY(SELECT DISTINCT role FROM callers WHERE standby AND stays)
     FROM pg_is_in_recovery() AS standby
 """
 
@@ -45,6 +56,8 @@ class Reading(NamedTuple):
     witnesses: str
     idle: bool
     """Whether replay is waiting for a source to come back."""
+    callers: list[str]
+    seekers: list[str]
 
     @property
     def position(self) -> Position:
@@ -76,11 +89,8 @@ class Probe:
         So it must be seen at the same place on both sides of one such pause.
         """
         before = await self.read()
-        if before and not before.primary and before.witnesses != any_one_of([]):
-            await self.accept_witnesses([])  # a winner must begin with none
-            return None
-        if not (before and before.at_rest_in(recess)):
-            return None
+        if not (before and before.at_rest_in(recess)) or before.witnesses != any_one_of([]):
+            return None  # a winner must begin with no witnesses
         await asyncio.sleep(_REPLAY_RETRY_S)
         programs, login = self._disk.programs, f"{self._disk.login(self._node)} replication=true"
         try:
@@ -96,12 +106,17 @@ class Probe:
 
     async def accept_witnesses(self, names: Iterable[str]) -> None:
         """Sets which standbys may confirm commits. A later reading shows whether it worked."""
-        if self._connection is None:
+        if not await self.read():
             return
         with contextlib.suppress(*LOST):
             setting = f"ALTER SYSTEM SET synchronous_standby_names = '{any_one_of(names)}'"
             for statement in setting, "SELECT pg_reload_conf(), pg_sleep(0.02)", *_NUDGE:
                 await glance(self._connection, statement, _SETTING_S)
+
+    async def reload(self) -> None:
+        if await self.read():
+            with contextlib.suppress(*LOST):
+                await glance(self._connection, "SELECT pg_reload_conf()", self._timeout_s)
 
     def close(self) -> None:
         if self._connection:

@@ -71,10 +71,10 @@ class Programs:
         self._known[process.pid] = process
         return process
 
-    async def run(self, *command: str | Path) -> str:
-        """The program's output. Cancelling this kills it."""
+    async def run(self, *command: str | Path, capture: bool = True) -> str:
+        """The program's output, unless that is to go to the node's log. Cancelling this kills it."""
         with os.fdopen(os.memfd_create("output"), "rb") as output:
-            process = self.start(*command, output=output.fileno())
+            process = self.start(*command, output=output.fileno() if capture else None)
             try:
                 while process.poll() is None:  # noqa: ASYNC110
                     await asyncio.sleep(_POLL_S)
@@ -84,7 +84,7 @@ class Programs:
             output.seek(0)
             text = output.read().decode(errors="replace").strip()
         if process.returncode:
-            raise ProgramFailed(f"{Path(command[0]).name} failed: {text[-1000:]}")
+            raise ProgramFailed(f"{Path(command[0]).name} failed: {text[-1000:] or 'see above'}")
         return text
 
     def kill_started(self, *, sparing: Process | None = None) -> None:

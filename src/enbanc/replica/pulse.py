@@ -5,8 +5,13 @@ import contextlib
 import math
 import os
 import shutil
+import statistics
 import time
+from collections import deque
 from pathlib import Path
+from typing import Literal
+
+DiskState = Literal["sound", "full", "stuck"]
 
 _PERIOD_S = 0.25
 _LEAST_FREE = 32 << 20
@@ -14,20 +19,28 @@ _LEAST_FREE = 32 << 20
 
 
 class Pulse:
-    """Between `sound` and `ailing` lies a margin, so that nodes whose disks falter together accuse nobody."""
+    """A margin between `prompt` and a bad `state` keeps disks that falter together from accusing anyone."""
 
     def __init__(self, path: Path, patience_s: float) -> None:
         self._path = path
         self._patience_s = patience_s
         self._flushed_at = time.monotonic()
         self._lapsed_at = -math.inf
+        self._full = False
+        self._took_s = deque([0.0], maxlen=5)
 
     @property
-    def ailing(self) -> bool:
-        return time.monotonic() - self._flushed_at > 2 * self._patience_s
+    def state(self) -> DiskState:
+        if time.monotonic() - self._flushed_at <= 2 * self._patience_s:
+            return "sound"
+        return "full" if self._full else "stuck"
 
     @property
-    def sound(self) -> bool:
+    def flush_s(self) -> float:
+        return statistics.median_low(self._took_s)
+
+    @property
+    def prompt(self) -> bool:
         now = time.monotonic()
         return now - self._flushed_at < self._patience_s and now - self._lapsed_at > 2 * self._patience_s
 
@@ -39,13 +52,17 @@ class Pulse:
                     if now - self._flushed_at >= self._patience_s:
                         self._lapsed_at = now
                     self._flushed_at = now
-            await asyncio.sleep(min(_PERIOD_S, self._patience_s / 4))
+            # A slow disk needs its time for the log.
+            await asyncio.sleep(min(max(_PERIOD_S, 3 * self.flush_s), self._patience_s / 3))
 
     def _flush(self) -> bool:
         """Rewrites one byte in place, which costs the file system's journal nothing. False if full."""
-        file = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
+        self._full = shutil.disk_usage(self._path.parent).free < _LEAST_FREE
+        began, file = time.monotonic(), os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
             os.write(file, b"\n")
+            os.fdatasync(file)
         finally:
             os.close(file)
-        return shutil.disk_usage(self._path).free >= _LEAST_FREE
+        self._took_s.append(time.monotonic() - began)
+        return not self._full

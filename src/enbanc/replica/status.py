@@ -15,6 +15,7 @@ from cryptography import x509
 
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.election import EMPTY, Position, Vote
+from enbanc.replica.pulse import DiskState
 from enbanc.store.postgres.servers import tls
 from enbanc.wire.certificates import Identity
 from enbanc.wire.credentials import Credentials
@@ -38,8 +39,17 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The term in which it is a working primary."""
     suspects: str = ""
     """The term whose primary it wants replaced."""
-    ailing: bool = False
-    """Whether its disk is full, or has stopped taking writes."""
+    disk: DiskState = "sound"
+    flush_s: float = 0.0
+    """How long its disk has lately taken to flush one byte."""
+    hears: tuple[int, ...] = ()
+    """The other nodes whose status reaches it."""
+    resent: dict[int, float] = {}
+    """For each other node, the share of segments that it has lately had to send again."""
+    callers: tuple[str, ...] | None = None
+    """The roles, such as gateway, of the clients that its PostgreSQL hears from. None if that is not up."""
+    seekers: tuple[str, ...] = ()
+    """As a standby, the roles of callers that stay. A client does so only while it lacks a primary."""
     vote: Vote | None = None
     expires_at: float = 0.0
     """When the certificate that it started with runs out."""
@@ -57,11 +67,11 @@ async def survey(nodes: Sequence[str], identity: Path) -> list[Status | None]:
 
 
 class Peers:
-    """The latest word from each of the other nodes."""
+    """The latest word from each of some nodes."""
 
     def __init__(self, client: aiohttp.ClientSession, nodes: dict[int, str], stale_after_s: float) -> None:
+        self.nodes = nodes
         self._client = client
-        self._nodes = nodes
         self._stale_after_s = stale_after_s
         self._heard: dict[int, tuple[float, Status]] = {}
 
@@ -74,16 +84,16 @@ class Peers:
         at, status = self._heard.get(index, (0.0, None))
         return at if status and status.leads == term else 0.0
 
-    async def poll(self) -> None:
-        await asyncio.gather(*map(self._poll, self._nodes))
+    async def poll(self, every_s: float = POLL_S) -> None:
+        await asyncio.gather(*(self._poll(index, every_s) for index in self.nodes))
 
-    async def _poll(self, index: int) -> None:
+    async def _poll(self, index: int, every_s: float) -> None:
         while True:
-            if status := await _ask(self._client, self._nodes[index]):
+            if status := await _ask(self._client, self.nodes[index]):
                 self._heard[index] = time.monotonic(), status
             else:
                 self._heard.pop(index, None)
-            await asyncio.sleep(POLL_S)
+            await asyncio.sleep(every_s)
 
 
 @contextlib.asynccontextmanager

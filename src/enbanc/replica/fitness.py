@@ -1,0 +1,78 @@
+"""What is wrong with a store node, judged from what those that answer say of themselves.
+
+Nothing here bears on safety. It only decides when to call an election, who had better not win it, and
+what the operator is told.
+"""
+
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+from enbanc.replica.config import NODES, member_name
+from enbanc.replica.status import Status
+
+_LOSSY, _CLEAN = 0.07, 0.02
+"""Shares of segments resent. The gap keeps a network that is bad everywhere from causing elections."""
+_SLOW_FLUSH_S = 0.03
+_SLOWER = 4
+"""A disk is slow if a flush takes `_SLOW_FLUSH_S`, and this many times as long as on the best one."""
+
+Statuses = Mapping[int, Status]
+"""The nodes that answer, by index."""
+
+
+class Ailment(NamedTuple):
+    kind: Literal["silent", "disk", "shut out", "lossy", "slow"]
+    sentence: str
+
+    @property
+    def stops_commits(self) -> bool:
+        """Whether a primary is worth replacing for it. A slow disk is not: any disk is slow at times."""
+        return self.kind != "slow"
+
+
+def ailment(node: int, statuses: Statuses) -> Ailment | None:
+    if node not in statuses:
+        name = member_name(node)
+        if any(node in status.hears for status in statuses.values()):
+            return Ailment(
+                "silent", f"The other store nodes hear {name}, but it cannot be reached from here."
+            )
+        return Ailment("silent", f"There is no word from {name}: it is down or cut off.")
+    own, others = statuses[node], [status for index, status in statuses.items() if index != node]
+    if own.disk != "sound":
+        return Ailment("disk", f"The disk of {own.name} is {own.disk}.")
+    sought = {role for other in others for role in other.seekers}
+    if own.callers is not None and (roles := sorted(sought.difference(own.callers))):
+        return Ailment("shut out", f"No {' or '.join(roles)} can reach {own.name}.")
+    if len(statuses) == NODES:
+        one, another = statuses.keys() - {node}
+        loss = min(_loss(statuses, node, one), _loss(statuses, node, another))
+        if loss > _LOSSY and _loss(statuses, one, another) < _CLEAN:
+            return Ailment("lossy", f"The network of {own.name} loses packets: {loss:.0%} are sent again.")
+    if is_slow(node, statuses):
+        return Ailment("slow", f"The disk of {own.name} is slow: a flush takes {own.flush_s * 1000:,.0f} ms.")
+    return None
+
+
+def is_slow(node: int, statuses: Statuses) -> bool:
+    best_s = min(status.flush_s for status in statuses.values())
+    return statuses[node].flush_s > max(_SLOW_FLUSH_S, _SLOWER * best_s)
+
+
+def problems(statuses: Statuses) -> list[str]:
+    """What the operator must know, causes first. Empty if all three nodes are in service and well."""
+    if not statuses:
+        return ["No store node answers."]
+    causes, effects = [], []
+    for node in range(NODES):
+        if found := ailment(node, statuses):
+            causes.append(found.sentence)
+        elif statuses[node].role not in ("primary", "standby"):
+            effects.append(f"Not in service yet: {member_name(node)} is {statuses[node].role}.")
+    if not {"primary", "standby"} <= {status.role for status in statuses.values()}:
+        effects.append("Nothing can be saved without a primary and a standby.")
+    return causes + effects
+
+
+def _loss(statuses: Statuses, one: int, another: int) -> float:
+    return max(statuses[one].resent.get(another, 0.0), statuses[another].resent.get(one, 0.0))

@@ -1,0 +1,84 @@
+"""What is said to ail a store node, and the measurements that it rests on."""
+
+import ipaddress
+import socket
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from enbanc.replica import losses, scratch
+from enbanc.replica.fitness import ailment, problems
+from enbanc.replica.status import Status
+
+BOTH = ("coordinator", "gateway")
+
+
+def nodes(*changes: dict[str, Any] | None) -> dict[int, Status]:
+    """A primary and two standbys that are well but for these changes. None is a node that does not answer."""
+    well = [{"role": "primary", "callers": BOTH}, *[{"role": "standby", "callers": ()}] * 2]
+    return {
+        index: Status(name=f"store-{index}", **{"flush_s": 0.001} | well[index] | change)
+        for index, change in enumerate(changes)
+        if change is not None
+    }
+
+
+SEEKING = {"callers": BOTH, "seekers": BOTH}
+CASES = {
+    "well": (nodes({}, {}, {}), [None] * 3),
+    "clients reach only the standbys": (nodes({"callers": ()}, SEEKING, SEEKING), ["shut out", None, None]),
+    "gateways do": (nodes({"callers": ("coordinator",)}, SEEKING, SEEKING), ["shut out", None, None]),
+    "one gateway of two does": (nodes({}, SEEKING, SEEKING), [None] * 3),
+    "no client runs": (nodes({"callers": ()}, {}, {}), [None] * 3),
+    "the primary's packets are lost": (nodes({"resent": {1: 0.2, 2: 0.15}}, {}, {}), ["lossy", None, None]),
+    "those to it are": (nodes({}, {"resent": {0: 0.2}}, {"resent": {0: 0.2}}), ["lossy", None, None]),
+    "a standby's are": (nodes({"resent": {1: 0.1}}, {"resent": {0: 0.2, 2: 0.2}}, {}), [None, "lossy", None]),
+    "one link is bad": (nodes({"resent": {1: 0.2}}, {}, {}), [None] * 3),
+    "every link is": (nodes({"resent": {1: 0.2, 2: 0.2}}, {"resent": {2: 0.05}}, {}), [None] * 3),
+    "one disk is slow": (nodes({}, {"flush_s": 0.09}, {}), [None, "slow", None]),
+    "all are": (nodes(*[{"flush_s": 0.09}] * 3), [None] * 3),
+    "one is full": (nodes({"disk": "full"}, {}, {}), ["disk", None, None]),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_only_the_node_at_fault_ails(case: str) -> None:
+    statuses, kinds = CASES[case]
+    assert [found.kind if (found := ailment(node, statuses)) else None for node in range(3)] == kinds
+    assert len(problems(statuses)) == sum(map(bool, kinds))
+
+
+def test_causes_come_before_their_effects() -> None:
+    assert problems(nodes({"role": "voting"}, {"role": "voting", "disk": "full"}, None)) == [
+        "The disk of store-1 is full.",
+        "There is no word from store-2: it is down or cut off.",
+        "Not in service yet: store-0 is voting.",
+        "Nothing can be saved without a primary and a standby.",
+    ]
+    assert problems(nodes({"hears": (1, 2)}, {}, None)) == [
+        "The other store nodes hear store-2, but it cannot be reached from here."
+    ]
+
+
+def test_the_kernel_counts_each_connections_segments() -> None:
+    with socket.create_server(("127.0.0.77", 0)) as server, socket.socket() as client:
+        client.connect(server.getsockname())
+        with server.accept()[0] as peer:
+            for _ in range(9):
+                client.send(b"x")
+                peer.recv(1)
+            host = ipaddress.ip_address("127.0.0.77")
+            [counts] = [each for _, each in losses.connections() if each.host == host]
+    assert counts.sent - counts.resent == 9
+
+
+def test_scratch_that_a_killed_node_left_is_removed_and_a_running_nodes_is_not(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setattr(scratch, "_MEMORY", tmp_path)
+    monkeypatch.setattr(scratch, "_LEAST_FREE", 0)
+    (tmp_path / "enbanc-store-left" / "etcd").mkdir(parents=True)
+    with scratch.scratch(Path("unused")) as first, scratch.scratch(Path("unused")) as second:
+        assert set(tmp_path.iterdir()) == {first, second}
+    assert not any(tmp_path.iterdir())
