@@ -69,6 +69,39 @@ async def test_a_caller_that_gives_up_does_not_cancel_its_commit(trio: Trio) -> 
     peek.terminate()
 
 
+@pytest.mark.parametrize(("verb", "barriers"), [("read", 6 + 1), ("write", 1)])
+async def test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_mixed_up(
+    trio: Trio, verb: str, barriers: int
+) -> None:
+    primary, *standbys = await trio.healthy()
+    peek = await dial(trio.nodes[primary], trio.identity)
+    database = PostgresDatabase(Servers(trio.nodes, trio.identity), patience_s=120)
+    sql = {"read": "SELECT 100 / (40 - $1::int)"}
+    sql["write"] = f"{sql['read']}, pg_logical_emit_message(true, 'test', '')"
+
+    async def held_up(verb: str, count: int) -> list[object]:
+        for standby in standbys:
+            trio.program(standby, "walreceiver").suspend()
+        calls = [asyncio.create_task(getattr(database, verb)(sql[verb], n)) for n in range(count)]
+        async with asyncio.timeout(60):
+            while not await peek.fetchval(f"SELECT count(*) {WAITING}"):  # noqa: ASYNC110
+                await asyncio.sleep(0.02)
+        assert not (await asyncio.wait(calls, timeout=0.2))[0]
+        for standby in standbys:
+            trio.signal(standby, signal.SIGCONT)
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    await held_up("read", 1)
+    before = database.answers
+    *answers, refusal = await held_up(verb, 41)
+    assert [rows[0][0] for rows in answers] == [100 // (40 - n) for n in range(40)]
+    assert "division by zero" in str(refusal)
+    assert database.answers - before == 40 + barriers
+    await held_up(verb, 20)  # every connection still waits for a standby
+    await database.close()
+    peek.terminate()
+
+
 async def test_a_former_primary_confirms_nothing_until_it_is_rewound(trio: Trio) -> None:
     """Its log reaches further than the new primary's, so the position that it reports means nothing."""
     old, *standbys = await trio.healthy()
@@ -158,6 +191,6 @@ async def test_a_refused_statement_leaves_no_prompt_in_the_log(trio: Trio) -> No
     await trio.healthy()
     async with await open_store(trio.address) as store:
         with pytest.raises(Exception, match="null") as refusal:
-            await store.database.write("INSERT INTO sessions (words) VALUES ($1)", "privileged")
+            await store.database.write("INSERT INTO sessions (matter) VALUES ($1)", "privileged")
     assert "null" in trio.logs()
     assert "privileged" not in trio.logs() + str(refusal.value)

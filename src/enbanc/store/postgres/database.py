@@ -2,12 +2,14 @@
 
 import asyncio
 import functools
+import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import asyncpg
 
 from enbanc.store.database import Batch, Definition, DropTrigger, Row, Value
 from enbanc.store.errors import StoreError, Unavailable
+from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, fetch
 
@@ -16,6 +18,8 @@ PATIENCE_S = 15.0
 _READERS = 6
 _WRITERS = 10
 _RETRY_S = 0.05
+_SLOW_BARRIER_S = 0.05
+"""Beyond this, statements that find every connection busy share one. Below it, queueing costs less."""
 _DIALECT = {
     "blob": "BYTEA",
     "no_bytes": "''::bytea",
@@ -45,6 +49,8 @@ class PostgresDatabase:
     """
 
     def __init__(self, servers: Nodes, patience_s: float = PATIENCE_S) -> None:
+        self.answers = 0
+        """Counts the primary's answers to statements. They go on, however slow, unless it is out of reach."""
         self._servers = servers
         self._patience_s = patience_s
         self._pool = Pool(servers)
@@ -52,6 +58,11 @@ class PostgresDatabase:
         self._writers = asyncio.Semaphore(_WRITERS)
         self._running: set[asyncio.Task[object]] = set()
         self._closed = False
+        self._crowds = {
+            slots: Crowds(functools.partial(self._together, slots))
+            for slots in (self._readers, self._writers)
+        }
+        self._barrier_s = 0.0
 
     async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         script = ";".join(["SELECT pg_advisory_xact_lock(0)", _OWN_SCHEMA])
@@ -64,18 +75,66 @@ class PostgresDatabase:
         await self._run(work, self._writers, repeatable=True, patience_s=patience_s)
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
-        return await self._run(_statement(sql, arguments, batch, False), self._readers, repeatable=True)
+        return await self._ask(_query(sql, arguments, batch), self._readers, repeatable=True)
 
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:
-        return await self._run(_statement(sql, arguments, batch, True), self._writers, repeatable)
+        return await self._ask(_query(sql, arguments, batch), self._writers, repeatable)
 
     async def close(self) -> None:
         self._closed = True
         self._pool.close()
         if self._running:
             await asyncio.wait(self._running)
+
+    async def _ask(self, query: Query, slots: asyncio.Semaphore, repeatable: bool) -> Sequence[Row]:
+        if repeatable and slots.locked() and self._barrier_s > _SLOW_BARRIER_S:
+            if not isinstance(outcome := await self._crowds[slots].join(query), Exception):
+                return outcome
+            _judge(outcome, repeatable)
+
+        async def work(connection: Connection) -> Sequence[Row]:
+            rows = await self._fetch(connection, query)
+            if not (slots is self._writers and rows):
+                await self._barrier(connection)
+            return rows
+
+        return await self._run(work, slots, repeatable)
+
+    async def _together(self, slots: asyncio.Semaphore, queries: Callable[[], list[Query]]) -> list[Outcome]:
+        """Each commits, or is refused, by itself. One barrier then makes them all durable."""
+        outcomes: list[Outcome] = []
+
+        async def work(connection: Connection) -> Sequence[Row]:
+            outcomes.clear()
+            await connection.execute("SET synchronous_commit = off")
+            try:
+                for query in queries():
+                    try:
+                        outcomes.append(await self._fetch(connection, query))
+                    except asyncpg.PostgresError as error:
+                        if _is_loss(error):
+                            raise
+                        outcomes.append(error)
+                await connection.execute("SET synchronous_commit = on")
+            except asyncpg.PostgresError as error:  # the connection must not be used again
+                raise ConnectionError(error.message) from None
+            await self._barrier(connection)
+            return []
+
+        await self._run(work, slots, repeatable=True)
+        return outcomes
+
+    async def _fetch(self, connection: Connection, query: Query) -> Sequence[Row]:
+        rows = await fetch(connection, query[0], *query[1])
+        self.answers += 1
+        return rows
+
+    async def _barrier(self, connection: Connection) -> None:
+        began = time.monotonic()
+        await self._fetch(connection, (_BARRIER, ()))
+        self._barrier_s = time.monotonic() - began
 
     async def _run(
         self, work: _Work, slots: asyncio.Semaphore, repeatable: bool, patience_s: float | None = None
@@ -159,19 +218,11 @@ def _judge(error: Exception, repeatable: bool) -> str:
     raise (Unavailable if error.sqlstate.startswith(("53", "58")) else StoreError)(reason)
 
 
-def _statement(sql: str, arguments: Sequence[Value], batch: Batch | None, writes: bool) -> _Work:
-    query = _translate(sql, len(arguments), batch.columns if batch else "")
+def _query(sql: str, arguments: Sequence[Value], batch: Batch | None) -> Query:
     values: list[object] = [_without_nul(value) for value in arguments]
     if batch:
         values += zip(*batch.rows, strict=True) if batch.rows else [()] * len(batch.columns.split(","))
-
-    async def work(connection: Connection) -> Sequence[Row]:
-        rows = await fetch(connection, query, *values)
-        if not (writes and rows):
-            await fetch(connection, _BARRIER)
-        return rows
-
-    return work
+    return _translate(sql, len(arguments), batch.columns if batch else ""), values
 
 
 def _without_nul(value: Value) -> Value:
