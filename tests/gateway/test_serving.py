@@ -121,3 +121,30 @@ async def test_a_gateway_cut_off_from_the_cluster_sends_clients_elsewhere(
     await rig.user.get("/health")
     monkeypatch.undo()
     await until(back)
+
+
+async def test_requests_that_wait_for_the_store_end_when_the_gateway_is_cut_off(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A write may have happened, so its caller is not told that it was refused."""
+    stuck, release = asyncio.Event(), asyncio.Event()
+
+    async def hanging(*_: object, **__: object) -> None:
+        stuck.set()
+        await release.wait()
+        raise Unavailable("no route")
+
+    async def outcome(method: str, path: str) -> tuple[int, str]:
+        async with rig.user.request(method, path) as response:
+            return response.status, (await response.json())["error"]["code"]
+
+    session = await rig.user.create()
+    monkeypatch.setattr(rig.store.sessions, "delete", hanging)
+    deleting = asyncio.create_task(outcome("DELETE", f"/v1/sessions/{session}"))
+    await stuck.wait()
+    monkeypatch.setattr(rig.store.database, "read", hanging)
+    reading = asyncio.create_task(outcome("GET", "/v1/me"))
+    rig.puppet.crash()
+    assert await asyncio.gather(deleting, reading) == [(504, "outcome_unknown"), (503, "isolated")]
+    monkeypatch.undo()
+    release.set()

@@ -1,14 +1,16 @@
 """The gateways that follow this coordinator."""
 
+import time
 from collections.abc import Callable
 
 import msgspec
 
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
-from enbanc.wire.feed import MAX_REQUEST, ToCoordinator, ToGateway
+from enbanc.wire.feed import MAX_REQUEST, Stranded, ToCoordinator, ToGateway
 
 _INBOX: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
+_STRANDED_S = 1.0
 
 
 class Audience:
@@ -23,6 +25,11 @@ class Audience:
         self.on_request = on_request
         self.followers: set[Follower] = set()
 
+    @property
+    def stranded(self) -> list[str]:
+        now = time.monotonic()
+        return sorted(name for name, until in (each.stranded for each in self.followers) if now < until)
+
     def tell(self, message: ToGateway) -> None:
         frames = encode(message)
         for follower in self.followers:
@@ -34,6 +41,8 @@ class Follower(Channel[ToCoordinator]):
 
     def __init__(self, audience: Audience) -> None:
         super().__init__(_INBOX, audience.guard, timeout_s=10.0, max_message=MAX_REQUEST, max_queue=1 << 24)
+        self.stranded = "", 0.0
+        """Its name, and until when it counts as cut off from the store."""
         self._audience = audience
 
     def on_open(self) -> None:
@@ -41,7 +50,10 @@ class Follower(Channel[ToCoordinator]):
         self._audience.on_join()
 
     def on_message(self, message: ToCoordinator) -> None:
-        self._audience.on_request(self, message)
+        if isinstance(message, Stranded):
+            self.stranded = message.gateway, time.monotonic() + _STRANDED_S
+        else:
+            self._audience.on_request(self, message)
 
     def on_close(self, reason: str) -> None:
         self._audience.followers.discard(self)

@@ -6,7 +6,8 @@ from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
 from enbanc.gateway import admin, cors, fairness, keys, monitoring, native, page, rosters
-from enbanc.gateway.context import CALLER, GATEWAY, Gateway
+from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
+from enbanc.gateway.isolation import Interrupted
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
@@ -66,13 +67,19 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
 async def _turn_away(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Send clients to another gateway while this one is draining or cut off."""
     gateway = request.app[GATEWAY]
+    isolation = gateway.coordinators.isolation
     if gateway.hub.draining:
         response = draining().response()
-    elif gateway.coordinators.isolated and request.path.startswith(("/v1/", "/ready")):
-        message = "this gateway cannot reach the store or any coordinator"
-        response = ApiError(503, "isolated", message, retry_after=1).response()
-    else:
+    elif not request.path.startswith(("/v1/", "/ready")):
         return await handler(request)
+    elif isolation.cause:
+        response = isolation.refusal().response()
+    else:
+        try:
+            async with isolation.interrupting() as request[GO_ON_IF_ISOLATED]:
+                return await handler(request)
+        except Interrupted:
+            response = (outcome_unknown() if _may_have_acted(request) else isolation.refusal()).response()
     response.force_close()
     return response
 
@@ -87,7 +94,7 @@ async def _outwait_store(request: web.Request, handler: Handler) -> web.StreamRe
         try:
             return await handler(request)
         except (Unavailable, StoreAway):
-            unsettled = request.method not in ("GET", "HEAD") and CALLER in request
+            unsettled = _may_have_acted(request)
             raise
 
     try:
@@ -96,6 +103,10 @@ async def _outwait_store(request: web.Request, handler: Handler) -> web.StreamRe
         response = error.response()
     # "Come back later" would say that nothing happened, which an attempt that the store failed cannot know.
     return outcome_unknown().response() if unsettled and response.status in (429, 503) else response
+
+
+def _may_have_acted(request: web.Request) -> bool:
+    return request.method not in ("GET", "HEAD") and CALLER in request
 
 
 async def _protect(request: web.Request, response: web.StreamResponse) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 from typing import TypeVar
 
@@ -27,6 +28,7 @@ from enbanc.store.accounts import key_id
 _MAX_BODY = 1 << 20
 ID = "{id:[0-9A-Za-z_-]+}"
 """An id in a route's path."""
+GO_ON_IF_ISOLATED = web.RequestKey[Callable[[], None]]("go on if isolated")
 CALLER = web.RequestKey("caller", User)
 """Set once the key has been checked. Until then, the request has changed nothing."""
 _BODY = web.RequestKey("body", bytes)
@@ -46,7 +48,7 @@ class Gateway:
         self.catalog = Catalog(store)
         self.hub = Hub(store)
         self.key_watch = KeyWatch(store)
-        self.coordinators = Coordinators(store, self.catalog, self.hub, config.identity)
+        self.coordinators = Coordinators(store, self.catalog, self.hub, config)
         self.shares = Shares()
         self.admission = Admission(config, store)
         self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
@@ -74,14 +76,15 @@ async def caller(request: web.Request) -> User:
     if user is None:
         raise invalid_key()
     if not user.admin:
-        async with while_authorised(request):
+        async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
             await visit().begin(user.id)
     request[CALLER] = user
     return user
 
 
 def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:
-    """For a block that may wait long. It ends with a 401 if the request's key is revoked meanwhile."""
+    """For a block that waits for tokens. It ends with a 401 if the request's key is revoked meanwhile."""
+    request[GO_ON_IF_ISOLATED]()  # coordinators' feeds may still bring them
     return request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request)))
 
 

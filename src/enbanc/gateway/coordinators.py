@@ -5,42 +5,39 @@ import contextlib
 from collections.abc import Callable
 from typing import NoReturn
 
-import structlog
-
+from enbanc.config import GatewayConfig
 from enbanc.domain.request import RequestError
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.hub import Hub
+from enbanc.gateway.isolation import BEAT_S, Isolation
 from enbanc.gateway.replies import ApiError
 from enbanc.store import Store, StoreError
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feeds import Feeds
 
 _POLL_S = 0.25
-_ISOLATED_BEATS = 5
-"""Polls' worth of silence from the store and every coordinator. Beats, so that a freeze is not silence."""
 _RESTART_S = 10.0
 """How long a new session waits for any coordinator at all. A restart takes less."""
 
 
 class Coordinators:
-    def __init__(self, store: Store, catalog: Catalog, hub: Hub, identity: str | None) -> None:
-        credentials = Credentials(identity, Role.GATEWAY) if identity else None
+    def __init__(self, store: Store, catalog: Catalog, hub: Hub, config: GatewayConfig) -> None:
+        credentials = Credentials(config.identity, Role.GATEWAY) if config.identity else None
         self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all, credentials)
+        self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
         self._store = store
         self._catalog = catalog
         self._hub = hub
         self._roster = ""
         self._lacking: object = None
         self._changed = asyncio.Event()
-        self._quiet_beats = 0
 
     @property
     def isolated(self) -> bool:
-        """Whether this gateway is cut off from the whole cluster, so that clients should try another."""
-        return self._quiet_beats >= _ISOLATED_BEATS
+        return bool(self.isolation.cause)
 
     @property
     def able(self) -> int:
@@ -84,7 +81,7 @@ class Coordinators:
             while True:
                 with contextlib.suppress(StoreError, ApiError):
                     self.feeds.follow(found.address for found in await self._store.registry.coordinators())
-                    self._quiet_beats = 0
+                    self.isolation.heard()
                     self._roster = (await self._catalog.current()).id
                 await asyncio.sleep(_POLL_S)
         finally:
@@ -92,11 +89,8 @@ class Coordinators:
 
     async def beat(self) -> NoReturn:
         while True:
-            await asyncio.sleep(_POLL_S)
-            self._quiet_beats += 1
-            if self._quiet_beats == _ISOLATED_BEATS:
-                structlog.get_logger().warning("cut off from the store and from every coordinator")
-                self._hub.wake_all()
+            await asyncio.sleep(BEAT_S)
+            self.isolation.beat()
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -108,7 +102,7 @@ class Coordinators:
     def _on_status(self) -> None:
         self._changed.set()
         if any(not feed.quiet_s for feed in self.feeds.live):
-            self._quiet_beats = 0
+            self.isolation.heard()
         lacking = [(status.silent, status.paused) for status in self.feeds.statuses]
         if lacking != self._lacking:
             self._lacking = lacking

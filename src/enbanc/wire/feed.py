@@ -77,6 +77,8 @@ class Status(msgspec.Struct, tag=2):
     """When its certificate does, in Unix time."""
     rosters: dict[str, int] = {}
     """How many of its sessions each roster has."""
+    stranded: list[str] = []
+    """The gateways that say they cannot reach the store."""
 
 
 class Nudge(msgspec.Struct, tag=3):
@@ -120,5 +122,11 @@ class Gone(msgspec.Struct, tag=7):
     coordinator: str
 
 
+class Stranded(msgspec.Struct, tag=8):
+    """This gateway cannot reach the store. It says so four times a second, for the others' reports."""
+
+    gateway: str
+
+
 ToGateway = Commits | Status | Finding | Revocations
-ToCoordinator = Nudge | Cancel | Audit | Gone
+ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded

@@ -7,18 +7,22 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from enbanc.gateway.context import GATEWAY, require_admin, whole_number
 from enbanc.gateway.replies import ApiError, reply
 from enbanc.gateway.status import servers
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
+from enbanc.gateway.status.store import StoreWatch
 from enbanc.gateway.views import Deleted
-from enbanc.store import StoreError
+from enbanc.store import StoreError, Unavailable
 
 routes = web.RouteTableDef()
 
 _READINGS = web.AppKey("readings", Readings)
+_STORE_WATCH = web.AppKey("store watch", StoreWatch)
+_STORE_WAIT_S = 1.5
 _EVERY_S = 5.0
 _KEEP = 180
 _NOTE_SERVERS_S = 1.0
@@ -27,13 +31,22 @@ _NOTE_SERVERS_S = 1.0
 
 @routes.get("/v1/admin/status")
 async def status(request: web.Request) -> web.Response:
-    await require_admin(request)
-    gateway = request.app[GATEWAY]
-    roster = await gateway.store.rosters.current()
-    intervals = list(request.app[_READINGS].intervals)
-    statuses = gateway.coordinators.feeds.statuses
-    expected = await servers.expected(gateway.store, statuses)
-    return reply(report(roster, statuses, expected, intervals, time.time()))
+    """If the store cannot check the key in time, the refusal says what is wrong with it."""
+    gateway, watch = request.app[GATEWAY], request.app[_STORE_WATCH]
+    try:
+        async with asyncio.timeout(_STORE_WAIT_S):
+            await require_admin(request)
+            statuses = gateway.coordinators.feeds.statuses
+            roster, expected = await asyncio.gather(
+                gateway.store.rosters.current(), servers.expected(gateway.store, statuses)
+            )
+    except (TimeoutError, Unavailable):
+        causes = " ".join([f"The store did not answer within {_STORE_WAIT_S:g} s.", *watch.problems()])
+        raise ApiError(503, "store_unavailable", causes, retry_after=5) from None
+    found = report(roster, statuses, expected, list(request.app[_READINGS].intervals), time.time())
+    stranded = sorted({name for each in statuses for name in each.stranded})
+    problems = [f"{name} cannot reach the store, and sends its clients elsewhere." for name in stranded]
+    return reply(replace(found, problems=problems + watch.problems() + found.problems))
 
 
 @routes.delete("/v1/admin/servers/{firm}/{number}")
@@ -48,6 +61,7 @@ async def forget(request: web.Request) -> web.Response:
 async def recording(app: web.Application) -> AsyncIterator[None]:
     """Take readings for as long as the gateway runs, so that the charts open with a past."""
     readings = app[_READINGS] = Readings(_KEEP)
+    watch = app[_STORE_WATCH] = StoreWatch(app[GATEWAY].config.store)
 
     async def record() -> NoReturn:
         while True:
@@ -61,7 +75,7 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
             with contextlib.suppress(StoreError):
                 await servers.expected(app[GATEWAY].store, app[GATEWAY].coordinators.feeds.statuses)
 
-    tasks = [asyncio.create_task(record()), asyncio.create_task(note_servers())]
+    tasks = [asyncio.create_task(job) for job in (record(), note_servers(), watch.run())]
     yield
     for task in tasks:
         task.cancel()

@@ -1,0 +1,41 @@
+"""What ails the replicated store, as a gateway sees it. It asks the nodes, so it needs no working store."""
+
+import asyncio
+from typing import NoReturn
+
+import structlog
+
+from enbanc.replica.fitness import problems
+from enbanc.replica.status import Peers, https
+from enbanc.store.address import is_replicated
+from enbanc.store.postgres.servers import parse_address
+
+_POLL_S = 0.5
+_STALE_S = 2.0
+
+
+class StoreWatch:
+    def __init__(self, address: str) -> None:
+        self._address = address
+        self._nodes: Peers | None = None
+
+    def problems(self) -> list[str]:
+        """Sentences that name nodes by index and never by address, since a caller's key may be unchecked."""
+        return problems(self._nodes.current()) if self._nodes else []
+
+    async def run(self) -> None:
+        if not is_replicated(self._address):
+            return
+        addresses, identity = parse_address(self._address)
+        async with https(identity, _STALE_S) as client:
+            nodes = Peers(client, dict(enumerate(addresses)), _STALE_S)
+            await asyncio.gather(nodes.poll(_POLL_S), self._log_changes(nodes))
+
+    async def _log_changes(self, nodes: Peers) -> NoReturn:
+        known: list[str] = []
+        while True:
+            await asyncio.sleep(_POLL_S)
+            self._nodes = nodes  # only now has each had time to answer
+            found = self.problems()
+            if known != (known := [problem.partition(":")[0] for problem in found]):  # figures follow colons
+                structlog.get_logger().warning("the store's state", problems=" ".join(found) or "none")
