@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from functools import partial
 
+from enbanc.lab.chaos import halfway
 from enbanc.lab.chaos.network import Direction
 from enbanc.lab.chaos.record import ChaosError
 from enbanc.lab.chaos.site import Site
@@ -53,8 +54,7 @@ async def old_disk(site: Site, node: str, *, lagging: bool = False) -> AsyncIter
         await asyncio.to_thread(disk.copy)
     async with contextlib.AsyncExitStack() as lag:
         if lagging:
-            others = [name for name in await site.holders("standby") if name != node]
-            await lag.enter_async_context(cut(site, others[0]))
+            await lag.enter_async_context(cut(site, await site.another_standby(node)))
         await asyncio.sleep(AGE_S)
         with machine.without(node):
             await asyncio.gather(lag.aclose(), asyncio.to_thread(disk.revert))
@@ -100,10 +100,22 @@ class Fault:
     way: str
     inject: Way
     goal_s: float | None
+    outage: bool = False
+    """Whether nothing can be written while it lasts."""
+    half: bool = False
+    """Whether a machine half works in it. The word `half` names these faults, and their roles do not."""
 
     @property
     def name(self) -> str:
         return f"{self.role}-{self.way}"
+
+    @property
+    def words(self) -> tuple[str, ...]:
+        return self.name, "half" if self.half else self.role, self.way
+
+    @property
+    def needs_shims(self) -> bool:
+        return self.way == "wrong-clock" or "slow" in self.way
 
     @property
     def silences(self) -> bool:
@@ -131,17 +143,26 @@ _DISKS: dict[str, Way] = {
     "old-disk-lagging": partial(old_disk, lagging=True),
 }
 _GOALS_S = {"coordinator": 3.0, "gateway": 3.0, "server": 1.5, "standby": 5.0, "primary": 5.0}
+_half = partial(Fault, half=True)
 
 FAULTS = [
     *(Fault(role, *way, goal_s) for role, goal_s in _GOALS_S.items() for way in _LOSSES.items()),
     *(Fault(role, *way, _GOALS_S[role]) for role in ("standby", "primary") for way in _DISKS.items()),
-    *(Fault(role, "full-disk", full_disk, None) for role in ("server", "standby", "primary", "sqlite")),
+    *(Fault(role, "full-disk", full_disk, None) for role in ("server", "standby", "primary")),
+    Fault("sqlite", "full-disk", full_disk, None, outage=True),
     *(
         Fault(role, "wrong-clock", wrong_clock, None)
         for role in ("coordinator", "gateway", "server", "primary")
     ),
-    Fault("firm", "away", away, 3.0),
-    Fault("all", "power", power, None),
+    Fault("firm", "away", away, 3.0, outage=True),
+    Fault("all", "power", power, None, outage=True),
+    _half("primary", "cut-from-clients", partial(halfway.cut_from, roles=("coordinator", "gateway")), 8.0),
+    _half("gateway", "cut-from-store", partial(halfway.cut_from, roles=("store",)), 3.0),
+    _half("primary", "power-slow-heir", partial(halfway.power_beside_slow_standby, iops=100), 8.0),
+    _half("standby", "power-slow-twin", partial(halfway.power_beside_slow_standby, iops=20), 5.0),
+    _half("primary", "lossy", halfway.lossy, 6.0),
+    _half("standby", "power-both", halfway.power_of_standbys, 6.0, outage=True),
+    _half("primary", "full-standby-down", halfway.full_with_standby_down, 6.0, outage=True),
 ]
 
 
@@ -150,7 +171,7 @@ def schedule(words: list[str], store: str, choose: random.Random) -> list[Fault]
     possible = [fault for fault in FAULTS if fault.fits(store)]
     chosen = [] if words else possible
     for word in words:
-        if not (named := [fault for fault in possible if word in (fault.name, fault.role, fault.way)]):
+        if not (named := [fault for fault in possible if word in fault.words]):
             known = ", ".join(fault.name for fault in possible)
             raise ChaosError(f"there is no fault {word!r} with --store {store}. There are: {known}")
         chosen += named

@@ -1,4 +1,4 @@
-"""One pretended machine: its processes and its clock."""
+"""One pretended machine: its processes, its clock and the speed of its disk."""
 
 import contextlib
 import os
@@ -15,24 +15,31 @@ from enbanc.lab.chaos.network import run
 from enbanc.lab.chaos.record import ChaosError
 
 
-class Clock:
-    """The time of day that one machine's programs see. It does not reach etcd, which bypasses libc."""
+class Shim:
+    """A C library that one machine's programs preload, and the number that steers it while they run.
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    It does not reach etcd, which bypasses libc.
+    """
 
-    def set(self, offset_s: int) -> None:
-        with self._path.open("r+b") as shared:
-            shared.write(offset_s.to_bytes(8, sys.byteorder, signed=True))
+    def __init__(self, directory: Path, machine: str, name: str) -> None:
+        self._name = name
+        self._library = directory / f"{name}.so"
+        self._shared = directory / f"{machine}.{name}"
 
-    def environment(self) -> dict[str, str]:
-        library = self._path.with_name("clock.so")
+    def set(self, number: int) -> None:
+        with self._shared.open("r+b") as shared:
+            shared.write(number.to_bytes(8, sys.byteorder, signed=True))
+
+    def preload(self, environment: dict[str, str]) -> None:
         if shutil.which("cc") is None:
-            raise ChaosError("a wrong clock needs a C compiler: install gcc, or choose other faults")
-        if not library.exists():
-            run("cc", "-O2", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock.c"), "-ldl")
-        self._path.write_bytes(bytes(8))
-        return {"LD_PRELOAD": str(library), "ENBANC_CLOCK": str(self._path)}
+            raise ChaosError("wrong clocks and slow disks need a C compiler: install gcc, or skip them")
+        if not self._library.exists():
+            source = Path(__file__).with_name(f"{self._name}.c")
+            run("cc", "-O2", "-shared", "-fPIC", "-o", self._library, source, "-ldl")
+        self._shared.write_bytes(bytes(16))
+        self._shared.chmod(0o666)  # PostgreSQL runs as another user
+        environment["LD_PRELOAD"] = f"{environment.get('LD_PRELOAD', '')} {self._library}".strip()
+        environment[f"ENBANC_{self._name.upper()}"] = str(self._shared)
 
 
 class Machine:
@@ -41,7 +48,10 @@ class Machine:
     def __init__(self, directory: Path, name: str, address: str, enter: list[str]) -> None:
         self.name = name
         self.address = address
-        self.clock = Clock(directory / f"{name}.clock")
+        self.clock = Shim(directory, name, "clock")
+        """The seconds by which its time of day is off."""
+        self.flushes = Shim(directory, name, "flushes")
+        """The nanoseconds that its disk needs for each flush."""
         self.environment: dict[str, str] = {}
         self.log = directory / "logs" / f"up-{name}.log"
         self._command = [

@@ -3,11 +3,13 @@
 All of it lives in private namespaces, so the real network is untouched and nothing outlasts the process.
 """
 
+import contextlib
 import os
 import shutil
 import subprocess
 import sys
 import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -84,6 +86,26 @@ class Network:
 
     def heal(self, address: str, *directions: Direction) -> None:
         self._rules("del", address, directions)
+
+    @contextlib.contextmanager
+    def parted(self, address: str, others: Sequence[str]) -> Iterator[None]:
+        """Cuts one machine from some others only, both ways."""
+        pairs = [pair for other in others for pair in ((address, other), (other, address))]
+        rules = [f"from {source} to {target} blackhole" for source, target in pairs]
+        _ip(self._router.enter, *(f"rule add {rule}" for rule in rules))
+        yield
+        _ip(self._router.enter, *(f"rule del {rule}" for rule in rules))
+
+    @contextlib.contextmanager
+    def losing(self, address: str, percent: int) -> Iterator[None]:
+        """Drops a random share of the packets that a machine sends."""
+        if shutil.which("nft") is None:
+            raise ChaosError("losing packets needs the nft program: install nftables, or choose other faults")
+        rule = f"ip saddr {address} numgen random mod 100 < {percent} drop"
+        table = f"table ip loss {{ chain router {{ type filter hook forward priority 0; {rule}; }}; }}"
+        run(*self._router.enter, "nft", table)
+        yield
+        run(*self._router.enter, "nft", "delete table ip loss")
 
     def close(self) -> None:
         for namespace in (*self._machines, self._router):

@@ -91,6 +91,13 @@ class Story(msgspec.Struct, kw_only=True):
         return "".join(commit.text for commit in self.commits)
 
 
+class Diagnosis(msgspec.Struct):
+    """What `enbanc status` said during a fault, above its tables."""
+
+    took_s: float
+    text: str
+
+
 class Episode(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """One fault. Its injection `began`, and it was fully in force from `start` to `end`."""
 
@@ -106,6 +113,7 @@ class Episode(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     away: list[str] = []
     """The firms of which no server could answer."""
     goal_s: float | None = None
+    diagnosis: Diagnosis | None = None
     rejoined: float | None = None
     """When the cluster was whole again."""
     missing: str = ""

@@ -68,6 +68,8 @@ def lines(report: Report) -> Iterator[str]:
             f"{episode.fault:<30}{episode.target:<16}{pause.longest_s:>12.1f} s{goal:>8}  {', '.join(notes)}"
         )
         yield row.rstrip()
+        if episode.diagnosis:
+            yield f"    status, after {episode.diagnosis.took_s:.1f} s: {episode.diagnosis.text}"
     yield f"\n{report.tokens:,} tokens of {report.sessions:,} sessions were checked."
     for promise, breaches in report.breaches.items():
         yield f"BROKEN {len(breaches):,} times: {promise}" if breaches else f"held: {promise}"

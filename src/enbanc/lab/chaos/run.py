@@ -44,11 +44,11 @@ async def inject(directory: Path, plan: Plan, say: Callable[[str], None]) -> Rec
     """Start a cluster in `directory`, and put it through the plan's faults."""
     choose = random.Random(plan.seed)
     faults = schedule(plan.faults, plan.store, choose)
-    clocks = any(fault.way == "wrong-clock" for fault in faults)
+    shims = any(fault.needs_shims for fault in faults)
     if not can_lose_writes():
         say("Without root and loop devices, a loss of power keeps unflushed writes and does not test fsync.")
     episodes: list[Episode] = []
-    with Site(directory, plan.conditions, plan.store, spares=plan.spares, clocks=clocks) as site:
+    with Site(directory, plan.conditions, plan.store, spares=plan.spares, shims=shims) as site:
         await site.started()
         async with _load(directory, plan.seed, plan.sessions) as clients:
             going = await clients.progress()
@@ -81,6 +81,7 @@ async def _suffer(site: Site, fault: Fault, target: str, plan: Plan) -> Episode:
     async with fault.inject(site, target):
         start = now()
         await asyncio.sleep(plan.away_s if fault.role == "firm" else plan.hold_s)
+        diagnosis = await site.diagnose() if fault.half else None
         end = now()
     return Episode(
         fault=fault.name,
@@ -88,10 +89,11 @@ async def _suffer(site: Site, fault: Fault, target: str, plan: Plan) -> Episode:
         began=began,
         start=start,
         end=end,
-        outage=fault.role in ("firm", "all", "sqlite"),
+        outage=fault.outage,
         silenced=[target] if fault.role == "server" and fault.silences else [],
         away=[target] if fault.role == "firm" else [],
         goal_s=fault.goal_s,
+        diagnosis=diagnosis,
     )
 
 

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import re
+import sys
 import tomllib
 from pathlib import Path
+from subprocess import PIPE, STDOUT
 from typing import Self
 
 import aiohttp
@@ -14,7 +16,7 @@ from enbanc.lab.chaos.clients import PATIENCE_S, now
 from enbanc.lab.chaos.disks import Disk, mount_disk
 from enbanc.lab.chaos.machine import Machine, slay
 from enbanc.lab.chaos.network import Network
-from enbanc.lab.chaos.record import ChaosError
+from enbanc.lab.chaos.record import ChaosError, Diagnosis
 from enbanc.lab.conditions import Conditions, firm_name
 from enbanc.lab.home import Home
 from enbanc.lab.spread import prepare
@@ -32,11 +34,11 @@ class Site:
     """Two gateways, two coordinators, the firms' servers and the store."""
 
     def __init__(
-        self, directory: Path, conditions: Conditions, store: StoreKind, *, spares: bool, clocks: bool
+        self, directory: Path, conditions: Conditions, store: StoreKind, *, spares: bool, shims: bool
     ) -> None:
         self._home = Home(directory)
         self._conditions = conditions
-        self._clocks = clocks
+        self._shims = shims
         firms = [firm_name(firm) for firm in range(len(conditions.firms))]
         self._firms = firms[:EXPOSED_FIRMS]
         self._nodes = node_names(len(conditions.firms), coordinators=2, gateways=2, store=store)
@@ -57,8 +59,9 @@ class Site:
             self._manifest = prepare(self._home.root, Hosts(hosts), self._conditions)
             for node in (*(self._stores or [SQLITE]), *self._exposed_servers()):
                 self._disks[node] = stack.enter_context(contextlib.closing(mount_disk(self._home.node(node))))
-            for machine in self._machines.values() if self._clocks else ():
-                machine.environment = machine.clock.environment()
+            for machine in self._machines.values() if self._shims else ():
+                machine.clock.preload(machine.environment)
+                machine.flushes.preload(machine.environment)
             stack.callback(self.power_off)
             self.power_on()
             self._stack = stack.pop_all()
@@ -87,6 +90,17 @@ class Site:
             return found
         named = {"server": self._exposed_servers(), "firm": self._firms, "sqlite": [SQLITE], "all": [""]}
         return named.get(role) or of_role(role, self._nodes)
+
+    async def another_standby(self, node: str) -> str:
+        return next(name for name in await self.holders("standby") if name != node)
+
+    async def diagnose(self) -> Diagnosis:
+        """Runs `enbanc status` as an operator would."""
+        command = sys.executable, "-m", "enbanc", "status", "--dir", self._home.root
+        began = now()
+        process = await asyncio.create_subprocess_exec(*command, stdout=PIPE, stderr=STDOUT)
+        said, _ = await process.communicate()
+        return Diagnosis(now() - began, " ".join(said.decode().partition("\nRoster ")[0].split()))
 
     def power_on(self) -> None:
         for machine in self._machines.values():
