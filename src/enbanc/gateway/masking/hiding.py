@@ -47,15 +47,15 @@ def kind_of(placeholder: str) -> str:
 def _spans(text: str, kinds: Mapping[str, str], terms: Terms) -> list[_Span]:
     folded, released, own = fold(text), set(map(fold, terms.release)), set(map(fold, terms.hide))
     spans = _merged(
-        (start, end, kind)
+        span
         for term, kind in kinds.items()
         if fold(term) not in released and fold(term) in folded
-        for start, end in _occurrences(text, term, any_case=fold(term) in own)
+        for span in _merged(_occurrences(text, term, kind, any_case=fold(term) in own))
     )
     return [span for span in spans if fold(text[span[0] : span[1]]) not in released]
 
 
-def _occurrences(text: str, term: str, *, any_case: bool) -> Iterator[tuple[int, int]]:
+def _occurrences(text: str, term: str, kind: str, *, any_case: bool) -> Iterator[_Span]:
     """Whole words only. Without `any_case`, the party Apple does not hide the fruit."""
     words = (re.sub(f"[{_APOSTROPHES}]", f"[{_APOSTROPHES}]", re.escape(word)) for word in term.split())
     pattern = re.compile(r"\s+".join(words), re.IGNORECASE)
@@ -63,7 +63,7 @@ def _occurrences(text: str, term: str, *, any_case: bool) -> Iterator[tuple[int,
     while found := pattern.search(text, start):
         whole = not (_inside_word(text, found.start()) or _inside_word(text, found.end()))
         if whole and (any_case or term.islower() or not found[0].islower()):
-            yield found.span()
+            yield *found.span(), kind
         start = found.start() + 1
 
 
