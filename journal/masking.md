@@ -40,8 +40,9 @@ The held-out passages were labelled and run once, after the rules were fixed. Th
 exports, idempotency and `clause_start` would each have to remember to reveal. This way only the audit knows of both, and output is
 revealed in one place, `Catalog.text_stream`.
 
-Each spelling has its own placeholder, so revealing is exact and the audit can demand it. Brackets make the stream simple: only an
-unclosed `[Word 1` is held back, and no placeholder is the start of another.
+Each spelling has its own placeholder, so revealing is exact and the audit can demand it. I first revealed only bracketed
+placeholders, which made the stream simple. The first draft on SmolLM2-135M-Instruct began "Party 1 must pay". In 32 sessions, 42 of 110 uses
+of a known placeholder had lost their brackets, so bare ones are revealed too, unless a figure goes on ("Amount 1,000").
 
 A matter's terms could have been read from its latest session, with no table. Deleting that draft would then silently unhide a term in the next.
 They have a table, and a trigger empties it with the matter's last session.

@@ -11,8 +11,14 @@ from enbanc.domain.turn import Turn
 
 MAX_TERMS = 500
 MAX_MASKS = 2000
-PLACEHOLDER = re.compile(r"\[[A-Za-z]{1,8} [0-9-]{1,12}\]")
-UNFINISHED = re.compile(r"\[(?:[A-Za-z]{1,8}(?: [0-9-]{0,12})?)?\Z")
+
+_KINDS = ("Party", "Person", "Address", "Email", "Website", "Phone", "Amount", "Name")
+_KIND = "|".join(form for kind in _KINDS for form in (kind, kind.upper()))
+_BEGUN = "|".join(kind[:length] for kind in _KIND.split("|") for length in range(1, len(kind) + 1))
+LABEL = re.compile(rf"(?:{_KIND}) [0-9]{{1,5}}(?:-[0-9]{{1,5}})?")
+"""A placeholder without its brackets, which models often leave out."""
+_PLACEHOLDER = re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,-]?[0-9])")
+UNFINISHED = re.compile(rf"(?:\[?(?:(?:{_KIND}) [0-9-]{{0,12}}[.,]?|{_BEGUN})|\[)\Z")
 """The end of a text that may grow into a placeholder."""
 
 _Terms = Annotated[tuple[Annotated[str, Meta(max_length=200)], ...], Meta(max_length=MAX_TERMS)]
@@ -40,11 +46,11 @@ class Masking(msgspec.Struct, frozen=True, dict=True):
 
     def reveal(self, text: str) -> str:
         """A placeholder that the models made up stays as it is."""
-        return PLACEHOLDER.sub(lambda found: self._real.get(found[0], found[0]), text)
+        return _PLACEHOLDER.sub(lambda found: self._real.get(found[0].strip("[]"), found[0]), text)
 
     @functools.cached_property
     def _real(self) -> dict[str, str]:
-        return {mask.placeholder: mask.text for mask in self.masks}
+        return {mask.placeholder.strip("[]"): mask.text for mask in self.masks}
 
 
 def fold(term: str) -> str:

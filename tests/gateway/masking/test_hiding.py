@@ -24,7 +24,7 @@ FOUND = {"Acme": "Party", "Acme Ltd": "Party", "Jo O'Roe": "Person", "Ltd Jo": "
         ("Acme Ltd or Acme\nLtd or Acme", Terms(), "[Party 1] or [Party 1-2] or [Party 2]"),
         ("the acme of Acmes, AcmeCloud", Terms(), "the acme of Acmes, [Party 1]Cloud"),
         ("Jo O’Roe, but Acme Ltd Jo O'Roe", Terms(), "[Person 1], but [Party 1]"),
-        ("[Party 1] and Acme", Terms(), "[Party 1] and [Party 2]"),
+        ("[Party 1], Party 2 and Acme", Terms(), "[Party 1], Party 2 and [Party 3]"),
         ("Acme pays $5", Terms(release=("ACME",)), "Acme pays [Amount 1]"),
         (
             "heron, (a+b) 株式会社とは",
@@ -37,7 +37,9 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
     assert hide([text], FOUND, terms, ())[0] == [expected]
 
 
-@given(st.lists(st.sampled_from([*FOUND, "ACME", " ", "\n", "[", "]", "[Party 1]", "[Party 2]", "x"])))
+@given(
+    st.lists(st.sampled_from([*FOUND, "ACME", " ", "\n", "[", "]", "[Party 1]", "Party 2", "-", "1", "x"]))
+)
 def test_revealing_gives_the_text_back(parts: list[str]) -> None:
     text = "".join(parts)
     [masked], masks = hide([text], FOUND, Terms(), [Mask("[Party 2]", "Acme")])
@@ -47,8 +49,8 @@ def test_revealing_gives_the_text_back(parts: list[str]) -> None:
 @pytest.mark.parametrize("stop", [(), ("] end", "zz")])
 def test_a_stream_only_grows_wherever_commits_fall(tokenizer: Tokenizer, stop: tuple[str, ...]) -> None:
     masking = Masking("", (), (Mask("[Party 1]", "Énergie [SA]"), Mask("[Party 12]", "Roe")), Terms())
-    tokens = tokenizer.encode("[[Party 1][Party 12] [Party 3] [x] [Party 1")[1:]
+    tokens = tokenizer.encode("[[Party 1][Party 12] [Party 3] Party 12. Party 1,000 Party [Party 1")[1:]
     for step in range(1, len(tokens) + 1):
         stream = RevealedStream(tokenizer, tokenizer.encode("To"), Settings(seed=0, stop=stop), masking)
         said = "".join(stream.feed(tokens[at : at + step]).text for at in range(0, len(tokens), step))
-        assert (said, stream.held) == (" [Énergie [SA]Roe [Party 3] [x] ", "[Party 1")
+        assert (said, stream.held) == (" [Énergie [SA]Roe [Party 3] Roe. Party 1,000 Party ", "[Énergie [SA]")

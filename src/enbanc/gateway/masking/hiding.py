@@ -5,7 +5,7 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from enbanc.domain.masks import PLACEHOLDER, Mask, Terms, fold
+from enbanc.domain.masks import LABEL, Mask, Terms, fold
 
 _OWN = "Name"
 """The kind of a term that the user named and that was not detected."""
@@ -23,8 +23,10 @@ def hide(
     Each spelling has a placeholder of its own, and none is one that the prompt held already. So revealing
     the masked texts gives back `texts` exactly.
     """
-    taken = {placeholder for text in (public, *texts) for placeholder in PLACEHOLDER.findall(text)}
-    placeholders = {mask.text: mask.placeholder for mask in inherited if mask.placeholder not in taken}
+    taken = {_label(label) for text in (public, *texts) for label in LABEL.findall(text)}
+    placeholders = {
+        mask.text: mask.placeholder for mask in inherited if _label(mask.placeholder) not in taken
+    }
     kinds = {**found, **{mask.text: kind_of(mask.placeholder) for mask in inherited}}
     kinds |= {term: _OWN for term in terms.hide if term not in kinds}
     spans = [_spans(text, kinds, terms) for text in texts]
@@ -88,11 +90,11 @@ def _merged(spans: Iterable[_Span]) -> list[_Span]:
     return merged
 
 
-def _name(spellings: Mapping[str, str], placeholders: dict[str, str], taken: set[str]) -> None:
+def _name(spellings: Mapping[str, str], placeholders: dict[str, str], used: set[str]) -> None:
     """Give each new spelling a placeholder. Acme is [Party 1], ACME [PARTY 1], and a third [Party 1-2]."""
-    taken = taken | set(placeholders.values())
+    taken = set(placeholders.values())
     labels = {fold(text): _label(placeholder) for text, placeholder in placeholders.items()}
-    used, counts = set(map(_label, taken)), Counter[str]()
+    used, counts = used | set(map(_label, taken)), Counter[str]()
     for text, kind in spellings.items():
         while fold(text) not in labels:
             counts[kind] += 1
@@ -108,4 +110,4 @@ def _name(spellings: Mapping[str, str], placeholders: dict[str, str], taken: set
 
 
 def _label(placeholder: str) -> str:
-    return placeholder[1:-1].partition("-")[0].capitalize()
+    return placeholder.strip("[]").partition("-")[0].capitalize()
