@@ -46,6 +46,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
     clause_start: int
     dropped_mass: float | None
     prompt_tokens: int
+    cached_tokens: int
     seed: int
     max_tokens: int
     temperature: float

@@ -54,6 +54,8 @@ class Session(NewSession, frozen=True, kw_only=True):
     finish_reason: FinishReason | None = None
     failure: str | None = None
     """Why the session failed, in words for its user."""
+    cached_tokens: int = 0
+    """How many of the prompt's tokens no firm had to read. It is 0 until the first commit."""
 
     @property
     def open(self) -> bool:

@@ -30,6 +30,7 @@ class Overview(msgspec.Struct, kw_only=True):
     clause_start: int
     dropped_mass: float | None
     prompt_tokens: int
+    cached_tokens: int
     seed: int
     max_tokens: int
     temperature: float
@@ -167,5 +168,6 @@ def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
         "clause_start": session.clause_start,
         "dropped_mass": session.dropped / session.count if skewed and session.count else None,
         "prompt_tokens": len(session.prompt),
+        "cached_tokens": session.cached_tokens,
         **settings,
     }

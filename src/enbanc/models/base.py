@@ -34,7 +34,7 @@ class Model(ABC):
     open_tokens: int | None = None
     """How many tokens the caches of all handles can hold together, if there is a limit.
 
-    The worker keeps within it by calling `forget`. The model must not drop a cache by itself.
+    Coordinators open only the sessions that fit, so within it the model must not drop a cache by itself.
     """
 
     @abstractmethod

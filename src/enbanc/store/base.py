@@ -9,6 +9,7 @@ from enbanc.store.accounts import Accounts
 from enbanc.store.database import Database
 from enbanc.store.lanes import HistoryLane
 from enbanc.store.ledger import Ledger
+from enbanc.store.precedents import Precedents
 from enbanc.store.registry import Registry
 from enbanc.store.rosters import Rosters
 from enbanc.store.search import SearchIndex
@@ -31,6 +32,7 @@ class Store:
         """For reads that go through many sessions. Key checks, submits and commits never wait for these."""
         self.search = SearchIndex(self._history)
         self.ledger = Ledger(database, self.sessions)
+        self.precedents = Precedents(database)
         self.registry = Registry(database)
         self.terms = MatterTerms(database)
         self.uptime = Uptime(database)

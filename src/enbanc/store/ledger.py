@@ -39,6 +39,8 @@ class Append(msgspec.Struct, frozen=True):
     """The weighted dropped mass, summed over these tokens."""
     finish_reason: FinishReason | None = None
     failure: str | None = None
+    cached_tokens: int = 0
+    """Saved only with the session's first tokens."""
 
 
 class Committed(Append, frozen=True):
@@ -103,11 +105,11 @@ class Ledger:
 
 
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
-                     finish_reason TEXT, failure TEXT"""
+                     finish_reason TEXT, failure TEXT, cached INTEGER"""
 _APPEND = """
     UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {blob}),
                     dropped = live.dropped + batch.dropped,
-                    finish_reason = batch.finish_reason, failure = batch.failure
+                    finish_reason = batch.finish_reason, failure = batch.failure, cached = batch.cached
     FROM {batch} WHERE live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start
     RETURNING live.id
 """
@@ -122,7 +124,7 @@ def _reflects(session: Session, append: Append) -> bool:
     )
 
 
-def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None]:
+def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None, int]:
     return (
         append.session,
         append.epoch,
@@ -132,4 +134,5 @@ def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, 
         float(append.dropped),
         append.finish_reason,
         append.failure,
+        append.cached_tokens,
     )

@@ -17,7 +17,7 @@ from enbanc.store.uptime import MINUTES
 
 _SELECT = """
     SELECT s.request, s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
-           live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure
+           live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached
     FROM sessions AS s LEFT JOIN live ON live.id = s.id
 """
 _OUTPUT = """
@@ -168,6 +168,13 @@ class Sessions:
         rows = await self._database.read("SELECT deleted_at FROM tombstones WHERE id = $1", session)
         return rows[0][0] if rows else None
 
+    async def deleted_since(self, moment: float, *, limit: int) -> list[str]:
+        """The latest sessions to be deleted after that Unix time."""
+        rows = await self._database.read(
+            "SELECT id FROM tombstones WHERE deleted_at > $1 ORDER BY deleted_at DESC LIMIT $2", moment, limit
+        )
+        return [session for (session,) in rows]
+
     async def _ids_by_digest(self, digests: list[bytes]) -> dict[bytes, str]:
         rows = await self._database.read(
             "SELECT once, id FROM sessions WHERE once IN (SELECT digest FROM {batch}) AND once IS NOT NULL",
@@ -199,7 +206,17 @@ def number_of(session: str) -> str:
 
 
 _BURY = "INSERT INTO tombstones (id, number, deleted_at) SELECT id, number, $1 FROM sessions"
-_PROGRESS = ("id", "created_at", "count", "dropped", "owner", "epoch", "finish_reason", "failure")
+_PROGRESS = (
+    "id",
+    "created_at",
+    "count",
+    "dropped",
+    "owner",
+    "epoch",
+    "finish_reason",
+    "failure",
+    "cached_tokens",
+)
 _decode = msgspec.msgpack.Decoder(NewSession).decode
 
 

@@ -7,12 +7,13 @@ Backups, restores and moves carry the new columns and tables by themselves: see 
 from collections.abc import Sequence
 
 from enbanc.store.database import Migration
-from enbanc.store.migrations import initial, search, sign_in, terms
+from enbanc.store.migrations import initial, search, sign_in, terms, prefix_cache
 
 MIGRATIONS: Sequence[Migration] = (
     initial.STEPS,
     sign_in.STEPS,
     search.STEPS,
     terms.STEPS,
+    prefix_cache.STEPS,
     # The next one goes above this line.
 )

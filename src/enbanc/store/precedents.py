@@ -1,0 +1,74 @@
+"""The consortium's published standard texts."""
+
+import hashlib
+import time
+
+import msgspec
+
+from enbanc.domain.search import distinct_words, query_words
+from enbanc.store.database import Database
+
+MOST_PRECEDENTS = 2000
+MOST_CHARACTERS = 10_000_000
+"""Of all the texts together. Every coordinator and server holds their tokens."""
+_PREVIEW = 200
+_SUMMARY = "id, title, preview, characters, created_at"
+
+
+class PrecedentSummary(msgspec.Struct, frozen=True):
+    """A published precedent in a list. `preview` is its text, cut short."""
+
+    id: str
+    title: str
+    preview: str
+    characters: int
+    created_at: float
+
+
+class Precedent(PrecedentSummary, frozen=True):
+    """A published precedent. A prompt that starts with its text starts warm."""
+
+    text: str
+
+
+class Precedents:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def publish(self, title: str, text: str) -> Precedent | None:
+        """None if there is no room. The id comes from the content, so publishing twice does no harm."""
+        name = hashlib.sha256(msgspec.msgpack.encode((title, text))).hexdigest()[:24]
+        await self._database.write(
+            f"""INSERT INTO precedents ({_SUMMARY}, words, content)
+                SELECT $1, $2, $3, $4, $5, $6, $7
+                WHERE (SELECT count(*) FROM precedents) < {MOST_PRECEDENTS}
+                  AND (SELECT coalesce(sum(characters), 0) FROM precedents) <= $8
+                ON CONFLICT DO NOTHING RETURNING 1""",
+            *(name, title, text[:_PREVIEW], len(text), time.time(), distinct_words(f"{title}\n{text}"), text),
+            MOST_CHARACTERS - len(text),
+        )
+        return await self.get(name)
+
+    async def withdraw(self, precedent: str) -> None:
+        await self._database.write("DELETE FROM precedents WHERE id = $1 RETURNING 1", precedent)
+
+    async def get(self, precedent: str) -> Precedent | None:
+        rows = await self._database.read(
+            f"SELECT {_SUMMARY}, content FROM precedents WHERE id = $1", precedent
+        )
+        return Precedent(*rows[0]) if rows else None
+
+    async def ids(self) -> list[str]:
+        """The oldest first."""
+        return [
+            row[0] for row in await self._database.read("SELECT id FROM precedents ORDER BY created_at, id")
+        ]
+
+    async def search(self, query: str = "") -> list[PrecedentSummary]:
+        """Those whose title or text has every word of the query, in order of title."""
+        words = query_words(query)
+        holds = " AND ".join(["TRUE", *(f"{{position}}(words, ${n}) > 0" for n, _ in enumerate(words, 1))])
+        rows = await self._database.read(f"SELECT {_SUMMARY} FROM precedents WHERE {holds}", *words)
+        return sorted(
+            (PrecedentSummary(*row) for row in rows), key=lambda each: (each.title.casefold(), each.id)
+        )
