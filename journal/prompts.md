@@ -1,4 +1,4 @@
-# Why every prompt is read afresh
+# Why users do not share a prefix cache
 
 ## The problem
 
@@ -27,4 +27,4 @@ It is the only design that we tried which reaches the goal of 8 in `all-hands`.
 - **Our workload flatters it.** Each prompt is a run of held-out text from one of 1,000 starting points, so prompts with the same start agree for their whole common length. Real ones part at the first name or date.
 - **No back end of ours could do it yet.** A model has one cache for each handle, so the saving would have been in the injected time alone.
 
-The safe form would be a list of public precedents that the consortium publishes, and that every server keeps read. Then a quick answer reveals nothing. We did not build it.
+The safe form would be a list of public precedents that the consortium publishes, and that every server keeps read. Then a quick answer reveals nothing. [prefix-cache.md](prefix-cache.md) built that, and a private cache for each lawyer.

@@ -49,6 +49,7 @@ BODIES = {
     "/v1/admin/users/batch": {"users": [{"name": "Ada", "firm": "f"}]},
     "/v1/admin/rosters": {"members": [{"firm": "firm-00", "weight": 1, "model": "model-0"}]},
     "/v1/admin/tokenizers": {"content": "YQ=="},
+    "/v1/admin/precedents": {"title": "Lease", "text": "The Tenant"},
     "/v1/admin/retention": {"days": 5},
 }
 

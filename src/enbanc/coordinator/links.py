@@ -35,6 +35,7 @@ from enbanc.wire.link import (
     Report,
     Serve,
 )
+from enbanc.wire.reuse import Reused
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
@@ -52,6 +53,7 @@ class Links:
         self.timeout_s = timeout_s
         self.on_work = on_work
         self.on_change = on_change
+        self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.panels: dict[str, Panel] = {}
         self.current = ""
         """The id of the roster that new sessions get."""
@@ -67,6 +69,12 @@ class Links:
         for panel in self.panels.values():
             total.update(panel.engine.counters)
         return total
+
+    def open_tokens(self, panel: Panel) -> int | None:
+        """The least that any of a roster's servers can hold for this coordinator, if one has a limit."""
+        offers = (panel.match(server.hello) for server in self.servers.values() if server.hello)
+        limits = (offer.open_tokens for offer in offers if isinstance(offer, Offer))
+        return min((limit for limit in limits if limit is not None), default=None)
 
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
@@ -107,6 +115,8 @@ class Downlink(Channel[FromWorker]):
                 for panel, seat in self._lanes.values():
                     panel.engine.expect(seat, message.quickest_s)
                 self._renew()
+            case Reused() if self.hello:
+                self._links.on_reuse(self.hello.firm, message)
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)
             case Offers(offers) if self.hello:
@@ -190,6 +200,7 @@ class Downlink(Channel[FromWorker]):
             stalls=sum(wait.stalls for wait in waits),
             expires_at=self.identity.expires_at,
             offers=hello.offers,
+            cache=report.cache,
             max_entries=hello.max_entries,
         )
 

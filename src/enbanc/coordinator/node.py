@@ -15,6 +15,7 @@ import structlog
 from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator.audience import Audience, Follower
 from enbanc.coordinator.audits import Audits
+from enbanc.coordinator.caching import Caching
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Downlink, Links
 from enbanc.coordinator.membership import Membership
@@ -61,6 +62,7 @@ class Coordinator:
         self._audience = Audience(credentials, self._change, self._request)
         self._audits = Audits(store, links, self._work.set)
         self._intake = Intake(name, config, store, drafter, links, sessions, self._work.set)
+        self._caching = Caching(store, links, sessions.kinship)
         self._membership = Membership(name, store, links, sessions, self._intake)
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -80,6 +82,8 @@ class Coordinator:
                 self._start(job)
             self._start(_repeat(0, self._intake.adopt))
             self._start(_repeat(_REVIEW_S, self._review))
+            self._start(_repeat(_REVIEW_S, self._caching.review_deletions))
+            self._start(_repeat(_REVIEW_S, self._caching.review_precedents, self._caching.hurry))
             self._start(_repeat(ROUND_S, self._membership.round, self._membership.hurry))
             await stop.wait()
             await self._drain()
@@ -110,12 +114,15 @@ class Coordinator:
     async def _review(self) -> None:
         await self._notary.review_revocations()
         await self._intake.review_rosters(self._audits.rosters.keys())
+        self._caching.notice_rosters()
 
     async def _steps(self) -> NoReturn:
         """Everything that arrived in one poll of the sockets is handled in one step."""
         while True:
             await self._work.wait()
             self._work.clear()
+            self._sessions.share_space()
+            self._caching.send_tags()
             self._step()
             if self._sessions.unsaved:
                 self._unsaved.set()
@@ -160,9 +167,13 @@ class Coordinator:
                     self._audience.tell(Commits(commits))
 
     async def _ticks(self) -> NoReturn:
+        links = self._links
         while True:
             await asyncio.sleep(_TICK_S)
             self._sessions.tick(time.monotonic())
+            self._sessions.limit_space(
+                {name: links.open_tokens(panel) for name, panel in links.panels.items()}
+            )
             self._change()
 
     def _change(self) -> None:
@@ -175,7 +186,8 @@ class Coordinator:
                 self._intake.take([Transcript(new, 0, [])])
             case Nudge(session):
                 self._intake.want([session])
-            case Cancel(session):
+            case Cancel(session, deleted):
+                self._caching.erase([session] if deleted else [])
                 self._sessions.drop([session])
                 self._work.set()
             case Gone(name):

@@ -6,11 +6,14 @@ Deciding never waits for the store. A session has at most one append out at a ti
 decided meanwhile goes into its next one.
 """
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from enbanc.coordinator.engine import Decided, Halted
+from enbanc.coordinator.kinship import Kinship
 from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.space import Space
 from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULE
 from enbanc.domain.text import TextStream
@@ -24,6 +27,7 @@ MAX_UNSAVED = 512
 LINGER_TICKS = 4
 
 _COUNTERS = ("opened", "finished", "committed", "dropped_ppm", "commits", "refused", "halted")
+_CACHE_COUNTERS = ("prompt_tokens", "cached_tokens", "space_waits")
 _FAILURES = {
     "disclosure_cap": "{firm} discloses too few scores for this session's settings",
     "model_failed": "the model of {firm} cannot score this text",
@@ -46,12 +50,18 @@ class _Draft:
     failure: str | None = None
     parked: bool = False
 
+    @property
+    def size(self) -> int:
+        return len(self.session.prompt) + len(self.tokens)
+
 
 class Sessions:
     def __init__(self) -> None:
         self.held: dict[str, _Draft] = {}
         self.unsaved: dict[str, _Draft] = {}
-        self.counters = dict.fromkeys(_COUNTERS, 0)
+        self.counters = dict.fromkeys(_COUNTERS + _CACHE_COUNTERS, 0)
+        self.kinship = Kinship()
+        self._spaces: defaultdict[str, Space] = defaultdict(Space)
         self._leaving: dict[str, tuple[int, Panel]] = {}
         self._resting: dict[str, tuple[float, str]] = {}
 
@@ -95,6 +105,8 @@ class Sessions:
                 self._leaving[session] = LINGER_TICKS, draft.panel
                 self.unsaved.pop(session, None)
                 self._resting.pop(session, None)
+                self._spaces[draft.panel.id].leave(session)
+                self.kinship.closed(session)
 
     def decided(self, decided: Decided) -> None:
         draft = self.held.get(decided.session)
@@ -108,6 +120,8 @@ class Sessions:
         draft.servers += decided.servers[: taken * len(draft.panel.firms)]
         draft.dropped += sum(decided.dropped[:taken])
         self.unsaved[decided.session] = draft
+        self.kinship.grew(decided.session)
+        self._spaces[draft.panel.id].grow(decided.session, draft.size)
         if draft.stream.finish_reason:
             self._end(draft, draft.stream.finish_reason)
         elif len(draft.tokens) - draft.sent >= MAX_UNSAVED:
@@ -133,11 +147,28 @@ class Sessions:
         self._leaving = {session: (ticks - 1, panel) for session, (ticks, panel) in self._leaving.items()}
         self.drop([session for session, (ticks, _) in self._leaving.items() if ticks == 0])
 
+    def limit_space(self, open_tokens: Mapping[str, int | None]) -> None:
+        """Set each roster's budget for open sessions."""
+        for roster, limit in open_tokens.items():
+            self._spaces[roster].limit = limit
+
+    def share_space(self) -> None:
+        """Close the sessions whose turn is over, and open the waiting ones for which there is room."""
+        for space in self._spaces.values():
+            for session in space.stop():
+                self.counters["space_waits"] += 1
+                self.held[session].panel.engine.close(session)
+            for session in space.admit():
+                self._open(self.held[session])
+
     def appends(self) -> list[Append]:
         """Everything unsaved, as one batch. Pass its receipt to `saved` before asking again."""
         appends = []
         for name, draft in self.unsaved.items():
             start, draft.sent = draft.sent, len(draft.tokens)
+            cached_tokens = self.kinship.cached_tokens(name) if start == 0 and draft.tokens else 0
+            self.counters["prompt_tokens"] += len(draft.session.prompt) if start == 0 and draft.tokens else 0
+            self.counters["cached_tokens"] += cached_tokens
             appends.append(
                 Append(
                     session=name,
@@ -148,6 +179,7 @@ class Sessions:
                     dropped=draft.dropped,
                     finish_reason=draft.finish_reason,
                     failure=draft.failure,
+                    cached_tokens=cached_tokens,
                 )
             )
             draft.servers.clear()
@@ -180,11 +212,16 @@ class Sessions:
     def _open(self, draft: _Draft) -> None:
         draft.parked = False
         session, tokens = draft.session, draft.tokens
+        if not self._spaces[draft.panel.id].enter(session.id, draft.size):
+            self.counters["space_waits"] += 1
+            return
+        self.kinship.opened(session, draft.panel, tokens)
         engine = draft.panel.engine
         prefix, user = session.prompt + tokens, hash(session.user)
         engine.open(session.id, prefix, len(tokens), session.settings, draft.started, user=user)
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
         draft.finish_reason, draft.failure = reason, failure
+        self._spaces[draft.panel.id].leave(draft.session.id)
         draft.panel.engine.close(draft.session.id)
         self.unsaved[draft.session.id] = draft

@@ -5,7 +5,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway import admin, cors, fairness, keys, monitoring, native, page, rosters
+from enbanc.gateway import admin, cors, fairness, keys, monitoring, native, page, precedents, rosters
 from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
 from enbanc.gateway.isolation import Interrupted
 from enbanc.gateway.openai import routes as openai
@@ -21,7 +21,7 @@ from enbanc.store import NoSuchSession, Unavailable
 def build(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=[fairness.share, _count, _explain, _outwait_store, _turn_away])
     app[GATEWAY] = gateway
-    for module in (native, openai, keys, admin, rosters, monitoring, status, openapi):
+    for module in (native, openai, keys, admin, rosters, precedents, monitoring, status, openapi):
         app.add_routes(module.routes)
     page.mount(app)
     sign_in.mount(app, providers.load(gateway.config.providers))

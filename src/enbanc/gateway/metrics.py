@@ -22,6 +22,12 @@ _SERVER_TOTALS = {
     "scored": "Tokens that the server has scored.",
     "read": "Prefix tokens that the server has read without scoring them.",
 }
+_CACHE_GAUGES = {
+    "kept": ("cache_tokens", "Tokens kept for ended sessions and published precedents."),
+    "published": ("published_tokens", "Tokens kept for published precedents."),
+    "warm_precedents": ("warm_precedents", "Published precedents that the server has read."),
+    "cold_precedents": ("cold_precedents", "Those that it has yet to read, or has no room for."),
+}
 
 
 class Metrics(Collector):
@@ -57,6 +63,7 @@ class Metrics(Collector):
         yield from _coordinators(statuses)
         yield from _firms(statuses)
         yield from _servers(statuses)
+        yield from _caches(statuses)
         yield _certificates(statuses, {name: expiry() for name, expiry in self.expiries.items()})
 
 
@@ -104,6 +111,15 @@ def _certificates(statuses: list[Status], expiries: dict[str, float]) -> Metric:
         if expires_at:
             gauge.add_metric([name], expires_at)
     return gauge
+
+
+def _caches(statuses: list[Status]) -> Iterator[Metric]:
+    caches = {(each.firm, str(each.server)): each.cache for status in statuses for each in status.servers}
+    for field, (name, meaning) in _CACHE_GAUGES.items():
+        gauge = GaugeMetricFamily(f"enbanc_server_{name}", meaning, labels=["firm", "server"])
+        for server, cache in caches.items():
+            gauge.add_metric(server, getattr(cache, field))
+        yield gauge
 
 
 def _servers(statuses: list[Status]) -> Iterator[Metric]:

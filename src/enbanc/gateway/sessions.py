@@ -55,7 +55,7 @@ class Sessions:
         """Erase a session, whoever owns it."""
         if not await self._store.sessions.delete(session_id):
             raise no_such_session()
-        self._closed(session_id)
+        self._closed(session_id, deleted=True)
 
     @asynccontextmanager
     async def follow(self, user: User, session_id: str, after: int) -> AsyncIterator[Events]:
@@ -97,6 +97,6 @@ class Sessions:
             session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave
         )
 
-    def _closed(self, session_id: str) -> None:
-        self._feeds.cancel(session_id)
+    def _closed(self, session_id: str, *, deleted: bool = False) -> None:
+        self._feeds.cancel(session_id, deleted=deleted)
         self._hub.check([session_id])

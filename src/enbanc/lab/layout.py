@@ -155,6 +155,7 @@ class Layout:
             coordinators=[str(target) for target in targets],
             max_entries=self._max_entries,
             record=str(self._home.node(name) / "disclosed.jsonl"),
+            cache_tokens=self._conditions.cache_tokens,
             pass_ms=firm.pass_ms,
             position_us=firm.position_us,
             stall_rate=firm.stall_rate,

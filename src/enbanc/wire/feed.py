@@ -6,6 +6,7 @@ import msgspec
 
 from enbanc.domain.session import Session
 from enbanc.wire.link import Offer, Revocations
+from enbanc.wire.reuse import CacheUse
 
 SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
@@ -52,6 +53,7 @@ class ServerStatus(msgspec.Struct):
     expires_at: float = 0.0
     """When its certificate does, in Unix time."""
     offers: list[Offer] = []
+    cache: CacheUse = CacheUse()
     max_entries: int = 0
     """The most tokens that it discloses for one session and position."""
 
@@ -93,6 +95,8 @@ class Cancel(msgspec.Struct, tag=4):
     """This session was closed in the store, so stop working on it."""
 
     session: str
+    deleted: bool = False
+    """Whether it was erased too, so that the firms are to keep nothing of it."""
 
 
 class Audit(msgspec.Struct, tag=5):

@@ -106,10 +106,10 @@ class Feeds:
             if status.coordinator == session.owner:
                 feed.write(frames)
 
-    def cancel(self, session: str) -> None:
+    def cancel(self, session: str, *, deleted: bool = False) -> None:
         """Tell whoever owns a session that it was closed in the store."""
         for feed in self.live:
-            feed.send(Cancel(session))
+            feed.send(Cancel(session, deleted))
 
     async def audit(self, session: str, roster: str) -> Finding:
         """Replay a session through the live firms. It takes a round trip for each token."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from enbanc.domain.health import Report
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import SessionRequest
-from enbanc.gateway import admin, keys, rosters, views
+from enbanc.gateway import admin, keys, precedents, rosters, views
 from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
 from enbanc.gateway.openai.responses import Response
@@ -16,6 +16,7 @@ from enbanc.gateway.page.uploads import DocumentText
 from enbanc.gateway.retention import Retention
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.store import RosterRecord
+from enbanc.store.precedents import Precedent
 from enbanc.wire.feed import Finding
 
 _EVENTS = "text/event-stream"
@@ -84,6 +85,19 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("POST /v1/documents/text", "Read a Word file, sent as the body.", DocumentText),
         Operation("GET /v1/matters", "List the labels that you have used.", views.Matters),
         Operation("GET /v1/me", "See who you are, who receives your prompts, and the limits.", views.Me),
+    ],
+    "Published precedents": [
+        Operation(
+            "GET /v1/precedents",
+            "List the consortium's standard texts.",
+            precedents.PrecedentList,
+            query={"q": ("string", "Words that must all occur in the title or the text.")},
+        ),
+        Operation(
+            "GET /v1/precedents/{id}", "Read one. A prompt that starts with it starts warm.", Precedent
+        ),
+        Operation("POST /v1/admin/precedents", "Publish a text.", Precedent, precedents.NewPrecedent, 201),
+        Operation("DELETE /v1/admin/precedents/{id}", "Withdraw a text.", views.Deleted),
     ],
     "OpenAI-compatible": [
         Operation(

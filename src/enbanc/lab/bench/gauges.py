@@ -3,10 +3,11 @@
 import contextlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import psutil
+from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
 from enbanc.lab.bench.load import Timing
@@ -52,6 +53,11 @@ def watch(cluster: Cluster, timing: Timing, over: Callable[[], bool]) -> Usage:
     return usage
 
 
+def read_metrics(cluster: Cluster) -> Iterable[Metric]:
+    manifest = cluster.manifest
+    return text_string_to_metric_families(fetch(f"{manifest.url}/metrics", manifest.admin_key).decode())
+
+
 def _cluster_counters(cluster: Cluster) -> dict[_Series, float]:
     manifest, counters = cluster.manifest, dict[_Series, float]()
     if manifest.links:
@@ -59,9 +65,7 @@ def _cluster_counters(cluster: Cluster) -> dict[_Series, float]:
             traffic = cluster.traffic()
             counters |= {("link_up", None): sum(traffic.up), ("link_down", None): sum(traffic.down)}
     with contextlib.suppress(OSError):
-        for family in text_string_to_metric_families(
-            fetch(f"{manifest.url}/metrics", manifest.admin_key).decode()
-        ):
+        for family in read_metrics(cluster):
             if family.type == "counter" and family.name.startswith(("enbanc_engine_", "enbanc_server_")):
                 for sample in family.samples:
                     if sample.name.endswith("_total"):

@@ -7,7 +7,7 @@ Backups, restores and moves carry the new columns and tables by themselves: see 
 from collections.abc import Sequence
 
 from enbanc.store.database import Migration
-from enbanc.store.migrations import initial, search, sign_in, terms, prefix_cache
+from enbanc.store.migrations import initial, prefix_cache, search, sign_in, terms
 
 MIGRATIONS: Sequence[Migration] = (
     initial.STEPS,

@@ -1,0 +1,69 @@
+"""Which sessions the firms are told may share."""
+
+import numpy as np
+
+from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.kinship import LONG_RUN, Kinship
+from enbanc.coordinator.panel import Panel
+from enbanc.domain.roster import Member, Roster
+from enbanc.domain.session import Session
+from enbanc.domain.settings import Settings
+from enbanc.wire.prefixes import Prefixes
+from enbanc.wire.reuse import IDLE_S, Reused, handle_of
+from tests.coordinator.court import TOKENIZER
+
+ROSTER = Roster((Member("a", 1, "model-a"), Member("b", 1, "model-b")), TOKENIZER.vocabulary, 4096)
+PUBLISHED, OWN = list(range(1000, 1500)), list(range(2000, 2300))
+
+
+def opened(prompt, output=None, user="ada", at=0.0, secret=b"key"):
+    """A session at a coordinator of its own."""
+    kinship, common = Kinship(), Prefixes()
+    common.add(np.array(PUBLISHED, np.int32), "lease")
+    kinship.secret = secret
+    session = Session(
+        id="s", user=user, roster=ROSTER.id, prompt=prompt, settings=Settings(seed=1), created_at=at
+    )
+    kinship.opened(
+        session, Panel(ROSTER, TOKENIZER, Engine(ROSTER, None), 0), [] if output is None else output
+    )
+    assert not kinship.news
+    kinship.set_common({ROSTER.id: common})
+    return kinship
+
+
+def tags(kinship):
+    return {tag for _, tagged in kinship.news for tag in tagged.tags}
+
+
+def test_only_one_users_long_run_of_her_own_links_two_sessions():
+    for start in [], PUBLISHED, PUBLISHED[:200]:
+        hers = tags(opened(start + OWN))
+        assert hers & tags(opened(start + OWN[:LONG_RUN] + [7] * 50))
+        assert not hers & tags(opened(start + OWN[: LONG_RUN - 1] + [7] * 50))
+        assert not hers & tags(opened(start + OWN, user="bob"))
+        assert not hers & tags(opened(start + OWN, secret=b"other"))
+
+
+def test_a_tag_outlasts_a_change_of_period_but_is_no_lasting_pseudonym():
+    hers = tags(opened(OWN, at=IDLE_S - 1))
+    assert hers & tags(opened(OWN, at=2 * IDLE_S - 1))
+    assert not hers & tags(opened(OWN, at=2 * IDLE_S))
+
+
+def test_a_short_prompt_is_tagged_once_its_output_is_long():
+    output = []
+    kinship = opened(OWN[:10], output)
+    assert not tags(kinship)
+    output += OWN[10:200]
+    kinship.grew("s")
+    assert tags(kinship) == tags(opened(OWN)) != set()
+
+
+def test_cached_tokens_are_those_that_no_firm_had_to_read():
+    kinship = opened(OWN)
+    counts = []
+    for firm, tokens in ("a", 10**6), ("b", 200), ("b", 150), ("b", 10**6):
+        kinship.hear(firm, Reused({handle_of("s"): tokens, 5: 9}))
+        counts.append(kinship.cached_tokens("s"))
+    assert counts == [0, 200, 200, 300]
