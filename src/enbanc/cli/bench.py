@@ -34,6 +34,10 @@ def bench(
     blind: Annotated[
         bool, Option("--blind", help="Ask for 3,200 tokens, and cancel at the request's real length.")
     ] = False,
+    publish: Annotated[
+        bool,
+        Option("--publish", help="Publish the commonest templates for the run, up to half of the cache."),
+    ] = False,
     reconstruction: Annotated[Reconstruction | None, Option(help="For every request.")] = None,
     k: Annotated[int | None, Option("--k", min=1, help="For every request.")] = None,
     seed: Annotated[int | None, Option(min=0, help="Fixes the requests.", show_default="random")] = None,
@@ -67,6 +71,7 @@ def bench(
             ),
             lanes=lanes,
             blind=blind,
+            publish=publish,
             overrides={name: value for name, value in overrides.items() if value is not None},
             sample=None if compare_all else compare,
             directory=directory and directory.resolve(),

@@ -60,6 +60,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     longest_pause_s: Spread
     bytes_per_token: float | None
     scored_per_firm_per_token: float | None
+    read_per_firm_per_token: float | None
+    reused: float | None
+    """The share of prompt tokens that no firm had to read."""
     acceptance: float | None
     repeated_8grams: float | None
     cpu_cores: dict[str, float]
@@ -116,6 +119,8 @@ def assemble(
         longest_pause_s=_spread([session.longest_pause for session in sessions]),
         bytes_per_token=_ratio(totals.get("link_up", totals.get("server_bytes_in")), tokens),
         scored_per_firm_per_token=_ratio(totals.get("server_scored"), tokens * firms),
+        read_per_firm_per_token=_ratio(totals.get("server_read"), tokens * firms),
+        reused=_ratio(totals.get("engine_cached_tokens"), totals.get("engine_prompt_tokens")),
         acceptance=_ratio(totals.get("engine_accepted"), totals.get("engine_drafted")),
         repeated_8grams=_repeated_8grams(played.records),
         cpu_cores={
@@ -147,6 +152,8 @@ def lines(report: Report) -> Iterator[str]:
         yield f"{name}: p50 {spread.p50:.2f} s, p99 {spread.p99:.2f} s"
     yield f"bytes into the coordinators per token: {shown(report.bytes_per_token, ',.0f')}"
     yield f"tokens scored per firm per token: {shown(report.scored_per_firm_per_token, '.2f')}"
+    yield f"tokens read per firm per token: {shown(report.read_per_firm_per_token, '.2f')}"
+    yield f"prompt tokens reused: {shown(report.reused, '.1%')}"
     yield f"draft acceptance: {shown(report.acceptance, '.1%')}"
     yield f"repeated 8-grams: {shown(report.repeated_8grams, '.1%')}"
     cores = {**report.cpu_cores, "busiest load generator": report.load_generator_cores}

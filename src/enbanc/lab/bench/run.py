@@ -14,9 +14,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from enbanc.config import DEFAULT_MAX_ENTRIES
+from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.bench import builtin, gauges, verify
 from enbanc.lab.bench.load import Load, Timing, enrol, play
+from enbanc.lab.bench.publishing import published
 from enbanc.lab.bench.report import Report, assemble
 from enbanc.lab.bench.workloads import Precedents, Recorded, Workload, WorkloadError
 from enbanc.lab.cluster import Cluster, fetch
@@ -33,6 +36,7 @@ class Plan:
     timing: Timing
     lanes: int | None
     blind: bool
+    publish: bool
     overrides: Mapping[str, Any]
     sample: int | None
     """How many sessions to compare with the reference. None is all."""
@@ -48,7 +52,7 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
     recorded = None if plan.workload in builtin.NAMES else Recorded(Path(plan.workload))
     with contextlib.ExitStack() as stack:
         directory = plan.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="enbanc-")))
-        options = ["--coordinators", str(default_coordinators()), *plan.options]
+        options = ["--coordinators", str(default_coordinators()), *_raised_cap(plan), *plan.options]
         cluster = Cluster(directory, plan.conditions or reference(), options)
         if own := not _is_running(cluster):
             say(f"Starting {len(cluster.conditions.firms)} firms")
@@ -56,13 +60,19 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         else:
             say(f"Using the cluster that runs at {cluster.url}, with the conditions and options that it has")
         home, manifest = Home(directory), cluster.manifest
-        workload = recorded or _generate(plan, home)
+        tokenizer = Tokenizer.from_bytes(home.tokenizer.read_bytes())
+        workload = recorded or _generate(plan, tokenizer)
         keys = asyncio.run(enrol(manifest.url, manifest.admin_key, workload.users))
         say(f"Playing {plan.workload} in {workload.lanes:,} lanes with seed {plan.seed}")
         load = Load(workload, plan.timing, manifest.urls or [manifest.url], keys, plan.overrides, plan.blind)
         if plan.kill and plan.kill not in (node.name for node in manifest.processes):
             raise WorkloadError(f"--kill: this cluster has no process named {plan.kill}")
-        played, usage = play(load, partial(_watch, plan, cluster))
+        with (
+            published(cluster, workload.templates, tokenizer, say)
+            if plan.publish
+            else contextlib.nullcontext()
+        ):
+            played, usage = play(load, partial(_watch, plan, cluster))
         cluster.stop()
         if not played.records:
             raise WorkloadError("no session was alive in the window")
@@ -75,6 +85,7 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         "workload": plan.workload,
         "lanes": workload.lanes,
         "blind": any(record.stop_at for record in played.records),
+        "published": plan.publish,
         "seed": plan.seed,
         "timing": plan.timing,
         "overrides": plan.overrides,
@@ -84,6 +95,13 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",
     }
     return assemble(setup, len(roster.members), played, usage, size, wrong)
+
+
+def _raised_cap(plan: Plan) -> list[str]:
+    """Only a comparison of plain reconstructions may ask more of the firms than their default."""
+    k = plan.overrides.get("k", 0)
+    plain = plan.overrides.get("reconstruction", Reconstruction.EXACT) != Reconstruction.EXACT
+    return ["--max-entries", str(k)] if plain and k > DEFAULT_MAX_ENTRIES else []
 
 
 def _watch(plan: Plan, cluster: Cluster, over: Callable[[], bool]) -> gauges.Usage:
@@ -105,6 +123,6 @@ def _is_running(cluster: Cluster) -> bool:
     return True
 
 
-def _generate(plan: Plan, home: Home) -> Workload:
-    precedents = Precedents(held_out_documents(), Tokenizer.from_bytes(home.tokenizer.read_bytes()))
+def _generate(plan: Plan, tokenizer: Tokenizer) -> Workload:
+    precedents = Precedents(held_out_documents(), tokenizer)
     return builtin.generate(plan.workload, plan.seed, precedents, plan.lanes)

@@ -37,7 +37,6 @@ class Workday:
         rng = random.Random(f"templates {seed}")
         starts = rng.sample(precedents.starts(_TEMPLATE.most), TEMPLATES)
         self.templates = [precedents.prompt(start, _TEMPLATE.draw(rng)).rstrip() for start in starts]
-        """The commonest first."""
         self._starts = precedents.starts(_PRECEDENT.most)
         self._user_ranks, self._template_ranks = Zipf(len(LAWYERS)), Zipf(TEMPLATES)
         self.lanes = lanes

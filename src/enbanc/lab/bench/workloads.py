@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import math
+import os
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -23,6 +24,8 @@ TEMPLATES = 1000
 BLIND_MAX_TOKENS = 3200
 RAMP_S = 10.0
 """The lanes of a built-in workload join evenly over this time."""
+_TEMPLATE_CHARACTERS = 200
+"""In a file, prompts that agree this far have the same template."""
 
 LastOutput = Callable[[], Sequence[int]]
 """Gives the output tokens of the lane's previous request. It is called only once that has ended."""
@@ -54,6 +57,10 @@ class Workload(Protocol):
 
     @property
     def users(self) -> Sequence[str]: ...
+
+    @property
+    def templates(self) -> Iterable[str]:
+        """The texts with which different users' prompts begin, the commonest first."""
 
     def requests(self, lane: int, last_output: LastOutput = tuple) -> Iterable[Request]:
         """The requests of one lane, which run one after another."""
@@ -98,7 +105,8 @@ class Precedents:
     """Held-out documents as one run of tokens. A template is a paragraph at which prompts begin."""
 
     def __init__(self, documents: Iterable[str], tokenizer: Tokenizer) -> None:
-        pieces = [tokenizer.pieces[token] for token in tokenizer.encode("\n\n".join(documents))[1:]]
+        tokens = tokenizer.encode("\n\n".join(documents))[len(tokenizer.opening) :]
+        pieces = [tokenizer.pieces[token] for token in tokens]
         self._pieces = tokenizer.pieces
         self._text = b"".join(pieces)
         self._offsets = np.cumsum([0, *map(len, pieces)])
@@ -141,6 +149,10 @@ class Generated:
         self._user_ranks, self._template_ranks = Zipf(USERS), Zipf(TEMPLATES)
         self.lanes = self._shape.lanes
         self.users = LAWYERS
+
+    @property
+    def templates(self) -> Iterator[str]:
+        return (self._precedents.prompt(start, self._shape.prompt.most) for start in self._templates)
 
     def requests(self, lane: int, last_output: LastOutput = tuple) -> Iterator[Request]:
         for number in itertools.count(lane, self.lanes):
@@ -192,6 +204,18 @@ class Recorded:
         self._lanes = list(lanes.values())
         self.lanes = len(lanes)
         self.users = sorted({request.user for lane in self._lanes for request in lane})
+
+    @property
+    def templates(self) -> list[str]:
+        alike: dict[str, list[Request]] = {}
+        for request in itertools.chain(*self._lanes):
+            if isinstance(prompt := request.body["prompt"], str) and len(prompt) >= _TEMPLATE_CHARACTERS:
+                alike.setdefault(prompt[:_TEMPLATE_CHARACTERS], []).append(request)
+        groups = (group for group in alike.values() if len({request.user for request in group}) > 1)
+        return [
+            os.path.commonprefix([request.body["prompt"] for request in group])  # noqa: RUF071
+            for group in sorted(groups, key=len, reverse=True)
+        ]
 
     def requests(self, lane: int, last_output: LastOutput = tuple) -> list[Request]:
         return self._lanes[lane]
