@@ -1,37 +1,19 @@
-"""Compares what clients received with `enbanc reference`, in as many processes as there are cores."""
+"""Compares what clients received with `enbanc reference`."""
 
 import json
 import subprocess
 import sys
 import tempfile
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
-
-import psutil
 
 from enbanc.lab.bench.client import Record
 from enbanc.lab.cluster import ClusterError
-from enbanc.lab.topology import usable_cores
-
-_BYTES_A_PROCESS = 1 << 30
 
 
 def compare(directory: Path, records: Sequence[Record]) -> list[str]:
     """One line for each session that differs. An unfinished one is compared as far as it got."""
-    count = max(min(usable_cores(), len(records), psutil.virtual_memory().available // _BYTES_A_PROCESS), 1)
-    shares: list[list[Record]] = [[] for _ in range(count)]
-    loads = [0] * count
-    for record in sorted(records, key=lambda record: -len(record.tokens)):
-        lightest = loads.index(min(loads))
-        shares[lightest].append(record)
-        loads[lightest] += len(record.tokens)
-    with ThreadPoolExecutor(count) as pool:
-        return [line for lines in pool.map(partial(_compare, directory), shares) for line in lines]
-
-
-def _compare(directory: Path, records: list[Record]) -> list[str]:
+    records = sorted(records, key=lambda record: -len(record.tokens))  # the cores then end together
     with tempfile.NamedTemporaryFile("w", encoding="utf-8", suffix=".jsonl") as requests:
         for record in records:
             cut = {} if _is_whole(record) else {"max_tokens": len(record.tokens)}
