@@ -134,3 +134,15 @@ async def test_a_session_stops_asking_while_the_store_is_away_and_then_goes_on(d
     desk.engine.close.assert_called_once_with(desk.id)
     assert await desk.commit() == [Commit(desk.id, 0, tokens, False)]
     assert desk.engine.open.call_args.args[1:3] == (PROMPT + tokens, MAX_UNSAVED)
+
+
+async def test_a_session_that_does_not_fit_is_opened_when_another_ends(desk: Desk) -> None:
+    desk.sessions.limit_space({ROSTER.id: 100})
+    await desk.start(max_tokens=2)
+    first = desk.id
+    await desk.start()
+    desk.sessions.share_space()
+    assert [call.args[0] for call in desk.engine.open.call_args_list] == [first]
+    desk.sessions.decided(Decided(first, 0, WORDS[:2], bytes(4), [0.0] * 2))
+    desk.sessions.share_space()
+    assert [call.args[0] for call in desk.engine.open.call_args_list] == [first, desk.id]

@@ -1,5 +1,6 @@
 """Reuse on a running cluster with two gateways and two coordinators."""
 
+import asyncio
 import itertools
 import time
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from enbanc.lab.bench.gauges import read_metrics
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import plain
 from enbanc.models.standins import held_out_documents, standin_tokenizer
+from enbanc.store import open_store
 from tests.promises.witness import PATIENCE_S, reference
 
 
@@ -49,8 +51,13 @@ def test_hits_misses_deletion_and_a_crash_give_the_references_tokens(
         == 200 + short["prompt_tokens"]
     )
 
-    for session in sessions:
+    async def delete_without_telling_anybody() -> None:
+        async with await open_store(next(cluster.directory.rglob("*.db"))) as store:
+            await store.sessions.delete(sessions[-1]["id"])
+
+    for session in sessions[:-1]:
         admin.call("DELETE", f"/v1/admin/sessions/{session['id']}", dict)
+    asyncio.run(delete_without_telling_anybody())
     await_gauge(cluster, "enbanc_server_cache_tokens", lambda tokens: tokens == 0)
     assert write("A", own)["cached_tokens"] == 0
 
