@@ -17,11 +17,12 @@ Backend = Callable[[Path], Model]
 def _transformers(folder: Path) -> Model:
     try:
         from enbanc.models.hf.model import TransformersModel
+
+        return TransformersModel(folder)
     except ModuleNotFoundError as error:
         raise ModelError(
             f"{folder} needs {error.name}: install enbanc with its `transformers` extra"
         ) from None
-    return TransformersModel(folder)
 
 
 _BUILT_IN: dict[str, Backend] = {"ngram": NgramModel, "transformers": _transformers}

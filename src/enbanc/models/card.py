@@ -2,25 +2,21 @@
 
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 
 from enbanc.domain.hub_tokenizer import pack, pack_format_1
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.errors import Explained
+from enbanc.models.adapters import ADAPTER_CONFIG, base_of
+from enbanc.models.errors import ModelError as ModelError
+from enbanc.models.errors import read_json as read_json
 
 CARD = "enbanc.json"
 TOKENIZER = "tokenizer"
 _HUB_CONFIG, _HUB_TOKENIZER = "config.json", "tokenizer.json"
 _GENERATION_CONFIG, _TOKENIZER_CONFIG = "generation_config.json", "tokenizer_config.json"
 _TEMPLATE = "chat_template.jinja"
-
-_Content = TypeVar("_Content")
-
-
-class ModelError(Explained, ValueError):
-    """A model cannot be built or loaded. The message names the file and the fix."""
 
 
 class Card(msgspec.Struct, frozen=True):
@@ -47,24 +43,13 @@ class _Templates(msgspec.Struct):
     chat_template: str | list[_NamedTemplate] | None = None
 
 
-def read_json(path: Path, kind: type[_Content]) -> _Content:
-    try:
-        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=kind)
-    except OSError as error:
-        raise ModelError(
-            f"{path.parent} is not a model folder: cannot read {path.name} ({error.strerror})"
-        ) from None
-    except (msgspec.DecodeError, UnicodeError) as error:
-        raise ModelError(f"{path}: {error}") from None
-
-
 def write_card(folder: Path, card: Card) -> None:
     (folder / CARD).write_bytes(msgspec.json.format(msgspec.json.encode(card)) + b"\n")
 
 
 def backend_of(folder: Path) -> str:
-    """A folder as Transformers saves it needs no card."""
-    if (folder / _HUB_CONFIG).exists() and not (folder / CARD).exists():
+    """A folder as Transformers or PEFT saves it needs no card."""
+    if _is_hub_folder(folder) and not (folder / CARD).exists():
         return "transformers"
     return read_json(folder / CARD, Card).backend
 
@@ -73,23 +58,30 @@ def load_tokenizer(folder: Path) -> Tokenizer:
     """The tokenizer of the model in `folder`: its file `tokenizer`, or else Hugging Face's."""
     if not _has_hub_tokenizer(folder):
         return _load(folder / TOKENIZER, bytes)
-    configs = [folder / name for name in (_HUB_CONFIG, _GENERATION_CONFIG) if (folder / name).exists()]
+    # An adapter may bring conventions of its own, but its tokens are its base's. Saving the tokenizer
+    # beside it can rewrite how text is split, so that copy is not read.
+    base = base_of(folder)
+    homes = dict.fromkeys((base, folder))
+    configs = [
+        home / name for home in homes for name in (_HUB_CONFIG, _GENERATION_CONFIG) if (home / name).exists()
+    ]
     ends = list(dict.fromkeys(end for path in configs for end in read_json(path, _ControlTokens).ends))
     if not ends:
         raise ModelError(f"{folder / _HUB_CONFIG} or {_GENERATION_CONFIG} must give eos_token_id")
-    template = _template(folder)
-    names = _token_names(folder) if template else {}
-    return _load(folder / _HUB_TOKENIZER, lambda content: pack(content, ends, template, names))
+    template = _template(folder) or _template(base)
+    names = _token_names(base) | _token_names(folder) if template else {}
+    return _load(base / _HUB_TOKENIZER, lambda content: pack(content, ends, template, names))
 
 
 def format_1_tokenizer(folder: Path) -> Tokenizer:
     """The folder's tokenizer as rosters of enbanc 0.1 have it: BOS before every prompt, and one EOS."""
-    control = read_json(folder / _HUB_CONFIG, _ControlTokens) if _has_hub_tokenizer(folder) else None
+    base = base_of(folder)
+    control = read_json(base / _HUB_CONFIG, _ControlTokens) if _has_hub_tokenizer(folder) else None
     if not (control and control.ends):
         return load_tokenizer(folder)
     eos = control.ends[0]
     bos = eos if control.bos_token_id is None else control.bos_token_id
-    return _load(folder / _HUB_TOKENIZER, lambda content: pack_format_1(content, bos, eos))
+    return _load(base / _HUB_TOKENIZER, lambda content: pack_format_1(content, bos, eos))
 
 
 def roster_tokenizer(fingerprint: str, rosters: Path, models: Sequence[Path]) -> Tokenizer:
@@ -103,8 +95,12 @@ def roster_tokenizer(fingerprint: str, rosters: Path, models: Sequence[Path]) ->
     raise ModelError(f"neither {rosters} nor the models' folders hold the tokenizer {fingerprint}")
 
 
+def _is_hub_folder(folder: Path) -> bool:
+    return (folder / _HUB_CONFIG).exists() or (folder / ADAPTER_CONFIG).exists()
+
+
 def _has_hub_tokenizer(folder: Path) -> bool:
-    return (folder / _HUB_CONFIG).exists() and not (folder / TOKENIZER).is_file()
+    return _is_hub_folder(folder) and not (folder / TOKENIZER).is_file()
 
 
 def _load(path: Path, as_stored: Callable[[bytes], bytes]) -> Tokenizer:

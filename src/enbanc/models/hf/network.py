@@ -10,6 +10,7 @@ import numpy as np
 import torch
 import transformers
 
+from enbanc.models.adapters import base_of
 from enbanc.models.card import ModelError
 from enbanc.models.hf.graph import OUTPUT, POSITION, TOKEN, Graph, Place, Step, Unsupported
 from enbanc.models.hf.operations import Recorder, attention
@@ -42,7 +43,9 @@ def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
     """The network in `folder`, giving probabilities for the first `size` tokens."""
     torch.set_num_threads(1)  # its work is too small to share out
     with contextlib.nullcontext() if native_tables else _RoundedPowers():
-        network = _from_pretrained(folder)
+        network = _from_pretrained(base := base_of(folder))
+    if base != folder:
+        network = _adapted(network, folder)
     if size > network.config.vocab_size:
         raise ModelError(
             f"the tokenizer in {folder} has {size} tokens, but the model only {network.config.vocab_size}"
@@ -78,6 +81,26 @@ def _from_pretrained(folder: Path) -> Any:
     if missing := sorted(report["missing_keys"]):
         raise ModelError(f"{folder} lacks the weights {missing[0]}: copy the model again")
     return network.requires_grad_(False)
+
+
+def _adapted(network: Any, folder: Path) -> Any:
+    """The adapter is not merged, so the base keeps its own precision."""
+    weights = folder / "adapter_model.safetensors"
+    if not weights.exists():
+        raise ModelError(
+            f"{folder} has no {weights.name}. Other formats can run code when loaded: save it again"
+        )
+    import peft
+
+    try:
+        adapted = peft.PeftModel.from_pretrained(network, folder, local_files_only=True)
+        needed = peft.get_peft_model_state_dict(adapted, save_embedding_layers=False).keys()
+        unmatched = sorted(needed ^ peft.utils.load_peft_weights(str(folder), "cpu").keys())
+    except Exception as error:  # PEFT and its parsers raise many kinds
+        raise ModelError(f"PEFT cannot put {folder} on its base: {str(error)[:400]}") from error
+    if unmatched := [name for name in unmatched if name in needed or "lora_" in name]:
+        raise ModelError(f"{folder} and its base do not both have {unmatched[0]}: is it the right base?")
+    return adapted.get_base_model().eval().requires_grad_(False)
 
 
 def _graph(network: Any, size: int) -> Graph:

@@ -70,7 +70,9 @@ def _gelu(x: Tensor, approximate: str = "none") -> Tensor:
     return x * (1.5957691216057308 * (x + 0.044715 * x * x * x)).sigmoid()
 
 
-def _outer(left: Tensor, right: Tensor) -> Tensor:
+def _matmul(left: Tensor, right: Tensor) -> Tensor:
+    if right.dim() == 2 and len(right) > 1:
+        return torch.nn.functional.linear(left, right.T)
     if min(left.dim(), right.dim()) < 2 or left.shape[-1] != 1:
         raise Unsupported("a matrix product outside linear layers and attention")
     return left * right
@@ -87,7 +89,7 @@ _COMPOSED: dict[str, Callable[..., Tensor]] = {
     "clamp_": _clamp,
     "gelu": _gelu,
     "layer_norm": _layer_norm,
-    "matmul": _outer,
+    "matmul": _matmul,
     "neg": lambda x: x * -1,
     "__neg__": lambda x: x * -1,
     "pow": _power,

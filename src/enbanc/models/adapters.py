@@ -1,0 +1,44 @@
+"""Finds the base model of a PEFT LoRA folder. Nothing is downloaded."""
+
+from pathlib import Path
+
+import msgspec
+
+from enbanc.models.errors import ModelError, read_json
+
+ADAPTER_CONFIG = "adapter_config.json"
+
+
+class _Adapter(msgspec.Struct):
+    peft_type: str
+    base_model_name_or_path: str | None = None
+    revision: str | None = None
+
+
+def base_of(folder: Path) -> Path:
+    """The folder with the whole weights: `folder` itself, unless it holds only an adapter."""
+    if not (folder / ADAPTER_CONFIG).exists():
+        return folder
+    adapter = read_json(folder / ADAPTER_CONFIG, _Adapter)
+    if adapter.peft_type != "LORA":
+        raise ModelError(
+            f"{folder} holds a {adapter.peft_type} adapter, and only LoRA can be served: merge it"
+        )
+    name = adapter.base_model_name_or_path or ""
+    for base in (folder / "base", folder.resolve() / name, _in_hub_cache(name, adapter.revision)):
+        if base and (base / "config.json").exists() and not (base / ADAPTER_CONFIG).exists():
+            return base
+    raise ModelError(
+        f"{folder} adapts {name or 'a model'}, which is not on this machine: "
+        f"link its folder as {folder / 'base'}, or download it from the model hub"
+    )
+
+
+def _in_hub_cache(name: str, revision: str | None) -> Path | None:
+    try:
+        import huggingface_hub
+
+        found = huggingface_hub.try_to_load_from_cache(name, "config.json", revision=revision)
+    except (ModuleNotFoundError, ValueError):  # ValueError: it is a path, and no name on the hub
+        return None
+    return Path(found).parent if isinstance(found, str) else None

@@ -1,0 +1,91 @@
+import json
+
+import numpy as np
+import pytest
+
+from enbanc.models.card import ModelError, load_tokenizer
+from enbanc.models.firms import load_model
+from tests.models.tiny import add_conventions, save_tiny
+
+torch = pytest.importorskip("torch")
+peft = pytest.importorskip("peft")
+pytestmark = pytest.mark.heavy
+
+TEXT = np.random.default_rng(0).integers(2, 600, 70, np.int32)
+
+
+def save_adapter(folder, architecture="llama", **options):
+    """Saves folder/base and folder/adapter. Returns the adapted network as PEFT runs it."""
+    base = save_tiny(folder / "base", architecture)
+    base.name_or_path = "../base"
+    config = {
+        "r": 5,
+        "target_modules": "all-linear",
+        "init_lora_weights": False,
+        "lora_dropout": 0.5,
+        **options,
+    }
+    network = peft.get_peft_model(base, peft.LoraConfig(task_type="CAUSAL_LM", **config))
+    network.save_pretrained(folder / "adapter", save_embedding_layers=False)
+    return network.eval().requires_grad_(False)
+
+
+def edit(folder, **changes):
+    config = folder / "adapter_config.json"
+    config.write_text(json.dumps(json.loads(config.read_text()) | changes))
+
+
+@pytest.mark.parametrize(
+    ("architecture", "options"),
+    [
+        ("llama", {"use_rslora": True, "modules_to_save": ["lm_head"]}),
+        ("llama", {"target_modules": ["embed_tokens", "q_proj"]}),
+        ("gpt2", {"fan_in_fan_out": True}),
+    ],
+)
+def test_an_adapter_gives_the_probabilities_of_peft(tmp_path, architecture, options):
+    network = save_adapter(tmp_path, architecture, **options)
+    expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1).numpy()
+    adapted, base = load_model(tmp_path / "adapter"), load_model(tmp_path / "base")
+    np.testing.assert_allclose(adapted.probabilities(0, TEXT), expected, rtol=1e-3, atol=1e-9)
+    assert not np.allclose(base.probabilities(0, TEXT), expected, rtol=0.1)
+    assert adapted.fingerprint != base.fingerprint
+
+
+def test_an_adapter_has_its_bases_tokens_and_its_own_template(tmp_path):
+    save_adapter(tmp_path)
+    (tmp_path / "adapter" / "tokenizer.json").write_text("{}")
+    assert load_tokenizer(tmp_path / "adapter").vocabulary == load_tokenizer(tmp_path / "base").vocabulary
+    add_conventions(tmp_path / "adapter")
+    vocabulary = load_tokenizer(tmp_path / "adapter").vocabulary
+    assert vocabulary.chat
+    assert vocabulary.shares_tokens(load_tokenizer(tmp_path / "base").vocabulary)
+
+
+def test_a_base_that_is_absent_or_wrong_is_named(tmp_path):
+    save_adapter(tmp_path)
+    adapter = tmp_path / "adapter"
+    edit(adapter, base_model_name_or_path="/home/trainer/base")
+    with pytest.raises(ModelError, match="adapts /home/trainer/base, which is not on this machine"):
+        load_model(adapter)
+    save_tiny(adapter / "base", num_hidden_layers=1)
+    with pytest.raises(ModelError, match="the right base"):
+        load_model(adapter)
+
+
+def test_missing_adapter_weights_are_not_made_up(tmp_path):
+    save_adapter(tmp_path, target_modules=["q_proj"])
+    edit(tmp_path / "adapter", target_modules=["q_proj", "v_proj"])
+    with pytest.raises(ModelError, match=r"do not both have .*v_proj"):
+        load_model(tmp_path / "adapter")
+
+
+def test_pickled_adapters_and_other_kinds_are_refused(tmp_path):
+    save_adapter(tmp_path)
+    adapter = tmp_path / "adapter"
+    (adapter / "adapter_model.safetensors").rename(adapter / "adapter_model.bin")
+    with pytest.raises(ModelError, match="can run code"):
+        load_model(adapter)
+    edit(adapter, peft_type="PREFIX_TUNING")
+    with pytest.raises(ModelError, match="only LoRA"):
+        load_model(adapter)
