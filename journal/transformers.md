@@ -75,3 +75,5 @@ for token, and none paused. The firms accepted 88 of 114 drafted tokens. The lon
 machine with more runnable processes than cores. The earlier run, whose drafter was refused, took 5.3 s. Those two are not a
 fair pair, but a drafter as large as the firms' models has nothing to gain on loopback. Before a pass's reading was limited
 to 256 tokens for networks, the long prompt made all four sessions report a pause.
+
+The back end has since been made several times faster with the same bits: see [traced-networks.md](traced-networks.md).

@@ -29,7 +29,7 @@ def product(left, right):
     lefts, outs = (np.array([row.ctypes.data for row in array]) for array in (left, out))
     for index, lines in enumerate(packed.lines):
         tables = (lefts.ctypes.data, 0, outs.ctypes.data, index * 128)
-        multiply(*tables, len(left), lines.ctypes.data, len(right), packed.narrow, False)
+        multiply(*tables, len(left), lines.ctypes.data, 0, len(right), packed.narrow, False)
     return out[:, : packed.columns]
 
 

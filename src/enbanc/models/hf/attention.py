@@ -105,16 +105,24 @@ def attend(
         lefts[query] = queries[0] + chosen[query // group] * queries[1] + head * key_size * FLOAT
         outs[query] = first + query * stride
     table = scratch + 8 * count
-    for slot in range(0, seen, PAGE):
-        keys = _head_at(pages, slot // PAGE, layer, shared)
-        multiply(scratch, 0, table, mixed_bytes + slot * FLOAT, count, keys, key_size, False, False)
+    last, values = (seen - 1) // PAGE, key_size * PAGE * FLOAT
+    for page in range(last + 1):
+        # Pages lie anywhere, so the processor cannot guess the next one.
+        keys, scores = _head_at(pages, page, layer, shared), mixed_bytes + page * PAGE * FLOAT
+        ahead = _head_at(pages, min(page + 1, last), layer, shared) - keys
+        multiply(scratch, 0, table, scores, count, keys, ahead, key_size, False, False)
     for query in range(count):
         _weigh(outs[query] + mixed_bytes, seen, rows[chosen[query // group]])
-    for slot in range(0, seen, PAGE):
-        values = _head_at(pages, slot // PAGE, layer, shared) + key_size * PAGE * FLOAT
-        weights, depth = mixed_bytes + slot * FLOAT, min(PAGE, seen - slot)
+    for page in range(last + 1):
+        keys, weights = _head_at(pages, page, layer, shared), mixed_bytes + page * PAGE * FLOAT
+        ahead, depth = (
+            _head_at(pages, min(page + 1, last), layer, shared) - keys,
+            min(PAGE, seen - page * PAGE),
+        )
         for at in range(0, value_size * FLOAT, PANEL * FLOAT):
-            multiply(table, weights, table, at, count, values + at * PAGE, depth, False, slot > 0)
+            multiply(
+                table, weights, table, at, count, keys + values + at * PAGE, ahead, depth, False, page > 0
+            )
     for query in range(count):
         head = shared * group + query % group
         copy(outs[query], out[0] + chosen[query // group] * out[1] + head * value_size * FLOAT, value_size)

@@ -21,6 +21,7 @@ from enbanc.models.hf.steps import run_token
 ROWS = 256
 """The most tokens of one forward pass."""
 _TASK_ROWS = 96  # of a matrix product
+_AHEAD = 4096  # bytes of weights that are prefetched
 _SPINS = 2000  # before a waiting thread offers its core to others
 _COUNTERS = 16  # words for each stage: tasks claimed and tasks done, a cache line apart
 
@@ -51,7 +52,18 @@ def _linear(instruction: np.void, task: int, rows: I64, scratch: int) -> None:
         table[len(own) + at] = instruction["out"][0] + row * instruction["out"][1]
     depth, narrow = instruction["size"], instruction["narrow"] != 0
     lines = instruction["weights"] + panel * depth * PANEL * (FLOAT // 2 if narrow else FLOAT)
-    multiply(scratch, 0, scratch + 8 * len(own), panel * PANEL * FLOAT, len(own), lines, depth, narrow, False)
+    multiply(
+        scratch,
+        0,
+        scratch + 8 * len(own),
+        panel * PANEL * FLOAT,
+        len(own),
+        lines,
+        _AHEAD,
+        depth,
+        narrow,
+        False,
+    )
 
 
 @lean_kernel
@@ -124,7 +136,8 @@ class Machine:
         self._group = max(layer.heads // layer.shared_heads for layer in graph.layers)
         self._value_size = max(layer.value_size for layer in graph.layers)
         self._scratch = [aligned(0)] * threads
-        self._helpers = ThreadPoolExecutor(max(threads - 1, 1), "model")
+        self.helpers = ThreadPoolExecutor(max(threads - 1, 1), "model")
+        """All threads but the caller's. They are free between passes."""
 
     def run(self, rows: Records, wanted: I64) -> F32:
         """Store the keys and values of all `rows`, and return the probabilities after those `wanted`.
@@ -141,7 +154,7 @@ class Machine:
         shared = (self._program, rows, *selections, out, counters)
         _fill_in(self._program, rows)
         for thread in range(1, len(self._scratch)):
-            self._helpers.submit(_work, *shared, thread, self._scratch[thread].ctypes.data)
+            self.helpers.submit(_work, *shared, thread, self._scratch[thread].ctypes.data)
         _work(*shared, 0, self._scratch[0].ctypes.data)
         return out
 

@@ -9,11 +9,10 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32
 from enbanc.jit import lean_kernel
+from enbanc.models.hf.exponential import exp, sigmoids, weights
 from enbanc.models.hf.native import words
 
-_LN_2 = 0.6931471805599453
 _TAU = 6.283185307179586
-_EXP_SERIES = tuple(1 / math.factorial(power) for power in range(8, -1, -1))
 _SINE_SERIES = tuple((-1) ** term / math.factorial(2 * term + 1) for term in range(10, -1, -1))
 _ERFC_FIT = (1.061405429, -1.453152027, 1.421413741, -0.284496736, 0.254829592)  # Abramowitz, Stegun 7.1.26
 _WHOLE = 2.0**40
@@ -31,14 +30,6 @@ def _polynomial(coefficients: tuple[float, ...], x: float) -> float:
 
 
 @lean_kernel
-def _exp(x: float) -> float:
-    x = min(max(x, -700.0), 700.0)
-    octaves = np.floor(x * (1 / _LN_2) + 0.5)
-    scale = np.int64((np.int32(octaves) + 1023) << 52).view(np.float64)
-    return float(_polynomial(_EXP_SERIES, x - octaves * _LN_2) * scale)
-
-
-@lean_kernel
 def _sine(turns: float) -> float:
     angle = (turns - np.floor(turns + 0.5)) * _TAU
     return float(angle * _polynomial(_SINE_SERIES, angle * angle))
@@ -47,18 +38,17 @@ def _sine(turns: float) -> float:
 @lean_kernel
 def _normal(x: float) -> float:
     t = 1 / (1 + 0.3275911 * 0.7071067811865476 * abs(x))
-    tail = t * _polynomial(_ERFC_FIT, t) * _exp(-x * x / 2) / 2
-    return tail if x < 0 else 1 - tail
+    tail = t * _polynomial(_ERFC_FIT, t) * exp(-x * x / 2) / 2
+    return float(tail if x < 0 else 1 - tail)
 
 
 @lean_kernel
 def apply(function: int, values: F32, out: F32) -> None:
     if function == SIGMOID:
-        for at in range(len(values)):
-            out[at] = 1 / (1 + _exp(-np.float64(values[at])))
+        sigmoids(values.ctypes.data, out.ctypes.data, len(values), 0.0)
     elif function == TANH:
         for at in range(len(values)):
-            out[at] = 1 - 2 / (1 + _exp(2 * np.float64(values[at])))
+            out[at] = 1 - 2 / (1 + exp(2 * np.float64(values[at])))
     elif function == INVERSE_ROOT:
         for at in range(len(values)):
             out[at] = np.float32(1) / np.sqrt(values[at])
@@ -91,11 +81,7 @@ def _largest(values: F32) -> float:
 @lean_kernel
 def softmax(scores: F32) -> None:
     """In place. The total is an integer, so neither its order nor masked scores can change it."""
-    top = _largest(scores)
-    for at in range(len(scores)):
-        # Weights too small for the total become 0, which also keeps slow subnormals out of the products.
-        gap = scores[at] - top
-        scores[at] = 0.0 if gap < -40 else _exp(gap)
+    weights(scores.ctypes.data, scores.ctypes.data, len(scores), _largest(scores))
     total = np.int64(0)
     for at in range(len(scores)):
         total += np.int64(scores[at] * _WHOLE)

@@ -23,7 +23,6 @@ PANEL = 32
 _HALF = PANEL // 2
 # A tile keeps PANEL sums for each of its rows in registers, and only AVX-512 has room for many.
 _TALL, _MIDDLING, _SHORT = (12, 8, 4) if binding.get_host_cpu_features().get("avx512f") else (3, 3, 2)
-_PREFETCH = 4096  # bytes ahead
 
 
 class Panels(NamedTuple):
@@ -54,7 +53,7 @@ def _tile(height: int, narrow: bool) -> Any:
     vector, bits = ir.VectorType(single, _HALF), ir.VectorType(ir.IntType(32), _HALF)
 
     def code(context: Any, builder: Any, signature: Any, arguments: Sequence[Any]) -> None:
-        lefts, left_offset, outs, out_offset, count, panel, depth, resume = arguments
+        lefts, left_offset, outs, out_offset, count, panel, ahead, depth, resume = arguments
 
         def at(address: Any, kind: Any, index: Any = 0) -> Any:
             index = word(index) if isinstance(index, int) else index
@@ -78,8 +77,8 @@ def _tile(height: int, narrow: bool) -> Any:
                 builder.store(known, sums[row][half])
         with cgutils.for_range(builder, depth) as loop:
             line = builder.add(panel, builder.mul(loop.index, word(CACHE_LINE * (1 if narrow else 2))))
-            for ahead in range(1 if narrow else 2):
-                address = at(line, ir.IntType(8), _PREFETCH + ahead * CACHE_LINE)
+            for part in range(1 if narrow else 2):
+                address = at(builder.add(line, ahead), ir.IntType(8), part * CACHE_LINE)
                 call("llvm.prefetch.p0", ir.VoidType(), address, *map(ir.IntType(32), (0, 3, 1)))
             if narrow:
                 pairs = builder.load(at(line, bits), align=FLOAT)
@@ -125,6 +124,7 @@ def multiply(
     out_offset: int,
     rows: int,
     panel: int,
+    ahead: int,
     depth: int,
     narrow: bool,
     resume: bool,
@@ -132,13 +132,14 @@ def multiply(
     """Multiply rows by the first `depth` lines of the panel at the address `panel`.
 
     `lefts` and `outs` are the addresses of tables of each row's address, to which the offsets add bytes.
+    The memory `ahead` bytes beyond each line is prefetched.
     With `resume`, the sums go on from what is in the output.
     """
     row = 0
     while row < rows:
         left = rows - row
         count = min(left, _MIDDLING if _TALL < left <= 2 * _MIDDLING else _TALL)
-        tile = (lefts + 8 * row, left_offset, outs + 8 * row, out_offset, count, panel, depth, resume)
+        tile = (lefts + 8 * row, left_offset, outs + 8 * row, out_offset, count, panel, ahead, depth, resume)
         if count > _MIDDLING:
             _tall_16(tile) if narrow else _tall(tile)
         elif count > _SHORT:

@@ -1,5 +1,6 @@
 """A Transformers network as a Model: which tokens a pass must run, and each session's cache."""
 
+import gc
 import hashlib
 import itertools
 import os
@@ -9,7 +10,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, Batch
+from enbanc.decoding.arrays import F32, I32, Batch, Lists
+from enbanc.decoding.select import select_rows
 from enbanc.models.base import Model, States
 from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
 from enbanc.models.hf.attention import PAGE, ROW
@@ -21,6 +23,8 @@ from enbanc.models.hf.network import load_network
 ARITHMETIC = 1
 """Part of the fingerprint. It goes up whenever the same weights would give other probabilities."""
 
+_ROWS_WORTH_A_THREAD = 4
+
 _Asked = tuple[Cache, list[int]]
 """A cache, and the slots whose probabilities are wanted."""
 
@@ -28,7 +32,7 @@ _Asked = tuple[Cache, list[int]]
 class _Card(Card, frozen=True):
     native_tables: bool = False
     """Keep PyTorch's own rotary frequencies, as enbanc 0.1 did. It is off because they differ between
-    processors. Turn it on to finish or audit that release's sessions. See journal/transformers.md."""
+    processors. Turn it on to finish or audit that release's sessions. See journal/traced-networks.md."""
 
 
 class TransformersModel(Model):
@@ -38,11 +42,12 @@ class TransformersModel(Model):
         self._folder = folder
         self.vocabulary = load_tokenizer(folder).vocabulary
         budget = _setting("ENBANC_KV_CACHE_MIB", 4096) << 20
-        threads = _setting("ENBANC_THREADS", min(4, _cores()))
+        self._threads = max(_setting("ENBANC_THREADS", min(4, _cores())), 1)
         native_tables = (folder / CARD).exists() and read_json(folder / CARD, _Card).native_tables
         network = load_network(folder, self.vocabulary.size, native_tables=native_tables)
+        gc.collect()  # PyTorch's copy of the weights hangs on cycles
         self.context = network.context
-        self._machine = Machine(network.graph, self.vocabulary.size, max(threads, 1))
+        self._machine = Machine(network.graph, self.vocabulary.size, self._threads)
         self._shape = shape = Shape.of(network.graph.layers)
         self._caches: dict[int, Cache] = {}  # the least recently used first
         self.state_bytes = shape.state_floats * FLOAT
@@ -89,6 +94,24 @@ class TransformersModel(Model):
             group[handle] = cache, slots
             tokens += max(len(slots), len(cache) - cache.computed)
         yield from self._answer(list(group.values()))
+
+    def score(self, batch: Batch) -> Lists:
+        """Drawing the lists would take a fifth of a pass on one thread, so all threads share that too."""
+        if self._threads == 1 or len(batch.asks) < 2 * _ROWS_WORTH_A_THREAD:
+            return super().score(batch)
+        banned, rows, parts = np.array(self.vocabulary.banned, np.int32), self.rows(batch), []
+        for start in range(0, len(batch.asks), ROWS):
+            asks = batch.asks[start : start + ROWS]
+            threads = min(self._threads, -(-len(asks) // _ROWS_WORTH_A_THREAD))
+            own, *others = [
+                (list(itertools.islice(rows, len(share))), share, banned, self.vocabulary.size)
+                for share in np.array_split(asks, threads)
+            ]
+            drawn = [self._machine.helpers.submit(select_rows, *share) for share in others]
+            parts += [select_rows(*own), *(lists.result() for lists in drawn)]
+        counts = np.concatenate([[0], *(np.diff(part.ends) for part in parts)])
+        entries = np.concatenate([part.entries[: part.ends[-1]] for part in parts])
+        return Lists(np.cumsum(counts), entries, np.concatenate([part.cutoffs for part in parts]))
 
     def _rooted(self, handle: int, trunk: I32) -> Cache:
         cache = self._caches.pop(handle) if handle in self._caches else Cache(self._shape)
