@@ -119,7 +119,7 @@ class Puppet:
             channel.send(message)
 
     async def commit(
-        self, session_id: str, tokens: list[int], *, announce: bool = True, server: int = 0
+        self, session_id: str, tokens: list[int], *, announce: bool = True, server: int = 0, cached: int = 0
     ) -> Commit:
         transcript = await self.store.sessions.read(session_id)
         session = transcript.session
@@ -131,6 +131,7 @@ class Puppet:
             servers=bytes([server]) * (taken * len(self.roster.members)),
             dropped=0.25 * taken,
             finish_reason=text.finish_reason,
+            cached_tokens=cached,
         )
         assert (await self.store.ledger.append([append])).committed
         commit = Commit(session_id, session.count, tokens[:taken], text.finish_reason is not None)

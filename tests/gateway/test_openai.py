@@ -9,6 +9,7 @@ import pytest
 
 from enbanc.domain.request import MAX_SEED
 from enbanc.domain.roster import Roster
+from enbanc.gateway import shares
 from enbanc.models.card import load_tokenizer
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import Rig, until
@@ -234,7 +235,7 @@ async def test_each_choice_is_a_session_with_its_own_seed(rig: Rig, client: open
     )
     ids, words = [await rig.puppet.next_session() for _ in range(4)], ["one", "two", "three", "four"]
     for index in (2, 0, 3, 1):
-        await rig.puppet.commit(ids[index], rig.spell(words[index]))
+        await rig.puppet.commit(ids[index], rig.spell(words[index]), cached=(0, 2, 3, 2)[index])
     answer = await asking
     assert [(c.index, c.text, c.session, c.seed) for c in answer.choices] == [
         (index, f" {words[index]}", ids[index], (MAX_SEED, 0)[index % 2]) for index in range(4)
@@ -242,7 +243,7 @@ async def test_each_choice_is_a_session_with_its_own_seed(rig: Rig, client: open
     stored = [await rig.store.sessions.get(each) for each in ids]
     assert [each.prompt_text for each in stored] == ["The", "The", "A party", "A party"]
     assert answer.usage.prompt_tokens == len(stored[0].prompt) + len(stored[2].prompt)
-    assert answer.usage.completion_tokens == 4
+    assert (answer.usage.completion_tokens, answer.usage.prompt_tokens_details.cached_tokens) == (4, 2)
 
 
 async def test_streamed_choices_interleave(rig: Rig, client: openai.AsyncOpenAI) -> None:
@@ -274,7 +275,7 @@ async def test_a_refused_prompt_of_a_list_leaves_none_of_the_others(rig: Rig) ->
         "POST", "/v1/completions", 400, json={"model": "enbanc", "prompt": ["a", "a " * 20_000]}
     )
     started = await rig.puppet.next_session()
-    await until(lambda: Cancel(started) in rig.puppet.heard)
+    await until(lambda: Cancel(started, deleted=True) in rig.puppet.heard)
     assert (await rig.user.get("/v1/sessions"))["data"] == []
 
 
@@ -301,3 +302,16 @@ async def test_a_roster_with_a_chat_template_gets_the_roles(
     )
     said = [("system", "Be full."), ("user", "Draft."), ("assistant", "Pay."), ("user", "More.")]
     assert await turns(second.id) == said
+
+
+async def test_waiting_for_whole_answers_holds_up_none_of_her_other_requests(
+    rig: Rig, client: openai.AsyncOpenAI
+) -> None:
+    count = shares.TURNS + 1
+    asking = asyncio.gather(
+        *(client.chat.completions.create(**CHAT, max_tokens=1) for _ in range(count)),
+        *(client.responses.create(model="enbanc", input="The", max_output_tokens=1) for _ in range(count)),
+    )
+    for session in [await rig.puppet.next_session() for _ in range(2 * count)]:
+        await rig.puppet.commit(session, [500])
+    assert len({answer.id for answer in await asking}) == 2 * count

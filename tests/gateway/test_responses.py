@@ -35,7 +35,7 @@ async def test_a_response_is_a_session_that_can_be_continued(rig: Rig, client: o
     async def ask(**fields: object) -> tuple:
         asking = asyncio.create_task(client.responses.create(model="enbanc", max_output_tokens=2, **fields))
         session = await rig.puppet.next_session()
-        await rig.puppet.commit(session, rig.spell("shall pay"))
+        await rig.puppet.commit(session, rig.spell("shall pay"), cached=3)
         return await asking, await rig.user.get(f"/v1/sessions/{session}")
 
     first, shown = await ask(instructions="A precedent.", input="The Licensee")
@@ -46,7 +46,9 @@ async def test_a_response_is_a_session_that_can_be_continued(rig: Rig, client: o
     )
     assert (first.status, first.incomplete_details.reason) == ("incomplete", "max_output_tokens")
     assert (first.usage.input_tokens, first.usage.output_tokens) == (shown["prompt_tokens"], 2)
-    assert (await client.responses.retrieve(first.id)).output == first.output
+    stored = await client.responses.retrieve(first.id)
+    assert (stored.output, stored.usage) == (first.output, first.usage)
+    assert first.usage.input_tokens_details.cached_tokens == 3
     _, linked = await ask(previous_response_id=first.id, input="Moreover")
     history = [{"role": "user", "content": shown["prompt"]}, *(item.model_dump() for item in first.output)]
     _, resent = await ask(input=[*history, {"role": "user", "content": "Moreover"}])

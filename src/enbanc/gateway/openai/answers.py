@@ -26,8 +26,7 @@ class Answer:
     def __init__(self, sessions: list[Session], asked: Choices) -> None:
         self._sessions = sessions
         self._options = asked.stream_options
-        self._prompt_tokens = sum(len(session.prompt) for session in sessions[:: asked.n])
-        """A prompt counts once, however many choices it has."""
+        self._n = asked.n
         self._counts = [0] * len(sessions)
         self._ends: dict[int, str] = {}
         self._failure: ApiError | None = None
@@ -98,7 +97,11 @@ class Answer:
         )
 
     def _usage(self) -> Usage:
-        return Usage(self._prompt_tokens, sum(self._counts), self._prompt_tokens + sum(self._counts))
+        """A prompt counts once, however many choices it has, and is as cached as the least cached of them."""
+        prompts = [self._sessions[at : at + self._n] for at in range(0, len(self._sessions), self._n)]
+        read, written = sum(len(choices[0].prompt) for choices in prompts), sum(self._counts)
+        cached = sum(min(session.cached_tokens for session in choices) for choices in prompts)
+        return Usage(read, written, read + written, {"cached_tokens": cached})
 
 
 class ChatAnswer(Answer):

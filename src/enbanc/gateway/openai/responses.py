@@ -12,7 +12,7 @@ from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import FinishReason, Session
 from enbanc.domain.text import TextStream
 from enbanc.gateway import sse
-from enbanc.gateway.events import Event
+from enbanc.gateway.openai.running import Indexed, Running
 from enbanc.gateway.openai.shapes import MODEL
 from enbanc.gateway.replies import ApiError
 
@@ -103,7 +103,7 @@ def with_text(session: Session, text: str, background: bool | None = None) -> Re
         read,
         session.count,
         read + session.count,
-        {"cached_tokens": 0, "cache_write_tokens": 0},
+        {"cached_tokens": session.cached_tokens, "cache_write_tokens": 0},
         {"reasoning_tokens": 0},
     )
     if status == "incomplete":
@@ -117,16 +117,20 @@ class ResponseStream:
     """Takes a session's events from its first token on, and renders those numbered above `after`."""
 
     def __init__(
-        self, session: Session, text: TextStream, after: int = -1, background: bool | None = None
+        self, run: Running, text: TextStream, after: int = -1, background: bool | None = None
     ) -> None:
         self.final: Response | None = None
-        self._session = session
+        self._run = run
         self._text = text
         self._after = after
         self._background = background
         self._number = -1
         self._said: list[str] = []
-        self._place = {"item_id": _item_id(session), "output_index": 0, "content_index": 0}
+        self._place = {"item_id": _item_id(self._session), "output_index": 0, "content_index": 0}
+
+    @property
+    def _session(self) -> Session:
+        return self._run.sessions[0]
 
     def opening(self) -> bytes:
         response = begun(self._session, self._background)
@@ -138,7 +142,8 @@ class ResponseStream:
             + self._frame("content_part.added", **self._place, part=OutputText(""))
         )
 
-    def frames(self, event: Event) -> bytes:
+    def frames(self, indexed: Indexed) -> bytes:
+        _, event = indexed
         if isinstance(event, Commit):
             return b"".join([self._delta(self._text.feed([token]).text) for token in event.tokens])
         if not isinstance(event, Done):

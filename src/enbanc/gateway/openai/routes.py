@@ -3,15 +3,17 @@
 from aiohttp import web
 
 from enbanc.domain.request import SessionRequest
+from enbanc.domain.session import Session
 from enbanc.gateway import native, sse
 from enbanc.gateway.context import GATEWAY, ID, caller, fields, while_authorised, whole_number
 from enbanc.gateway.openai import requests, responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.messages import so_far
 from enbanc.gateway.openai.responses import ResponseStream
-from enbanc.gateway.openai.running import running
+from enbanc.gateway.openai.running import following, running
 from enbanc.gateway.openai.shapes import Choices, ModelCard, ModelList
 from enbanc.gateway.replies import ApiError, draining, reply
+from enbanc.gateway.sessions import Events
 from enbanc.store import User
 
 routes = web.RouteTableDef()
@@ -62,8 +64,7 @@ async def respond(request: web.Request) -> web.StreamResponse:
     if not delivery.stream:
         return reply(responses.begun(session, background=True))
     async with gateway.sessions.follow_new(session, resumable=True) as events:
-        view = ResponseStream(session, await gateway.catalog.text_stream(session), background=True)
-        return await sse.send(request, events, view.frames, view.farewell, view.opening())
+        return await _stream_resumably(request, session, events, background=True)
 
 
 @routes.get(_RESPONSE, allow_head=False)
@@ -75,8 +76,7 @@ async def retrieve(request: web.Request) -> web.StreamResponse:
     number = -1 if after is None else whole_number("starting_after", after)
     session = await gateway.sessions.get(user, request.match_info["id"])
     async with gateway.sessions.follow(user, session.id, 0) as events:
-        view = ResponseStream(session, await gateway.catalog.text_stream(session), number)
-        return await sse.send(request, events, view.frames, view.farewell, view.opening())
+        return await _stream_resumably(request, session, events, number)
 
 
 @routes.post(f"{_RESPONSE}/cancel")
@@ -115,18 +115,25 @@ async def _respond_now(
     request: web.Request, user: User, asked: SessionRequest, *, stream: bool
 ) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
-    async with running(gateway, user, [asked]) as ([session], events):
-        view = ResponseStream(session, await gateway.catalog.text_stream(session), background=False)
+    async with running(gateway, user, [asked]) as run:
+        view = ResponseStream(run, await gateway.catalog.text_stream(run.sessions[0]), background=False)
         if stream:
-            return await sse.send(
-                request, events, lambda each: view.frames(each[1]), view.farewell, view.opening()
-            )
+            return await sse.send(request, run.events, view.frames, view.farewell, view.opening())
         async with while_authorised(request):
-            async for _, event in events:
+            async for event in run.events:
                 view.frames(event)
         if view.final is None:
             raise draining()
         return reply(view.final)
+
+
+async def _stream_resumably(
+    request: web.Request, session: Session, events: Events, after: int = -1, background: bool | None = None
+) -> web.StreamResponse:
+    gateway = request.app[GATEWAY]
+    async with following(gateway, [session], [events]) as run:
+        view = ResponseStream(run, await gateway.catalog.text_stream(session), after, background)
+        return await sse.send(request, run.events, view.frames, view.farewell, view.opening())
 
 
 async def _as_stored(request: web.Request, user: User) -> web.Response:

@@ -1,4 +1,4 @@
-"""Sessions that live only as long as their request, as these clients expect."""
+"""The sessions behind one request, and their events as one stream."""
 
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator
@@ -12,7 +12,7 @@ from enbanc.gateway.context import Gateway
 from enbanc.gateway.events import Event
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sessions import Events
-from enbanc.store import User
+from enbanc.store import StoreError, User
 
 Indexed = tuple[int, Event]
 """An event, and the place of its session among the request's."""
@@ -20,6 +20,7 @@ Indexed = tuple[int, Event]
 
 class Running(NamedTuple):
     sessions: list[Session]
+    """Each is replaced by its final record before its `Done` comes, for the sake of `cached_tokens`."""
     events: AsyncIterator[Indexed]
     """They stop once every session is done, or one has ended early."""
 
@@ -29,16 +30,6 @@ async def running(gateway: Gateway, user: User, asked: list[SessionRequest]) -> 
     """Start all the sessions, or leave none behind. Those still open when the block ends are cancelled."""
     sessions: list[Session] = []
     streams: list[Events] = []
-    done: set[int] = set()
-
-    async def events() -> AsyncGenerator[Indexed, None]:
-        async with aclosing(_merged(streams)) as merged:
-            async for index, event in merged:
-                if isinstance(event, Done):
-                    done.add(index)
-                yield index, event
-                if isinstance(event, Done) and ended_early(event):
-                    return
 
     try:
         async with AsyncExitStack() as stack:
@@ -46,7 +37,7 @@ async def running(gateway: Gateway, user: User, asked: list[SessionRequest]) -> 
                 session, _ = await gateway.intake.start(user, request)
                 sessions.append(session)
                 streams.append(await stack.enter_async_context(gateway.sessions.follow_new(session)))
-            yield Running(sessions, await stack.enter_async_context(aclosing(events())))
+            yield await stack.enter_async_context(following(gateway, sessions, streams))
     except Exception:
         while 0 < len(sessions) < len(asked):
             with suppress(ApiError):  # It is gone already.
@@ -54,9 +45,31 @@ async def running(gateway: Gateway, user: User, asked: list[SessionRequest]) -> 
             sessions.pop()
         raise
     finally:
-        for index, session in enumerate(sessions):
-            if index not in done:
+        for session in sessions:
+            if session.open:
                 gateway.intake.abandon(user, session.id)
+
+
+@asynccontextmanager
+async def following(
+    gateway: Gateway, sessions: list[Session], streams: list[Events]
+) -> AsyncIterator[Running]:
+    """Sessions that go on when the block ends."""
+
+    async def events() -> AsyncGenerator[Indexed, None]:
+        async with aclosing(_merged(streams)) as merged:
+            async for index, event in merged:
+                if isinstance(event, Done):
+                    with suppress(StoreError):  # A figure for the usage is not worth failing the answer.
+                        sessions[index] = (
+                            await gateway.store.sessions.get(sessions[index].id) or sessions[index]
+                        )
+                yield index, event
+                if isinstance(event, Done) and ended_early(event):
+                    return
+
+    async with aclosing(events()) as stream:
+        yield Running(sessions, stream)
 
 
 def ended_early(done: Done) -> bool:

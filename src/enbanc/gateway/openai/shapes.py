@@ -100,6 +100,7 @@ class Usage(msgspec.Struct, gc=False):
     prompt_tokens: int
     completion_tokens: int
     total_tokens: int
+    prompt_tokens_details: dict[str, int]
 
 
 class Completion(msgspec.Struct, gc=False):
