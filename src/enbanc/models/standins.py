@@ -4,11 +4,8 @@ The tokenizer is Mistral 7B's (Mistral AI, Apache-2.0), read from the package `m
 Only building needs that package and the corpus; a built folder stands alone.
 """
 
-import fcntl
 import functools
 import importlib.metadata
-import os
-import shutil
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,6 +16,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import I32
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.files import build_once
 from enbanc.jit import cache_home, kernel_threads
 from enbanc.models import corpus
 from enbanc.models.card import TOKENIZER, ModelError
@@ -164,30 +162,7 @@ def _hands(common: Path, firms: int) -> list[list[I32]]:
 
 
 def _once(name: str, build: Callable[[Path], None]) -> Path:
-    """The cache's folder `name`. It appears whole or not at all, also after a power cut."""
-    home = cache_home() / f"standins-{RECIPE}"
-    folder, partial = home / name, home / f"{name}.partial"
-    if folder.is_dir():
-        return folder
-    home.mkdir(parents=True, exist_ok=True)
-    with (home / "lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not folder.is_dir():
-            shutil.rmtree(partial, ignore_errors=True)
-            partial.mkdir()
-            build(partial)
-            _sync(partial)
-            partial.rename(folder)
-    return folder
-
-
-def _sync(folder: Path) -> None:
-    for path in folder.rglob("*"):
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+    return build_once(cache_home() / f"standins-{RECIPE}" / name, build)
 
 
 def _packaged(package: str, path: str) -> Path:
