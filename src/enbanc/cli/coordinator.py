@@ -9,11 +9,10 @@ import typer
 from enbanc import log
 from enbanc.cli.node import configured, serve
 from enbanc.config import ConfigError, CoordinatorConfig
+from enbanc.coordinator.drafter_folder import DrafterFolder
 from enbanc.coordinator.engine import warm
 from enbanc.coordinator.node import Coordinator
 from enbanc.models.card import ModelError
-from enbanc.models.drafters import load_drafter
-from enbanc.models.probe import probe
 from enbanc.store import StoreError, open_store
 from enbanc.wire.credentials import Credentials, Role
 
@@ -27,14 +26,12 @@ def coordinator(config: CoordinatorConfig) -> None:
     credentials = Credentials(config.identity, Role.COORDINATOR)
     name = config.name or credentials.identity.name
     log.configure(name)
+    structlog.get_logger().info("loading kernels; the first start on a machine compiles them")
     try:
-        drafter = load_drafter(Path(config.drafter)) if config.drafter else None
+        drafters = DrafterFolder(Path(config.drafter)) if config.drafter else None
     except ModelError as error:
         raise ConfigError(f"drafter: {error}") from None
-    structlog.get_logger().info("loading kernels; the first start on a machine compiles them")
     warm()
-    if drafter:
-        probe(drafter)  # loads its kernels, which would otherwise hold up the first session
 
     async def run(stop: asyncio.Event) -> None:
         try:
@@ -42,6 +39,6 @@ def coordinator(config: CoordinatorConfig) -> None:
         except StoreError as error:
             raise ConfigError(f"store: {error}") from None
         async with store:
-            await Coordinator(name, config, credentials, store, drafter).run(stop)
+            await Coordinator(name, config, credentials, store, drafters).run(stop)
 
     serve(run)

@@ -27,7 +27,6 @@ class Intake:
         name: str,
         config: CoordinatorConfig,
         store: Store,
-        drafter: Model | None,
         links: Links,
         sessions: Sessions,
         on_work: Callable[[], None],
@@ -35,7 +34,8 @@ class Intake:
         self._name = name
         self._config = config
         self._store = store
-        self._drafter = drafter
+        self._drafters: list[Model] = []
+        """The newest for each tokenizer, newest first."""
         self._links = links
         self._sessions = sessions
         self._on_work = on_work
@@ -86,6 +86,22 @@ class Intake:
             if panel := await self._convene(needed[roster]):
                 self._links.add(panel)
 
+    def use_drafter(self, new: Model) -> None:
+        """Draft with it from now on, for every roster that has its tokenizer."""
+        others = [old for old in self._drafters if not old.vocabulary.shares_tokens(new.vocabulary)]
+        self._drafters = [new, *others]
+        for panel in self._links.panels.values():
+            if self._drafter_for(panel.id, panel.tokenizer) is new:
+                panel.engine.use_drafter(new)
+
+    def _drafter_for(self, roster: str, tokenizer: Tokenizer) -> Model | None:
+        for drafter in self._drafters:
+            if tokenizer.suits(drafter.vocabulary):
+                _log.info("drafter in use", roster=roster, drafter=drafter.fingerprint)
+                return drafter
+            _log.warning("the drafter has another tokenizer, so it is not used", roster=roster)
+        return None
+
     async def _convene(self, roster: Roster) -> Panel | None:
         content = await self._store.rosters.tokenizer(roster.vocabulary.tokenizer)
         try:
@@ -97,10 +113,7 @@ class Intake:
                 _log.error("this roster's tokenizer cannot be loaded", roster=roster.id, reason=str(error))
             self._unusable.add(roster.id)
             return None
-        drafter = self._drafter
-        if drafter and not tokenizer.suits(drafter.vocabulary):
-            _log.warning("the drafter has another tokenizer, so it is not used", roster=roster.id)
-            drafter = None
+        drafter = self._drafter_for(roster.id, tokenizer)
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))
         engine = Engine(roster, drafter, draft_tokens=self._config.draft_tokens, policy=self._config.policy)
         return Panel(roster, tokenizer, engine, time.monotonic())

@@ -16,6 +16,7 @@ from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator.audience import Audience, Follower
 from enbanc.coordinator.audits import Audits
 from enbanc.coordinator.caching import Caching
+from enbanc.coordinator.drafter_folder import DrafterFolder
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Downlink, Links
 from enbanc.coordinator.membership import Membership
@@ -24,7 +25,6 @@ from enbanc.coordinator.ownership import ROUND_S
 from enbanc.coordinator.sessions import Sessions
 from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
-from enbanc.models.base import Model
 from enbanc.store import Store, Unavailable
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
@@ -44,12 +44,13 @@ class Coordinator:
         config: CoordinatorConfig,
         credentials: Credentials,
         store: Store,
-        drafter: Model | None,
+        drafters: DrafterFolder | None,
     ) -> None:
         self._name = name
         self._config = config
         self._credentials = credentials
         self._store = store
+        self._drafters = drafters
         self._work = asyncio.Event()
         self._unsaved = asyncio.Event()
         self._changed = False
@@ -61,7 +62,7 @@ class Coordinator:
         self._links = links = Links(self._notary, config.link_timeout_s, self._work.set, self._change)
         self._audience = Audience(credentials, self._change, self._request)
         self._audits = Audits(store, links, self._work.set)
-        self._intake = Intake(name, config, store, drafter, links, sessions, self._work.set)
+        self._intake = Intake(name, config, store, links, sessions, self._work.set)
         self._caching = Caching(store, links, sessions.kinship)
         self._membership = Membership(name, store, links, sessions, self._intake)
 
@@ -80,6 +81,9 @@ class Coordinator:
         async with self._group:
             for job in (self._steps(), self._commits(), self._ticks(), return_freed_memory()):
                 self._start(job)
+            if self._drafters:
+                self._intake.use_drafter(self._drafters.drafter)
+                self._start(self._drafters.watch(self._intake.use_drafter))
             self._start(_repeat(0, self._intake.adopt))
             self._start(_repeat(_REVIEW_S, self._review))
             self._start(_repeat(_REVIEW_S, self._caching.review_deletions))
