@@ -41,7 +41,7 @@ exports, idempotency and `clause_start` would each have to remember to reveal. T
 revealed in one place, `Catalog.text_stream`.
 
 Each spelling has its own placeholder, so revealing is exact and the audit can demand it. I first revealed only bracketed
-placeholders, which made the stream simple. The first draft on SmolLM2-135M-Instruct began "Party 1 must pay". In 32 sessions, 42 of 110 uses
+placeholders, which made the stream simple. The first draft on SmolLM2-135M-Instruct began "Party 1 must pay". In 32 sessions, 41 of 111 uses
 of a known placeholder had lost their brackets, so bare ones are revealed too, unless a figure goes on ("Amount 1,000").
 
 A matter's terms could have been read from its latest session, with no table. Deleting that draft would then silently unhide a term in the next.

@@ -70,7 +70,7 @@ async function route() {
     else composer.open(view ?? "new", sessions[0], signal);
   } catch (error) {
     if (!signal.aborted) fail(error);
-    if (error.status === 404) history.reload();
+    if (error.status === 404) dropOrphans(api, ids);
   }
 }
 
