@@ -64,7 +64,8 @@ function card(session, number, choose) {
     text.appendData(added);
     markState(badge, session);
     say(note, ...(["length", "cancelled"].includes(session.finish_reason) ? [] : notice(session)));
-    if (following) clause.scrollTop = fresh && session.finish_reason ? opening.offsetHeight - NEAR_END_PX : clause.scrollHeight;
+    if (fresh && session.finish_reason) clause.scrollTop = opening.offsetHeight - NEAR_END_PX;
+    else if (following) clause.scrollTop = clause.scrollHeight;
   }
   return { update, box: element("section", { className: "card" }, heading, clause, note, choose) };
 }

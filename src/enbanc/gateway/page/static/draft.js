@@ -137,7 +137,8 @@ export class Draft {
 
   async #export(session) {
     const { id } = session;
-    const file = await this.#api.read(sessionPath(id, `/export.docx?tracked=${Number(isRevision(session))}`), { kind: "blob" });
+    const path = sessionPath(id, `/export.docx?tracked=${Number(isRevision(session))}`);
+    const file = await this.#api.read(path, { kind: "blob" });
     const href = URL.createObjectURL(file);
     element("a", { href, download: `clause-${id.slice(0, 8)}.docx` }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);

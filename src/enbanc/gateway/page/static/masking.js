@@ -84,15 +84,16 @@ export class Masking {
   }
 
   #show(masking) {
-    const chip = (term, list, title, ...content) =>
-      element("button", { type: "button", className: `chip ${list}`, title, onclick: () => this.#choose(term, list) }, ...content);
-    const hidden = masking?.masks.filter(({ placeholder }) => outgoing(masking).includes(placeholder)) ?? [];
-    const released = masking?.terms.release.filter((term) => outgoing(masking).toLowerCase().includes(term.toLowerCase())) ?? [];
+    const chip = (term, list, title, note) => {
+      const properties = { type: "button", className: `chip ${list}`, title, onclick: () => this.#choose(term, list) };
+      return element("button", properties, element("bdi", {}, term), " ", note);
+    };
+    const sent = masking ? outgoing(masking) : "";
+    const hidden = masking?.masks.filter(({ placeholder }) => sent.includes(placeholder)) ?? [];
+    const released = masking?.terms.release.filter((term) => sent.toLowerCase().includes(term.toLowerCase())) ?? [];
     byId("masks").replaceChildren(
-      ...hidden.map(({ placeholder, text }) =>
-        chip(text, "release", "Let the firms see this", element("bdi", {}, text), " ", element("mark", {}, placeholder)),
-      ),
-      ...released.map((term) => chip(term, "hide", "Hide this again", element("bdi", {}, term), " is sent as it is")),
+      ...hidden.map((mask) => chip(mask.text, "release", "Let the firms see this", element("mark", {}, mask.placeholder))),
+      ...released.map((term) => chip(term, "hide", "Hide this again", "is sent as it is")),
     );
     byId("outgoing").replaceChildren(...(masking ? marked(masking) : []));
     byId("outgoing-box").hidden = !masking;

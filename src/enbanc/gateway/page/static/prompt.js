@@ -11,7 +11,9 @@ const instructions = ({ messages }) => (messages.at(-1)?.role === "assistant" ? 
 /** The text of a request in one of the form's modes. `earlier` is the session that is being edited. */
 export function join(mode, precedent, words, earlier) {
   const lead = precedent.trim() && precedent.trimEnd() + GAP;
-  if (mode === "instruct") return { messages: [user(words.trim() + (lead && `${GAP}Follow this precedent:\n${lead.trim()}`))] };
+  if (mode === "instruct") {
+    return { messages: [user(words.trim() + (lead && `${GAP}Follow this precedent:\n${lead.trim()}`))] };
+  }
   if (mode === "revise") {
     // The gateway draws a redline against the assistant's earlier message.
     const ask = user(`${words.trim()}${GAP}Reply with the revised clause only.`);
