@@ -1,4 +1,4 @@
-"""What a matter remembers, on each database."""
+"""What masking asks of each database."""
 
 from enbanc.store import Store
 from tests.store.samples import create
@@ -15,3 +15,11 @@ async def test_choices_overrule_detection_and_go_with_the_last_session(store: St
     await store.sessions.delete(first.id)
     await store.terms.remember(first.id, {"Late": "hide"})
     assert [await store.terms.get("ann", matter) for matter in ("Sale", "Lease")] == [{}, {"Beta": "Party"}]
+
+
+async def test_published_texts_are_found_by_their_start(store: Store) -> None:
+    long = "É" * 300
+    for text in ("The fee", "The term", long):
+        await store.precedents.publish("Form", text)
+    assert await store.precedents.starting_like("The fee is\0") == ["The fee"]
+    assert await store.precedents.starting_like(long[:250]) == [long]

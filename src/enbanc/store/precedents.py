@@ -58,6 +58,14 @@ class Precedents:
         )
         return Precedent(*rows[0]) if rows else None
 
+    async def starting_like(self, text: str) -> list[str]:
+        """The texts of those whose preview is a start of `text`."""
+        rows = await self._database.read(
+            "SELECT content FROM precedents WHERE preview = substr($1, 1, length(preview))",
+            text[:_PREVIEW].partition("\0")[0],
+        )
+        return [row[0] for row in rows]
+
     async def ids(self) -> list[str]:
         """The oldest first."""
         return [

@@ -86,6 +86,13 @@ async def test_a_matter_remembers_for_one_user_until_its_last_draft_goes(rig: Ri
     assert await rig.store.database.read("SELECT * FROM terms") == []
 
 
+async def test_published_text_is_left_as_it_is(rig: Rig) -> None:
+    text = "Form of Zentara Inc., as agreed.\n" * 8 + "The fee is $10."
+    await rig.admin.call("POST", "/v1/admin/precedents", 201, json={"title": "Form", "text": text})
+    assert await preview(rig.user, f"{text}\n\n{PROMPT}") == f"{text}\n\n{MASKED}"
+    assert await preview(rig.user, text.replace("$10", "$19")) == text.replace("$10", "[Amount 1]")
+
+
 async def test_what_cannot_be_masked_is_refused(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     def missing() -> None:
         raise recogniser.RecogniserError("offline")

@@ -168,6 +168,8 @@ async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, t
     word, file = docx.Document(), io.BytesIO()
     word.add_paragraph("From a “Word” file.")
     word.save(file)
+    for title, text in ("Escrow", "Source code is deposited."), ("Notices", "Each notice is in writing."):
+        await rig.admin.call("POST", "/v1/admin/precedents", 201, json={"title": title, "text": text})
     await sign_in(page, rig.url, rig.user.key)
     precedent = page.locator("[name=precedent]")
     for content in (b"%PDF-1.7", file.getvalue()):
@@ -177,7 +179,13 @@ async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, t
             await seen(page.locator("#composer-problem"), "not a Word document")
     await expect(precedent).to_have_value("From a “Word” file.")
 
-    await precedent.fill("Each notice is in writing.")
+    await button(page, "Choose a published precedent").click()
+    await expect(page.locator("#published-list li")).to_have_count(2)
+    await page.get_by_label("Search the published precedents").fill("writing")
+    await expect(page.locator("#published-list strong")).to_have_text(["Notices"])
+    page.once("dialog", lambda dialog: dialog.accept())
+    await page.locator("#published-list button").click()
+    await expect(precedent).to_have_value("Each notice is in writing.")
     await start(page, "A notice")
     await page.get_by_role("searchbox").fill("WRITING")
     await expect(page.locator("#drafts mark")).to_have_text("writing")

@@ -1,6 +1,7 @@
 """Decides what is hidden in a new session, from its text, its matter, its parent and the user's choices."""
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
@@ -33,10 +34,13 @@ class Masker:
         remembered = await self._store.terms.get(new.user, new.matter) if new.matter else {}
         terms = _settled([remembered, _kinds(inherited.terms) if inherited else {}, _kinds(asked)])
         texts = [message.content for message in new.messages] or [new.prompt_text]
+        public = await self._published(texts[0])
+        texts[0] = texts[0].removeprefix(public)
         found = {term: kind for term, kind in remembered.items() if kind in NAMES}
         found = await self.detector.terms(new.user, "\n\n".join(texts)) | found
         masks = inherited.masks if inherited else ()
-        texts, masks = await asyncio.to_thread(hide, texts, found, terms, masks)
+        texts, masks = await asyncio.to_thread(hide, texts, found, terms, masks, public)
+        texts[0] = public + texts[0]
         if len(masks) > MAX_MASKS:
             raise RequestError(f"with its parent's, the prompt needs over {MAX_MASKS:,} placeholders", "mask")
         messages = tuple(Turn(message.role, text) for message, text in zip(new.messages, texts, strict=False))
@@ -51,6 +55,14 @@ class Masker:
         names = {term: kind for term, kind in kinds.items() if kind in NAMES}
         if session.matter and (terms := names | _kinds(masking.terms)):
             await self._store.terms.remember(session.id, terms)
+
+    async def _published(self, text: str) -> str:
+        """The longest start of `text` that is a published precedent, or the first whole lines of one."""
+        starts = [""]
+        for precedent in await self._store.precedents.starting_like(text):
+            shared = os.path.commonprefix([precedent, text])
+            starts.append(shared if shared == precedent else shared[: shared.rfind("\n") + 1])
+        return max(starts, key=len)
 
 
 def _kinds(terms: Terms) -> dict[str, str]:

@@ -11,6 +11,7 @@ const TYPING_MS = 200;
 /** `use` is called with the chosen text. */
 export function offerPrecedents(api, use) {
   offerFile(api, use);
+  offerPublished(api, use);
 }
 
 function offerFile(api, use) {
