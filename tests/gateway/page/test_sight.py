@@ -189,7 +189,7 @@ async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, t
     await start(page, "A notice")
     await page.get_by_role("searchbox").fill("WRITING")
     await expect(page.locator("#drafts mark")).to_have_text("writing")
-    await expect(page.locator("#drafts .preview")).to_contain_text("Each notice is in writing")
+    await expect(page.locator("#drafts .preview")).to_contain_text("notice is in writing")
 
 
 async def test_three_alternatives(page: Page, rig: Rig) -> None:
@@ -218,6 +218,9 @@ async def test_she_sees_and_changes_what_the_firms_get(page: Page, rig: Rig) -> 
     await page.locator("[name=matter]").fill("Sale")
     await page.get_by_label("Opening words").fill("Quillon Ltd pays $900 for the heron to")
     await expect(outgoing).to_have_text("[Party 1] pays [Amount 1] for the heron to")
+    if page.viewport_size["width"] < 1200:
+        await button(page, "2 terms hidden: see what the firms will get").click()
+    await seen(outgoing)
     await page.locator("#masks button", has_text="$900").click()
     await page.get_by_label("Another name or phrase to hide").fill("Heron")
     await page.keyboard.press("Enter")

@@ -60,7 +60,7 @@ class Masker:
         """The longest start of `text` that is a published precedent, or the first whole lines of one."""
         starts = [""]
         for precedent in await self._store.precedents.starting_like(text):
-            shared = os.path.commonprefix([precedent, text])
+            shared = os.path.commonprefix([precedent, text])  # noqa: RUF071  # These are texts, not paths.
             starts.append(shared if shared == precedent else shared[: shared.rfind("\n") + 1])
         return max(starts, key=len)
 

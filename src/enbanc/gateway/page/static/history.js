@@ -7,7 +7,11 @@ import { markState } from "./states.js";
 
 const PAGE = 40;
 const TYPING_MS = 200;
+const LEAD = 24;
 const POLL_MS = 5000;
+
+/** A row has two lines, and the word that was found must be in them. */
+const lastWords = (text) => (text.length > LEAD ? `…${text.slice(-LEAD).replace(/^\S*\s/, "").toWellFormed()}` : text);
 
 export class History {
   #api;
@@ -92,7 +96,7 @@ export class History {
   #row(session) {
     const badge = markState(element("span", { className: "badge" }), session);
     const { before, text, after } = session.match ?? {};
-    const passage = session.match ? [before, element("mark", {}, text), after] : [session.preview];
+    const passage = session.match ? [lastWords(before), element("mark", {}, text), after] : [session.preview];
     const link = element(
       "a",
       { href: `#/draft/${session.id}` },

@@ -1,7 +1,7 @@
 // What the firms will get: the gateway's placeholders for the text in the form, and her changes to them.
 
 import { persist } from "./api.js";
-import { byId, element, say } from "./dom.js";
+import { byId, counted, element, say } from "./dom.js";
 import { explain, retrying } from "./refusals.js";
 
 const TYPING_MS = 400;
@@ -28,6 +28,7 @@ export class Masking {
     this.#api = api;
     this.#request = request;
     byId("hide-term").onclick = () => this.addTyped();
+    byId("to-masking").onclick = () => byId("masking").scrollIntoView();
     byId("term").onkeydown = (event) => {
       if (event.key !== "Enter") return;
       event.preventDefault();
@@ -96,7 +97,10 @@ export class Masking {
       ...released.map((term) => chip(term, "hide", "Hide this again", "is sent as it is")),
     );
     byId("outgoing").replaceChildren(...(masking ? marked(masking) : []));
-    byId("outgoing-box").hidden = !masking;
+    byId("outgoing-box").hidden = byId("to-masking").hidden = !masking;
+    byId("to-masking").textContent = `${counted(hidden.length, "term")} hidden: see what the firms will get`;
+    // A published precedent comes first and has no placeholder.
+    if (!byId("outgoing").scrollTop) byId("outgoing").scrollTop = byId("outgoing").querySelector("mark")?.offsetTop - 40;
     byId("masking").ariaBusy = false;
     say(byId("masking-problem"));
   }
