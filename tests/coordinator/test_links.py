@@ -9,6 +9,7 @@ from enbanc.config import WorkerConfig
 from enbanc.wire.credentials import Role
 from enbanc.wire.frames import frame
 from enbanc.wire.link import Hello, Notice, Release, Serve
+from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
 from tests.coordinator.court import HELLO, OFFER, Court, until
 from tests.engine.rig import MadeUp
@@ -92,7 +93,9 @@ async def test_a_server_that_was_never_asked_anything_tells_how_quickly_it_could
     model.probabilities = lambda *_: np.full(OFFER.vocabulary.size, 1 / OFFER.vocabulary.size, np.float32)
     court.panel.engine.expect = lambda _, quickest_s: told.append(quickest_s)
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address], pass_ms=70)
-    running = asyncio.create_task(Worker(config, court.issue(Role.FIRM, "a"), [model]).run(stop))
+    running = asyncio.create_task(
+        Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}, 1)).run(stop)
+    )
     await until(lambda: any(told))
     stop.set()
     await running

@@ -1,6 +1,7 @@
 """What the commands that run one node share."""
 
 import asyncio
+import functools
 import inspect
 import signal
 from collections.abc import Callable, Coroutine
@@ -20,10 +21,21 @@ def configured(kind: type[_Config]) -> Callable[[Callable[[_Config], None]], Cal
     """Turn a function of a node's settings into a command with `--config` and a flag for each key."""
 
     def decorate(run: Callable[[_Config], None]) -> Callable[..., None]:
+        return reconfigurable(kind)(functools.wraps(run)(lambda read: run(read())))
+
+    return decorate
+
+
+def reconfigurable(
+    kind: type[_Config],
+) -> Callable[[Callable[[Callable[[], _Config]], None]], Callable[..., None]]:
+    """The same for a node that follows its file. It gets a function that reads the settings anew."""
+
+    def decorate(run: Callable[[Callable[[], _Config]], None]) -> Callable[..., None]:
         def command(context: typer.Context, file: Path | None, **flags: Any) -> None:
             if context.invoked_subcommand:
                 return
-            run(config.load(kind, file, flags))
+            run(lambda: config.load(kind, file, flags))
 
         options = {"file": (Path, typer.Option("--config", help="A TOML file. Flags override it."))}
         defaults = {field.name: field.default for field in msgspec.structs.fields(kind)}

@@ -1,7 +1,7 @@
 """`enbanc worker`, and the commands with which a firm gets ready to run it."""
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -9,18 +9,18 @@ import typer
 import uvloop
 
 from enbanc import config, log
-from enbanc.cli.node import configured, serve
+from enbanc.cli.node import reconfigurable, serve
 from enbanc.config import WorkerConfig
 from enbanc.domain.outline import Outline
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
-from enbanc.models.base import Model
 from enbanc.models.card import ModelError
 from enbanc.models.check import Finding, compare
 from enbanc.models.check import check as check_model
 from enbanc.models.firms import load_model
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.worker.consortium import consortium_tokenizer
+from enbanc.worker.holdings import Holdings
 from enbanc.worker.join import enrol, read_kit
 from enbanc.worker.node import Worker
 
@@ -28,10 +28,11 @@ app = typer.Typer()
 
 
 @app.callback(invoke_without_command=True)
-@configured(WorkerConfig)
-def worker(settings: WorkerConfig) -> None:
+@reconfigurable(WorkerConfig)
+def worker(read: Callable[[], WorkerConfig]) -> None:
     """Serve a firm's model to the consortium's coordinators."""
-    _serve(settings, _load(settings.models))
+    settings = read()
+    _serve(settings, _load(settings), read)
 
 
 @app.command()
@@ -53,10 +54,10 @@ def join(
     # What an earlier join or the firm has put in the file stays, its limits above all.
     earlier, record = (file, None) if file.exists() else (None, str(folder / "disclosed.jsonl"))
     settings = config.load(WorkerConfig, earlier, {**chosen, **limits, "record": record})
-    models = _load(settings.models)
+    holdings = _load(settings)
     uvloop.run(enrol(kit, folder / "identity"))
     write_private(file, settings.toml().encode())
-    typer.echo(f"Joined as {kit.firm}, with model {', '.join(model.fingerprint for model in models)}.")
+    typer.echo(f"Joined as {kit.firm}, with model {', '.join(offer.model for offer in holdings.offers)}.")
     try:
         consortium = _consortium(settings)
     except ConfigError as error:
@@ -66,7 +67,7 @@ def join(
             _report(path, compare(path, consortium))
     typer.echo(f"From now on, serve with: enbanc worker --config {file}")
     if start:
-        _serve(settings, models)
+        _serve(settings, holdings, lambda: config.load(WorkerConfig, file))
 
 
 @app.command()
@@ -101,16 +102,17 @@ def _report(folder: Path, findings: Iterable[Finding]) -> bool:
     return passed
 
 
-def _load(folders: list[str]) -> list[Model]:
+def _load(settings: WorkerConfig) -> Holdings:
     try:
-        return [load_model(Path(folder)) for folder in folders]
+        models = {folder: load_model(Path(folder)) for folder in settings.models}
+        return Holdings(models, len(set(settings.coordinators)))
     except ModelError as error:
         raise ConfigError(f"models: {error}") from None
 
 
-def _serve(settings: WorkerConfig, models: list[Model]) -> None:
+def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig]) -> None:
     log.configure(f"{settings.firm}/{settings.server}")
     credentials = Credentials(settings.identity, Role.FIRM)
     if (certified := credentials.identity.name) != settings.firm:
         raise ConfigError(f'firm: the certificate in {settings.identity} is for "{certified}"; use that name')
-    serve(Worker(settings, credentials, models).run)
+    serve(Worker(settings, credentials, holdings, lambda: read().models).run)

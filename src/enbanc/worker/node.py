@@ -7,7 +7,7 @@ import itertools
 import math
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -19,7 +19,6 @@ from msgspec.structs import replace
 from enbanc.config import WorkerConfig
 from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
-from enbanc.models.base import Model
 from enbanc.models.probe import probe
 from enbanc.wire import link
 from enbanc.wire.channel import Channel, Guard, dial
@@ -31,7 +30,7 @@ from enbanc.wire.link import (
     Echo,
     Hello,
     Notice,
-    Offer,
+    Offers,
     Release,
     Report,
     Revocations,
@@ -40,12 +39,14 @@ from enbanc.wire.link import (
 )
 from enbanc.wire.reuse import Erased, Published, Reused, Tagged
 from enbanc.worker.cache import Bounds, Caches, run_chores
+from enbanc.worker.holdings import Holdings
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
+_FOLLOW_S = 1.0
 _BACKLOG = 256 << 10
 _STUCK_S = 0.25
 _BUSY_S = 30.0
@@ -54,13 +55,21 @@ _log = structlog.get_logger()
 
 
 class Worker:
-    def __init__(self, config: WorkerConfig, credentials: Credentials, models: Sequence[Model]) -> None:
+    def __init__(
+        self,
+        config: WorkerConfig,
+        credentials: Credentials,
+        holdings: Holdings,
+        listed: Callable[[], Sequence[str]] | None = None,
+    ) -> None:
+        """`listed` gives the model folders that the settings name now."""
         warm()
         self.config = config
         self.credentials = credentials
-        self.models = {model.fingerprint: model for model in models}
-        offers = [_offer(model, len(set(config.coordinators))) for model in models]
-        self.hello = Hello(config.firm, config.server, offers, config.max_entries, config.audits)
+        self.holdings = holdings
+        self.connections: set[Uplink] = set()
+        """Every open connection, whether or not it has a lane."""
+        self._listed = listed or (lambda: config.models)
         self.caches = Caches(Bounds(config.cache_tokens, config.cache_mib << 20))
         self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits, caches=self.caches)
         self.feed_ids = itertools.count()
@@ -75,17 +84,27 @@ class Worker:
     async def run(self, stop: asyncio.Event) -> None:
         gc.freeze()
         sys.setswitchinterval(0.0005)  # a pass must not wait long for the interpreter lock
-        model = next(iter(self.models.values()))
-        await self._pacer.run(lambda: probe(model), 1, self._pacer.now())  # a busy server sees no short pass
-        _log.info("serving", models=",".join(self.models))
+        # A busy server sees no short pass.
+        await self._pacer.run(lambda: probe(next(iter(self.holdings.models.values()))), 1, self._pacer.now())
+        _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
+            jobs += [self._follow_settings()]
             jobs += [dial(target, lambda: Uplink(self)) for target in set(self.config.coordinators)]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
             await stop.wait()
             for task in tasks:
                 task.cancel()
+
+    async def _follow_settings(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_FOLLOW_S)
+            before, in_use = self.holdings.offers, {model for *_, model in self.routes.values()}
+            await self.holdings.follow(self._listed, in_use, time.monotonic())
+            if self.holdings.offers != before:
+                for uplink in self.connections:
+                    uplink.send(Offers(self.holdings.offers))
 
     def _uplinks(self) -> set["Uplink"]:
         return {uplink for uplink, *_ in self.routes.values()}
@@ -143,11 +162,6 @@ class Worker:
                 uplink.report(self._report, self._pacer.shortest_s)
 
 
-def _offer(model: Model, coordinators: int) -> Offer:
-    share = None if model.open_tokens is None else model.open_tokens // coordinators
-    return Offer(model.fingerprint, model.vocabulary, model.context, probe(model), open_tokens=share)
-
-
 class Uplink(Channel[ToWorker]):
     """The connection to one coordinator."""
 
@@ -181,13 +195,17 @@ class Uplink(Channel[ToWorker]):
 
     def on_open(self) -> None:
         self.bear_with(_BUSY_S)
-        self.send(self._worker.hello)
+        worker, config = self._worker, self._worker.config
+        worker.connections.add(self)
+        self.send(
+            Hello(config.firm, config.server, worker.holdings.offers, config.max_entries, config.audits)
+        )
 
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
         match message:
-            case Serve(lane, model, banned) if lane not in self._feeds and model in worker.models:
-                served = with_bans(worker.models[model], banned)
+            case Serve(lane, model, banned) if lane not in self._feeds and model in worker.holdings.models:
+                served = with_bans(worker.holdings.models[model], banned)
                 self.frames.max_payload = link.MAX_REQUEST
                 feed = self._feeds[lane] = next(worker.feed_ids)
                 worker.routes[feed] = self, lane, model
@@ -223,6 +241,7 @@ class Uplink(Channel[ToWorker]):
         self._worker.asked.set()
 
     def on_close(self, reason: str) -> None:
+        self._worker.connections.discard(self)
         for lane in list(self._feeds):
             self._release(lane)
 

@@ -1,0 +1,84 @@
+"""The models that a server holds. They follow its list of folders while it serves."""
+
+import asyncio
+import math
+from collections.abc import Callable, Container, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import structlog
+
+from enbanc.errors import Explained
+from enbanc.models.base import Model
+from enbanc.models.firms import load_model
+from enbanc.models.probe import probe
+from enbanc.wire.link import MAX_MODELS, Offer
+
+_UNUSED_S = 5.0
+"""How long an unlisted model must be out of use, so that it outlasts a reconnection."""
+_RETRY_S = 60.0
+_log = structlog.get_logger()
+
+
+class _Held(NamedTuple):
+    model: Model
+    offer: Offer
+
+
+class Holdings:
+    def __init__(self, models: Mapping[str, Model], coordinators: int) -> None:
+        """`models` are by folder."""
+        self._coordinators = coordinators
+        self._held = {folder: self._hold(model) for folder, model in models.items()}
+        self._needed_at: dict[str, float] = {}
+        self._failed_at: dict[str, float] = {}
+        self._complaint = ""
+
+    @property
+    def models(self) -> dict[str, Model]:
+        """By fingerprint. If two folders hold one model, the earlier serves."""
+        return {held.offer.model: held.model for held in reversed(self._held.values())}
+
+    @property
+    def offers(self) -> list[Offer]:
+        return list(dict.fromkeys(held.offer for held in self._held.values()))
+
+    async def follow(self, listed: Callable[[], Sequence[str]], in_use: Container[str], now: float) -> None:
+        """Drop the unlisted models that no roster needs, and load one that is newly listed.
+
+        Taking a model from a roster would pause every firm, so that waits for the roster to drain.
+        """
+        try:
+            folders, self._complaint = listed(), ""
+        except Explained as error:
+            if self._complaint != str(error):
+                _log.error("the settings cannot be read, so the models stay", reason=str(error))
+            self._complaint = str(error)
+            return
+        for folder, held in list(self._held.items()):
+            if folder in folders or held.offer.model in in_use:
+                self._needed_at[folder] = now
+            elif now - self._needed_at.setdefault(folder, now) >= _UNUSED_S:
+                del self._held[folder], self._needed_at[folder]
+                _log.info("model dropped", model=held.offer.model, folder=folder)
+        self._failed_at = {folder: at for folder, at in self._failed_at.items() if folder in folders}
+        for folder in folders:
+            due = now - self._failed_at.get(folder, -math.inf) >= _RETRY_S
+            if folder not in self._held and due and len(self._held) < MAX_MODELS:
+                await self._load(folder, now)
+                return
+
+    async def _load(self, folder: str, now: float) -> None:
+        try:
+            self._held[folder] = held = await asyncio.to_thread(lambda: self._hold(load_model(Path(folder))))
+        except Exception as error:  # a firm's own back end may raise anything
+            self._failed_at[folder] = now
+            _log.error("a model cannot be loaded", folder=folder, reason=str(error))
+        else:
+            _log.info("model loaded", model=held.offer.model, folder=folder)
+
+    def _hold(self, model: Model) -> _Held:
+        share = None if model.open_tokens is None else model.open_tokens // self._coordinators
+        return _Held(
+            model, Offer(model.fingerprint, model.vocabulary, model.context, probe(model), open_tokens=share)
+        )
