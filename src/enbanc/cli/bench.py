@@ -12,10 +12,11 @@ from typer import Argument, Option
 
 from enbanc.cli.console import messages, orderly
 from enbanc.domain.settings import Reconstruction
+from enbanc.lab.bench import heavy
 from enbanc.lab.bench.builtin import NAMES
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.report import lines
-from enbanc.lab.bench.run import Plan, run
+from enbanc.lab.bench.run import Plan, run, run_heavy
 from enbanc.lab.conditions import load_conditions
 
 app = typer.Typer()
@@ -24,7 +25,7 @@ _TO_THE_END = Timing(0, math.inf, math.inf)
 
 @app.command()
 def bench(
-    workload: Annotated[str, Argument(help=f"{', '.join(NAMES)}, or a JSON Lines file.")],
+    workload: Annotated[str, Argument(help=f"{', '.join(NAMES)}, heavy[:CASE,...], or a JSON Lines file.")],
     conditions: Annotated[
         str | None, Option(help="A conditions file or a built-in name.", show_default="reference")
     ] = None,
@@ -59,6 +60,7 @@ def bench(
     """
     timing = {"warm_up_s": warm_up, "window_s": window, "limit_s": limit}
     overrides = {"reconstruction": reconstruction, "k": k}
+    kind, _, cases = workload.partition(":")
     with orderly(interrupted=130):
         if json is not None:
             json.parent.mkdir(parents=True, exist_ok=True)
@@ -66,7 +68,7 @@ def bench(
             workload=workload,
             seed=secrets.randbelow(1_000_000) if seed is None else seed,
             timing=msgspec.structs.replace(
-                Timing() if workload in NAMES else _TO_THE_END,
+                heavy.TIMING if kind == "heavy" else Timing() if workload in NAMES else _TO_THE_END,
                 **{name: value for name, value in timing.items() if value is not None},
             ),
             lanes=lanes,
@@ -79,6 +81,14 @@ def bench(
             options=shlex.split(up),
             kill=kill,
         )
+        if kind == "heavy":
+            outcomes = []
+            for outcome in run_heavy(plan, cases, messages.print):
+                print(outcome, flush=True)
+                outcomes.append(outcome)
+            if json is not None:
+                json.write_bytes(msgspec.json.encode(outcomes) + b"\n")
+            return
         report = run(plan, messages.print)
         print(*lines(report), sep="\n", flush=True)
         if json is not None:

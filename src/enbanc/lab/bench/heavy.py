@@ -18,7 +18,7 @@ import uvloop
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.bench import builtin
 from enbanc.lab.bench.heavy_cases import CASES, LONG_TOKENS, HeavyUser, furnish, press
-from enbanc.lab.bench.load import Load, Timing, _prepare, enrol, play
+from enbanc.lab.bench.load import Load, Timing, enrol, play, prepare
 from enbanc.lab.bench.workloads import RAMP_S, Precedents, WorkloadError
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.home import Home
@@ -26,7 +26,7 @@ from enbanc.models.standins import held_out_documents
 
 LAWYERS = 100
 HISTORY = 20_000
-_LIMIT_S = 10.0
+TIMING = Timing(warm_up_s=RAMP_S, window_s=20, limit_s=10)
 _PROBE_S = 0.2
 _NOBODY = "nobody"
 
@@ -61,7 +61,7 @@ def chosen(names: str) -> list[str]:
 
 
 def measure(
-    cluster: Cluster, cases: Sequence[str], seed: int, window_s: float, say: Callable[[str], None]
+    cluster: Cluster, cases: Sequence[str], seed: int, timing: Timing, say: Callable[[str], None]
 ) -> Iterator[Outcome]:
     """Each case in turn, between two runs with no heavy user. The lawyers' requests are the same in all."""
     manifest = cluster.manifest
@@ -74,30 +74,30 @@ def measure(
     user = HeavyUser(manifest.url, keys["heavy"], long, short)
     say("Writing the heavy user's history")
     asyncio.run(furnish(user, HISTORY if any(CASES[name].needs_history for name in cases) else 0))
-    load = Load(workload, Timing(RAMP_S, window_s, _LIMIT_S), [manifest.url], keys, {})
+    load = Load(workload, timing, [manifest.url], keys, {})
     for name in _NOBODY, *cases, _NOBODY:
-        played, (key_check_s, memory, statuses) = play(load, partial(_watch, cluster, user, name, window_s))
+        played, (key_check_s, memory, statuses) = play(load, partial(_watch, cluster, user, name, timing))
         waits = [
             np.inf if record.first is None else record.first - record.submitted
             for record in played.records
-            if record.submitted >= RAMP_S
+            if record.submitted >= timing.warm_up_s
         ]
         p50, p99 = np.percentile(waits or [np.inf], [50, 99], method="higher")
-        speed = sum(record.in_window for record in played.records) / LAWYERS / window_s
+        speed = sum(record.in_window for record in played.records) / LAWYERS / timing.window_s
         yield Outcome(name, speed, (float(p50), float(p99)), key_check_s, memory >> 20, dict(statuses))
 
 
 def _watch(
-    cluster: Cluster, user: HeavyUser, name: str, window_s: float, _: Callable[[], bool]
+    cluster: Cluster, user: HeavyUser, name: str, timing: Timing, _: Callable[[], bool]
 ) -> tuple[float, int, Counter[int]]:
-    """Plays the case through the window, in a process of its own, and probes the gateway meanwhile."""
-    manifest, opens = cluster.manifest, time.monotonic() + RAMP_S
+    """Plays the case through the window, in another process, and probes the gateway until she is done."""
+    manifest, opens = cluster.manifest, time.monotonic() + timing.warm_up_s
     gateway = psutil.Process(manifest.process("gateway-0").pid)
     key_check_s, memory = 0.0, 0
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _prepare) as pool:
-        pressing = pool.submit(_press, user, name, opens, window_s)
-        time.sleep(RAMP_S)
-        while (began := time.monotonic()) < opens + window_s:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), prepare) as pool:
+        pressing = pool.submit(_press, user, name, opens, timing.window_s)
+        time.sleep(timing.warm_up_s)
+        while (began := time.monotonic()) < opens + timing.window_s or not pressing.done():
             with contextlib.suppress(OSError):  # its time-out then counts as the wait
                 fetch(f"{manifest.url}/v1/me", manifest.user_key)
             key_check_s = max(key_check_s, time.monotonic() - began)

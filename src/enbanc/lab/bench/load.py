@@ -71,8 +71,8 @@ def play(load: Load, watch: Callable[[Callable[[], bool]], _Watched]) -> tuple[P
     count = min(math.ceil(count / len(load.urls)) * len(load.urls), load.workload.lanes)
     spawn = multiprocessing.get_context("spawn")
     manager = SyncManager(ctx=spawn)
-    manager.start(_prepare)
-    with manager, ProcessPoolExecutor(count, spawn, _prepare) as pool:
+    manager.start(prepare)
+    with manager, ProcessPoolExecutor(count, spawn, prepare) as pool:
         start, stop = manager.Barrier(count + 1), manager.Barrier(count)
         shards = [pool.submit(_play_shard, load, index, count, start, stop) for index in range(count)]
         try:
@@ -88,7 +88,7 @@ def play(load: Load, watch: Callable[[Callable[[], bool]], _Watched]) -> tuple[P
     return Played(records, max(result.busiest for result in results)), watched
 
 
-def _prepare() -> None:
+def prepare() -> None:
     def follow_parent() -> None:
         if parent := multiprocessing.parent_process():
             parent.join()

@@ -8,7 +8,7 @@ import random
 import signal
 import tempfile
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -17,7 +17,7 @@ from typing import Any
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.lab.bench import builtin, gauges, verify
+from enbanc.lab.bench import builtin, gauges, heavy, verify
 from enbanc.lab.bench.load import Load, Timing, enrol, play
 from enbanc.lab.bench.publishing import published
 from enbanc.lab.bench.report import Report, assemble
@@ -50,15 +50,8 @@ class Plan:
 
 def run(plan: Plan, say: Callable[[str], None]) -> Report:
     recorded = None if plan.workload in builtin.NAMES else Recorded(Path(plan.workload))
-    with contextlib.ExitStack() as stack:
-        directory = plan.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="enbanc-")))
-        options = ["--coordinators", str(default_coordinators()), *_raised_cap(plan), *plan.options]
-        cluster = Cluster(directory, plan.conditions or reference(), options)
-        if own := not _is_running(cluster):
-            say(f"Starting {len(cluster.conditions.firms)} firms")
-            stack.enter_context(cluster)
-        else:
-            say(f"Using the cluster that runs at {cluster.url}, with the conditions and options that it has")
+    with _cluster(plan, say) as (cluster, own):
+        directory = cluster.directory
         home, manifest = Home(directory), cluster.manifest
         tokenizer = Tokenizer.from_bytes(home.tokenizer.read_bytes())
         workload = recorded or _generate(plan, tokenizer)
@@ -89,7 +82,7 @@ def run(plan: Plan, say: Callable[[str], None]) -> Report:
         "seed": plan.seed,
         "timing": plan.timing,
         "overrides": plan.overrides,
-        "options": options if own else None,
+        "options": cluster.options if own else None,
         "conditions": cluster.conditions if own else None,
         "killed": plan.kill,
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",
@@ -102,6 +95,28 @@ def _raised_cap(plan: Plan) -> list[str]:
     k = plan.overrides.get("k", 0)
     plain = plan.overrides.get("reconstruction", Reconstruction.EXACT) != Reconstruction.EXACT
     return ["--max-entries", str(k)] if plain and k > DEFAULT_MAX_ENTRIES else []
+
+
+def run_heavy(plan: Plan, names: str, say: Callable[[str], None]) -> Iterator[heavy.Outcome]:
+    """`names` is a comma-separated list of cases, or empty for all."""
+    cases = heavy.chosen(names)
+    with _cluster(plan, say) as (cluster, _):
+        yield from heavy.measure(cluster, cases, plan.seed, plan.timing, say)
+
+
+@contextlib.contextmanager
+def _cluster(plan: Plan, say: Callable[[str], None]) -> Iterator[tuple[Cluster, bool]]:
+    """The cluster, and whether it was started for this run."""
+    with contextlib.ExitStack() as stack:
+        directory = plan.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="enbanc-")))
+        options = ["--coordinators", str(default_coordinators()), *_raised_cap(plan), *plan.options]
+        cluster = Cluster(directory, plan.conditions or reference(), options)
+        if own := not _is_running(cluster):
+            say(f"Starting {len(cluster.conditions.firms)} firms")
+            stack.enter_context(cluster)
+        else:
+            say(f"Using the cluster that runs at {cluster.url}, with the conditions and options that it has")
+        yield cluster, own
 
 
 def _watch(plan: Plan, cluster: Cluster, over: Callable[[], bool]) -> gauges.Usage:
