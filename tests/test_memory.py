@@ -1,11 +1,14 @@
 import asyncio
+import gc
+import mmap
 import platform
+import weakref
 
 import numpy as np
 import psutil
 import pytest
 
-from enbanc.memory import keep_freed_memory, return_freed_memory
+from enbanc.memory import collect_on_growth, keep_freed_memory, return_freed_memory
 
 BURST = 128 << 20
 
@@ -27,3 +30,21 @@ async def test_the_memory_of_a_burst_is_kept_for_reuse_and_later_given_back():
     returning.cancel()
     assert resident() < highest - BURST // 4
     assert all(block.all() for block in burst)
+
+
+async def test_a_few_large_objects_in_a_cycle_are_collected():
+    class Request:
+        pass
+
+    collecting = asyncio.create_task(collect_on_growth(BURST // 2, every_s=0))
+    await asyncio.sleep(0)
+    request = Request()
+    request.body, request.task = mmap.mmap(-1, BURST), request
+    request.body.write(bytes(BURST))
+    gc.collect()  # it is now in the oldest generation, which is seldom visited
+    alive = weakref.ref(request)
+    del request
+    for _ in range(3):
+        await asyncio.sleep(0)
+    collecting.cancel()
+    assert alive() is None

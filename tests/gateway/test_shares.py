@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import threading
 import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
@@ -12,7 +13,8 @@ import pytest
 from enbanc.gateway import fairness, shares
 from enbanc.gateway.metering import MeteredThreads, metered
 from enbanc.gateway.shares import TURNS, OverShare, Shares, Visit
-from tests.gateway.rig import Client, Rig, joined, until
+from enbanc.gateway.tokenizing import Tokenizing
+from tests.gateway.rig import DEADLINE_S, Client, Rig, joined, until
 
 MB = 1 << 20
 
@@ -77,7 +79,6 @@ async def test_past_the_bound_her_requests_are_refused_at_once_and_the_rest_are_
 ) -> None:
     monkeypatch.setattr(shares, "MOST_WAITING_PER_USER", 5)
     monkeypatch.setattr(shares, "MOST_WAITING", 5)
-    monkeypatch.setattr(fairness, "_COOL_OFF_S", 0)
     searches = await search(rig.user, visits, TURNS + 5)
     assert (await rig.user.get("/v1/me", 429))["error"]["code"] == "over_fair_share"
     await (await rig.client("Grace")).get("/v1/me")
@@ -150,6 +151,25 @@ async def test_bodies_are_bounded_for_each_user_and_in_all_with_room_kept_for_th
         ]
         assert [await code(f"modest {n}", MB) for n in range(49)] == [None] * 48 + ["over_capacity"]
     assert await code("a", MB) is None
+
+
+async def test_hanging_up_gives_her_no_second_thread_for_long_prompts() -> None:
+    tokenizing, gate, begun = Tokenizing(), threading.Event(), []
+
+    def submit(user: str) -> asyncio.Task[bool]:
+        return asyncio.create_task(
+            tokenizing.run(user, 5000, lambda: begun.append(user) or gate.wait(DEADLINE_S))
+        )
+
+    abandoned = submit("heavy")
+    await until(lambda: begun)
+    abandoned.cancel()
+    rest = [submit("heavy"), submit("light")]
+    await until(lambda: len(begun) == 2)
+    assert begun == ["heavy", "light"]
+    gate.set()
+    await asyncio.gather(*rest)
+    tokenizing.close()
 
 
 async def test_time_on_the_loop_and_in_threads_is_charged_even_if_the_request_is_cancelled() -> None:

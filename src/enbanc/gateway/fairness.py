@@ -14,7 +14,8 @@ MOST_REQUESTS = 12_000
 """Open at once, streams included."""
 _LARGE = 16_384
 """Bytes. The kernel takes a smaller answer at once, whether or not the client reads."""
-_COOL_OFF_S = 1.0
+_AROUND_S = 0.0003
+"""What a request costs outside its handler: parsing it, checking its key and sending a small answer."""
 
 
 @web.middleware
@@ -28,11 +29,11 @@ async def share(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         with visit.current():
             response: web.StreamResponse = await metered(handler(request), visit.charge)
-            if (response.content_length or 0) > _LARGE or visit.refused:
+            visit.charge(_AROUND_S)
+            await visit.cool_off()
+            if (response.content_length or 0) > _LARGE:
                 # Inside her turn, so a user who does not read has few answers in memory.
                 await _send(request, response, gateway.config.slow_reader_s)
-        if visit.refused:  # or a client that ignores Retry-After would keep the loop busy with refusals
-            await asyncio.sleep(_COOL_OFF_S)
         return response
     finally:
         shares.requests -= 1

@@ -55,6 +55,8 @@ class Intake:
         self._metrics = metrics
         self._tokenizing = Tokenizing()
         self._masker = Masker(store)
+        self._token_ids: dict[int, int] = {}
+        """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
         self._errands: set[asyncio.Task[Any]] = set()
 
     async def start(
@@ -135,7 +137,7 @@ class Intake:
         return NewSession(
             user=user.id,
             roster=entry.id,
-            prompt=prompt,
+            prompt=list(map(self._token_ids.setdefault, prompt, prompt)),
             settings=settings,
             prompt_text=text,
             messages=request.messages,

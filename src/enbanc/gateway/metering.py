@@ -10,6 +10,8 @@ from typing import Any, ParamSpec, TypeVar
 
 from enbanc.gateway.shares import visit
 
+_LONGEST_STEP_S = 0.2
+"""A longer one was a frozen process or a first import, which is not the user's doing."""
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
 
@@ -28,7 +30,8 @@ def metered(work: Awaitable[_Result], charge: Callable[[float], None]) -> Genera
             result: _Result = end.value
             return result
         finally:
-            charge(time.perf_counter() - began)
+            given = None  # an exception here would be a cycle, and keep the request's body alive
+            charge(min(time.perf_counter() - began, _LONGEST_STEP_S))
         try:
             resume, given = steps.send, (yield awaited)
         except BaseException as error:
@@ -41,14 +44,15 @@ class MeteredThreads(ThreadPoolExecutor):
     def submit(
         self, job: Callable[_Arguments, _Result], /, *args: _Arguments.args, **kwargs: _Arguments.kwargs
     ) -> Future[_Result]:
-        loop, charge = asyncio.get_running_loop(), visit().charge
+        loop, payer = asyncio.get_running_loop(), visit()
 
         def timed() -> _Result:
             began = time.thread_time()
             try:
-                return job(*args, **kwargs)
+                with payer.only_thread:
+                    return job(*args, **kwargs)
             finally:
                 with contextlib.suppress(RuntimeError):  # the loop has closed
-                    loop.call_soon_threadsafe(charge, time.thread_time() - began)
+                    loop.call_soon_threadsafe(payer.charge, time.thread_time() - began)
 
         return super().submit(timed)

@@ -17,7 +17,7 @@ from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
 from enbanc.gateway.metering import MeteredThreads
-from enbanc.memory import return_freed_memory
+from enbanc.memory import collect_on_growth, return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
 
@@ -62,6 +62,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         retention.count_minutes(store),
         retention.enforce(store),
         return_freed_memory(),
+        collect_on_growth(),
     ]
     if secure:
         chores.append(secure.watch())

@@ -7,6 +7,7 @@ share falls into debt, and her requests and streams wait until time has paid it 
 
 import asyncio
 import contextlib
+import threading
 import time
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -24,10 +25,11 @@ _MODEST_BYTES = 1 << 20
 """The second half of `MOST_BYTES` is kept for users who hold less than this."""
 _SHARE = 0.25
 """Seconds of work for each second that passes. Users who are in debt at the same time split it."""
-_CREDIT_S = 2.0
+_CREDIT_S = 1.0
 """A user who was idle may spend this many seconds' share at once."""
-_LARGEST_CHARGE_S = 0.4
-"""Anything longer was a frozen process or a first load, which is not the user's doing."""
+_FLOOD_S, _COOL_OFF_S, _MOST_COOLING = 0.01, 1.0, 2048
+"""A refusal this soon after her last is sent this late, or a client that ignores Retry-After would keep the
+loop busy. So many may be late at once."""
 _COMPANY_S = 5.0
 """For how long after her last work a user counts as present."""
 
@@ -42,6 +44,9 @@ class _Share:
         self.only_turn = asyncio.Lock()
         """In debt she gets one turn at a time, so that each is charged before the next begins."""
         self.paying = asyncio.Lock()
+        self.only_thread = threading.Lock()
+        """Each busy thread makes the event loop wait for the interpreter, so she gets one."""
+        self.refused_at = -_COOL_OFF_S
 
     @property
     def behind(self) -> bool:
@@ -53,6 +58,7 @@ class Shares:
         self.patience_s = patience_s
         """How long a request may wait for its turn."""
         self.requests = 0
+        self.cooling = 0
         self.waiting = 0
         self.held_bytes = 0
         self._shares: dict[str, _Share] = {}
@@ -71,7 +77,7 @@ class Shares:
             self._latest, self._other_at = share, self._latest_at
         self._latest_at = now
         if now - self._other_at < _COMPANY_S:
-            owed = min(seconds, _LARGEST_CHARGE_S) * max(self._debtors, 1) / _SHARE
+            owed = seconds * max(self._debtors, 1) / _SHARE
             share.paid_at = max(share.paid_at, now - _CREDIT_S) + owed
 
     async def pay(self, share: _Share) -> None:
@@ -96,11 +102,9 @@ class Visit:
     """One request's use of its user's share. Until `begin`, and for the admin, nothing is charged."""
 
     def __init__(self, shares: Shares) -> None:
-        self.refused = False
-        """Whether it met one of the bounds."""
         self._shares = shares
         self._share: _Share | None = None
-        self._has_turn = self._has_only_turn = False
+        self._has_turn = self._has_only_turn = self._in_flood = False
         self._held_bytes = 0
 
     async def begin(self, user: str) -> None:
@@ -111,7 +115,7 @@ class Visit:
         self._share = share
         full = share.waiting >= MOST_WAITING_PER_USER
         if full or (shares.waiting >= MOST_WAITING and share.turns.locked()):
-            raise self._refusal("requests", own=full)
+            raise self._refusal(share, "requests", own=full)
         share.waiting += 1
         shares.waiting += 1
         try:
@@ -119,7 +123,7 @@ class Visit:
                 self._has_turn = await share.turns.acquire()
                 await self.pace()
         except TimeoutError:
-            raise self._refusal("requests", own=True) from None
+            raise self._refusal(share, "requests", own=True) from None
         finally:
             share.waiting -= 1
             shares.waiting -= 1
@@ -143,15 +147,29 @@ class Visit:
         if self._share:
             self._shares.charge(self._share, seconds)
 
+    @property
+    def only_thread(self) -> contextlib.AbstractContextManager[object]:
+        return self._share.only_thread if self._share else contextlib.nullcontext()
+
+    async def cool_off(self) -> None:
+        """Call before sending the answer."""
+        if self._in_flood and self._shares.cooling < _MOST_COOLING:
+            self.step_aside()
+            self._shares.cooling += 1
+            try:
+                await asyncio.sleep(_COOL_OFF_S)
+            finally:
+                self._shares.cooling -= 1
+
     def hold(self, size: int) -> None:
         """Counts `size` more bytes of the body until the request ends, or refuses it."""
         if (share := self._share) is None:
             return
         mine, everybodys = share.held_bytes + size, self._shares.held_bytes + size
         if mine > MOST_BYTES_PER_USER or (mine > _MODEST_BYTES and everybodys > MOST_BYTES // 2):
-            raise self._refusal("long prompts", own=True)
+            raise self._refusal(share, "long prompts", own=True)
         if everybodys > MOST_BYTES:
-            raise self._refusal("long prompts", own=False)
+            raise self._refusal(share, "long prompts", own=False)
         self._held_bytes += size
         share.held_bytes, self._shares.held_bytes = mine, everybodys
 
@@ -169,8 +187,9 @@ class Visit:
             _visit.reset(ours)
             lanes.payer.reset(stores)
 
-    def _refusal(self, what: str, *, own: bool) -> OverShare:
-        self.refused = True
+    def _refusal(self, share: _Share, what: str, *, own: bool) -> OverShare:
+        now = time.monotonic()
+        self._in_flood, share.refused_at = now - share.refused_at < _FLOOD_S, now
         return OverShare(what, own=own)
 
     def _yield_only_turn(self, share: _Share) -> None:

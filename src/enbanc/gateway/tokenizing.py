@@ -23,8 +23,12 @@ class Tokenizing:
         """The result of `work` on a prompt of this length."""
         if length < _SHORT:
             return work()
-        async with self._one_each.setdefault(user, asyncio.Lock()):
-            return await asyncio.get_running_loop().run_in_executor(self._threads, work)
+        alone = self._one_each.setdefault(user, asyncio.Lock())
+        await alone.acquire()
+        job = asyncio.get_running_loop().run_in_executor(self._threads, work)
+        # A thread cannot be stopped, so her next prompt waits for this one even if its client hangs up.
+        job.add_done_callback(lambda _: alone.release())
+        return await asyncio.shield(job)
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
