@@ -11,7 +11,7 @@ from enbanc.jit import lean_kernel
 from enbanc.models.base import Model
 from enbanc.models.distilled.folder import PROBABILITIES, read_drafter
 from enbanc.models.distilled.search import Candidates, Position, new_candidates, search
-from enbanc.models.distilled.table import ORDERS, Table, entries_of, find_rows, new_table
+from enbanc.models.distilled.table import ORDERS, RowIndex, entries_of, find_rows, new_index
 from enbanc.models.distilled.tallies import Tallies, catch_up, new_tallies, release
 from enbanc.models.ngram.folder import CONTEXT
 from enbanc.models.ngram.prefix import cache_share
@@ -69,7 +69,9 @@ def _write_list(found: Candidates, count: int, k: int, lists: Lists, index: int)
 
 
 @lean_kernel
-def _guess(table: Table, tallies: Tallies, batch: Batch, rows: I64, found: Candidates, lists: Lists) -> None:
+def _guess(
+    table: RowIndex, tallies: Tallies, batch: Batch, rows: I64, found: Candidates, lists: Lists
+) -> None:
     for index in range(len(batch.asks)):
         ask, (trunk, branch), own_rows = batch.asks[index], prefix_of(batch, index), rows[index * ORDERS :]
         place, cached = catch_up(tallies, ask["handle"], trunk), max(len(trunk) + len(branch) - 1, 0)
@@ -94,7 +96,7 @@ class DistilledDrafter(Model):
     def __init__(self, folder: Path) -> None:
         card, stored = read_drafter(folder)
         self.fingerprint, self.vocabulary = card.checksum[:16], card.vocabulary
-        self._table, self._tallies = new_table(stored), new_tallies()
+        self._table, self._tallies = new_index(stored), new_tallies()
         self._candidates = new_candidates(card.vocabulary.banned)
 
     def probabilities(self, handle: int, prefix: I32) -> F32:

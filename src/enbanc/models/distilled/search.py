@@ -19,7 +19,7 @@ from enbanc.decoding.noise import STRIDE, boost, scramble
 from enbanc.jit import lean_kernel
 from enbanc.models.distilled.count import TOKEN_BITS
 from enbanc.models.distilled.folder import PROBABILITIES, TOP_CODE
-from enbanc.models.distilled.table import ORDERS, Table
+from enbanc.models.distilled.table import ORDERS, RowIndex
 from enbanc.models.distilled.tallies import Tallies, cell_of, cells_of
 from enbanc.models.ngram.prefix import cache_share
 
@@ -63,7 +63,7 @@ def _note(found: Candidates, count: int, token: int, probability: float) -> int:
 
 @lean_kernel
 def _search_rows(
-    found: Candidates, table: Table, rows: I64, key: int, share: float, odds: int, rarest: float
+    found: Candidates, table: RowIndex, rows: I64, key: int, share: float, odds: int, rarest: float
 ) -> tuple[int, float]:
     """Note the rows' candidates. Returns how many they are, and the share that is left to the unigram."""
     count = 0
@@ -86,7 +86,7 @@ def _search_rows(
 @lean_kernel
 def search(
     found: Candidates,
-    table: Table,
+    table: RowIndex,
     tallies: Tallies,
     rows: I64,
     branch: I32,

@@ -16,7 +16,7 @@ ORDERS = len(LENGTHS) + 1
 _ROW = np.dtype([("start", np.uint32), ("mark", np.uint16), ("size", np.uint16), ("backoff", np.float32)])
 
 
-class Table(NamedTuple):
+class RowIndex(NamedTuple):
     firsts: I32
     """The first row of each bucket."""
     rows: Records
@@ -27,19 +27,19 @@ class Table(NamedTuple):
     """The row of the empty context, by token."""
 
 
-def new_table(stored: Rows) -> Table:
+def new_index(stored: Rows) -> RowIndex:
     rows = np.zeros(len(stored.marks) + 1, _ROW)
     rows["start"][1:], rows["size"][:-1] = np.cumsum(stored.sizes), stored.sizes
     rows["mark"][:-1], rows["backoff"] = stored.marks, np.append(PROBABILITIES[stored.backoffs], 1)
     firsts = np.append(0, np.cumsum(stored.buckets, dtype=np.int64)).astype(np.int32)
     tokens, codes = np.pad(stored.tokens, (0, LANES)), np.pad(stored.codes, (0, LANES))
-    table = Table(firsts, rows, tokens, codes, np.zeros(1 << TOKEN_BITS, np.float32))
+    table = RowIndex(firsts, rows, tokens, codes, np.zeros(1 << TOKEN_BITS, np.float32))
     listed = entries_of(table, _row_of(table, context_hash(0, 0)))
     table.unigram[tokens[listed]] = PROBABILITIES[codes[listed]]
     return table
 
 
-def entries_of(table: Table, row: int) -> slice:
+def entries_of(table: RowIndex, row: int) -> slice:
     start = int(table.rows[row]["start"])
     return slice(start, start + int(table.rows[row]["size"]))
 
@@ -58,7 +58,7 @@ def _hash_contexts(trunk: I32, branch: I32, hashes: I64) -> None:
 
 
 @lean_kernel
-def _row_of(table: Table, hashed: int) -> int:
+def _row_of(table: RowIndex, hashed: int) -> int:
     found = len(table.rows) - 1
     for row in range(table.firsts[hashed >> 16], table.firsts[(hashed >> 16) + 1]):
         found = row if table.rows[row]["mark"] == hashed & 0xFFFF else found
@@ -66,7 +66,7 @@ def _row_of(table: Table, hashed: int) -> int:
 
 
 @lean_kernel
-def find_rows(table: Table, batch: Batch, rows: I64) -> None:
+def find_rows(table: RowIndex, batch: Batch, rows: I64) -> None:
     """Write `ORDERS` rows for each position. It goes a step at a time, so that waits for memory overlap."""
     for index in range(len(batch.asks)):
         trunk, branch = prefix_of(batch, index)

@@ -40,8 +40,7 @@ class Text(NamedTuple):
 
 
 def draw_prompts(public: I32, opening: Sequence[int], count: int, number: int) -> I32:
-    """Draw `number`, of `count` prompts: stretches of the `public` tokens, which are read as a ring, each
-    with the tokenizer's `opening` in place of its start."""
+    """Stretches of `public`, read as a ring, with `opening` over their starts. `number` seeds them."""
     starts = np.random.default_rng(number).integers(len(public), size=(count, 1))
     prompts: I32 = public.take(starts + np.arange(PROMPT_TOKENS), mode="wrap")
     prompts[:, : len(opening)] = opening
@@ -73,11 +72,8 @@ def train_drafter(
     progress: Callable[[str, int, int], None],
     room: int = ROOM,
 ) -> None:
-    outputs, counts, from_cache = (
-        [],
-        np.zeros(tokenizer.vocabulary.size, np.int64),
-        np.zeros(tokenizer.vocabulary.size),
-    )
+    size = tokenizer.vocabulary.size
+    outputs, counts, from_cache = [], np.zeros(size, np.int64), np.zeros(size)
     for text in texts:
         outputs.append(text.outputs)
         counts += text.counts

@@ -23,11 +23,9 @@ _ENTRY = np.dtype([("below", "<f4"), ("token", "<u2")])
 """`below` is the sum of the shares of the row's entries up to and with this one."""
 _ABREAST = 32
 """Texts that advance together, so that their waits for memory overlap."""
-_TABLES = 2
-"""A token's walk visits a firm's table and the base's, or the base's alone."""
 
 
-class Blend(NamedTuple):
+class BlendTables(NamedTuple):
     """The firms' tables and then the base's, end to end."""
 
     slots: Records
@@ -39,7 +37,7 @@ class Blend(NamedTuple):
     eos: int
 
 
-def read_blend(folders: Sequence[Path]) -> Blend:
+def read_blend(folders: Sequence[Path]) -> BlendTables:
     models = [read_model(folder) for folder in folders]
     card, base, _ = models[0]
     tables = [(arrays.own_slots, arrays.own_entries) for _, arrays, _ in models]
@@ -53,7 +51,7 @@ def read_blend(folders: Sequence[Path]) -> Blend:
         slots["start"][edge : edge + len(rows)] += start
         start += len(seen)
     below, banned = np.cumsum(base.unigram, dtype=np.float64), np.array(card.vocabulary.banned, np.int32)
-    return Blend(slots, edges, entries, below / below[-1], banned, card.vocabulary.eos)
+    return BlendTables(slots, edges, entries, below / below[-1], banned, card.vocabulary.eos)
 
 
 @lean_kernel
@@ -79,7 +77,7 @@ def _from_row(entries: Records, start: int, size: int, draw: float) -> int:
 
 
 @lean_kernel
-def _walk(blend: Blend, firm: int, keys: I64, key: int, found: Records) -> None:
+def _walk(blend: BlendTables, firm: int, keys: I64, key: int, found: Records) -> None:
     """Back off from the table of `firm` until a row gives the token. No row leaves `size` at 0."""
     step, base = 2, len(blend.edges) - 2
     for table in (firm, base):
@@ -99,7 +97,7 @@ _BASE_ONLY = -1
 
 
 @kernel
-def write_on(blend: Blend, texts: I32, prompt_size: int, key: int) -> None:
+def write_on(blend: BlendTables, texts: I32, prompt_size: int, key: int) -> None:
     """Fill each line of `texts` after its prompt, which starts with BOS and has no other control token."""
     firms, walks = len(blend.edges) - 2, np.zeros(_ABREAST, _WALK)
     for first in range(0, len(texts), _ABREAST):
@@ -108,7 +106,7 @@ def write_on(blend: Blend, texts: I32, prompt_size: int, key: int) -> None:
 
 
 @lean_kernel
-def _step(blend: Blend, texts: I32, size: int, key: int, firms: int, walks: Records) -> None:
+def _step(blend: BlendTables, texts: I32, size: int, key: int, firms: int, walks: Records) -> None:
     cached = cache_share(size - 1) * (size - 1)
     for line in range(len(texts)):
         text, walk, own = texts[line], walks[line], mix(key, line)
