@@ -1,6 +1,8 @@
 """The prefix cache under a real engine, with a model whose answers depend on the states that it is given."""
 
+import gc
 import random
+import weakref
 import zlib
 
 import numpy as np
@@ -244,6 +246,22 @@ def test_a_busy_server_still_reads_the_published_texts():
             Rig.score(firms, link)
             firms.deliver(link)
     assert firms.caches.use.warm_precedents == 1
+
+
+def test_a_model_that_the_server_has_dropped_is_not_kept_alive():
+    firms = Firms()
+    firms.publish("lease", text(1, 50))
+    firms.write("ended", text(2, 50))
+    firms.start("open", text(2, 60), length=100)
+    firms.run(steps=5)
+    firms.scorers[0].detach(0)
+    caches, model = firms.caches, weakref.ref(firms.models[0])
+    del firms
+    caches.keep_only(set())
+    caches.tick(60)
+    run_chores(caches.take_chores())
+    gc.collect()
+    assert (model(), caches.use.kept) == (None, 0)
 
 
 def test_nothing_is_waived_for_a_model_that_cannot_share():

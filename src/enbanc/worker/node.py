@@ -103,6 +103,7 @@ class Worker:
             before, in_use = self.holdings.offers, {model for *_, model in self.routes.values()}
             await self.holdings.follow(self._listed, in_use, time.monotonic())
             if self.holdings.offers != before:
+                self.caches.keep_only(self.holdings.models.keys())
                 for uplink in self.connections:
                     uplink.send(Offers(self.holdings.offers))
 

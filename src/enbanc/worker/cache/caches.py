@@ -6,7 +6,7 @@ chore that puts those tokens in the model's cache.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -96,6 +96,13 @@ class Caches:
         """The feed has gone for good."""
         self._library.leave(feed, self._now)
         self._reused.pop(feed, None)
+
+    def keep_only(self, fingerprints: Container[str]) -> None:
+        """Let go of every other model, so that its weights can be freed."""
+        self._orphans = {
+            key: orphan for key, orphan in self._orphans.items() if key[0].fingerprint in fingerprints
+        }
+        self._shelf.keep_only(fingerprints)
 
     def follow(self, feed: int, mirror: Mirror) -> None:
         """Take note of the slots that the mirror's last edits opened or closed."""

@@ -5,7 +5,8 @@ two texts agree, and then one of its own. A segment is always cut to the longest
 so a shared start is held once, and dropping an entry drops exactly the tokens that no other has.
 """
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -74,18 +75,19 @@ class Shelf:
         self._bytes = 0
         self._bounds = bounds
         self._chores = chores
-        self._public: dict[Model, Prefixes[Entry]] = {}
-        self._private: dict[Model, dict[int, Prefixes[Entry]]] = {}
+        self._indexes: dict[tuple[Model, int | None], Prefixes[Entry]] = {}
+        """By model and tag. None stands for the published texts. An empty index is removed."""
+        self._published: Counter[Model] = Counter()
         self._sessions: dict[int, Entry] = {}
         """By handle, the least recently used first."""
 
     @property
     def published(self) -> int:
-        return sum(index.distinct for index in self._public.values())
+        return self._published.total()
 
     def longest(self, model: Model, tokens: I32, tags: Iterable[int] = ()) -> tuple[int, Entry | None]:
         """The most of `tokens` that a published text holds, or an ended session with one of the tags."""
-        indexes = self._public.get(model), *map(self._private.get(model, {}).get, tags)
+        indexes = (self._indexes.get((model, tag)) for tag in (None, *tags))
         best: tuple[int, Entry | None] = 0, None
         for length, entry in (index.longest(tokens) for index in indexes if index):
             if entry and length > best[0] and not any(segment.lost for segment in entry.chain):
@@ -94,7 +96,7 @@ class Shelf:
 
     def fitting(self, model: Model, tokens: I32) -> int:
         """How much of `tokens` there is room for, if every ended session gave way."""
-        pinned_bytes = sum(index.distinct * each.state_bytes for each, index in self._public.items())
+        pinned_bytes = sum(count * each.state_bytes for each, count in self._published.items())
         by_bytes = (self._bounds.state_bytes - pinned_bytes) // model.state_bytes
         room = min(self._bounds.tokens - self.published, by_bytes)
         return min(len(tokens), self.longest(model, tokens)[0] + room)
@@ -116,8 +118,9 @@ class Shelf:
             segment.used[entry] = size
             entry.chain.append(segment)
         self._count(model, own.size)
-        for index in self._indexes(entry):
-            index.add(tokens, entry)
+        for tag in entry.tags or [None]:
+            self._indexes.setdefault((model, tag), Prefixes()).add(tokens, entry)
+        self._recount_published(model)
         if entry.tags:
             self.erase(entry.handle)
             self._sessions[entry.handle] = entry
@@ -130,18 +133,24 @@ class Shelf:
         if entry := self._sessions.get(handle):
             self.drop(entry)
 
+    def keep_only(self, fingerprints: Container[str]) -> None:
+        """Drop the ended sessions of every other model."""
+        for entry in list(self._sessions.values()):
+            if entry.model.fingerprint not in fingerprints:
+                self.drop(entry)
+
     def expire(self, now: float) -> None:
         while (idlest := next(iter(self._sessions.values()), None)) and now - idlest.used_at >= IDLE_S:
             self.drop(idlest)
 
     def drop(self, entry: Entry) -> None:
-        for index in self._indexes(entry):
-            index.remove(entry.tokens, entry)
+        for tag in entry.tags or [None]:
+            self._indexes[entry.model, tag].remove(entry.tokens, entry)
+            if not self._indexes[entry.model, tag]:
+                del self._indexes[entry.model, tag]
+        self._recount_published(entry.model)
         if entry.tags:
             del self._sessions[entry.handle]
-        for tag in entry.tags:
-            if not self._private[entry.model][tag]:
-                del self._private[entry.model][tag]
         for segment in entry.chain:
             del segment.used[entry]
             if (size := max(segment.used.values(), default=0)) < segment.size:
@@ -149,10 +158,10 @@ class Shelf:
                 segment.size = size
                 self._chores.append(partial(segment.trim, size))
 
-    def _indexes(self, entry: Entry) -> list[Prefixes[Entry]]:
-        private = self._private.setdefault(entry.model, {})
-        tagged = [private.setdefault(tag, Prefixes()) for tag in entry.tags]
-        return tagged or [self._public.setdefault(entry.model, Prefixes())]
+    def _recount_published(self, model: Model) -> None:
+        del self._published[model]
+        if index := self._indexes.get((model, None)):
+            self._published[model] = index.distinct
 
     def _count(self, model: Model, tokens: int) -> None:
         self.tokens += tokens
