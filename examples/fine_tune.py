@@ -9,7 +9,7 @@ from pathlib import Path
 import typer
 
 from enbanc.cli.console import Bars
-from enbanc.lab.tuning import adapters, fetch
+from enbanc.lab.fine_tunes import adapters, fetch
 
 
 def main(out: Path, base: str = "HuggingFaceTB/SmolLM2-135M", firms: int = 3, steps: int = 40) -> None:

@@ -80,6 +80,12 @@ def test_missing_adapter_weights_are_not_made_up(tmp_path):
         load_model(tmp_path / "adapter")
 
 
+def test_dora_is_refused(tmp_path):
+    save_adapter(tmp_path, use_dora=True)
+    with pytest.raises(ModelError, match="no repeatable form"):
+        load_model(tmp_path / "adapter")
+
+
 def test_pickled_adapters_and_other_kinds_are_refused(tmp_path):
     save_adapter(tmp_path)
     adapter = tmp_path / "adapter"

@@ -56,13 +56,15 @@ def demo(
 
 def _real_models(name: str, out: Path, steps: int, bars: Bars) -> list[Path]:
     try:
-        from enbanc.lab import tuning
+        from enbanc.lab import fine_tunes
     except ModuleNotFoundError as error:
         raise ClusterError(
             f"--real needs {error.name}: install enbanc with its `transformers` extra"
         ) from None
     messages.print(f"Fetching {name} and tuning it for {_REAL_FIRMS} firms. That is done once.")
-    return tuning.adapters(tuning.fetch(name, out / name.replace("/", "--")), _REAL_FIRMS, steps, bars)
+    return fine_tunes.adapters(
+        fine_tunes.fetch(name, out / name.replace("/", "--")), _REAL_FIRMS, steps, bars
+    )
 
 
 async def _write_sample(manifest: Manifest, chat: bool) -> None:

@@ -8,9 +8,9 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-from llvmlite import binding, ir
-from numba import types
-from numba.core import cgutils
+from llvmlite import ir
+from numba import config, types
+from numba.core import cgutils, codegen
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
@@ -21,8 +21,9 @@ from enbanc.models.hf.native import CACHE_LINE, FLOAT, Emit, aligned, words
 PANEL = 32
 """The columns multiplied at once. A panel is stored line by line: PANEL values for each inner index."""
 _HALF = PANEL // 2
+_FEATURES = codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
 # A tile keeps PANEL sums for each of its rows in registers, and only AVX-512 has room for many.
-_TALL, _MIDDLING, _SHORT = (12, 8, 4) if binding.get_host_cpu_features().get("avx512f") else (3, 3, 2)
+_TALL, _MIDDLING, _SHORT = (12, 8, 4) if "+avx512f" in _FEATURES else (3, 3, 2)
 
 
 class Panels(NamedTuple):
