@@ -41,8 +41,8 @@ def join(
     model: Annotated[list[Path], typer.Option(help="The folder of a model to serve.")],
     folder: Annotated[Path, typer.Option("--dir", help="Where to keep the key and the settings.")],
     server: Annotated[int | None, typer.Option(help="This server's number within the firm.")] = None,
-    max_entries: Annotated[int | None, typer.Option(help="The most entries to disclose a position.")] = None,
-    audits: Annotated[bool | None, typer.Option(help="Whether audits may ask for full lists.")] = None,
+    max_entries: Annotated[int | None, typer.Option(help="The most tokens to disclose a position.")] = None,
+    audits: Annotated[bool | None, typer.Option(help="Whether to answer audits.")] = None,
     start: Annotated[bool, typer.Option(help="Whether to begin serving at once.")] = True,
 ) -> None:
     """Make this firm's key, have it certified, write worker.toml, and serve."""
