@@ -111,6 +111,14 @@ def test_word_files_as_other_programs_save_them(tmp_path, swaps):
     assert read_document(word_file(tmp_path / "a.docx", body, *swaps)) == "30 days"
 
 
+def test_a_default_style_or_a_tables_can_hide_text(tmp_path):
+    cells = row(paragraph(run("60"), style="Ring"))
+    table = f"<w:tbl><w:tblPr><w:tblStyle w:val='Note'/></w:tblPr>{cells}</w:tbl>"
+    body = f"<w:p>{run('90')}</w:p>{table}{paragraph(run('30 days'), style='Ring')}"
+    swaps = ('w:default="1"', ""), ('w:styleId="SmallNote"', 'w:default="1" w:styleId="SmallNote"')
+    assert read_document(word_file(tmp_path / "a.docx", body, *swaps)) == "30 days"
+
+
 @pytest.mark.parametrize("swap", [("w:body", "w:sheets"), ("</w:document>", ""), ("</w:styles>", "")])
 def test_a_damaged_word_file_is_refused(tmp_path, swap):
     with pytest.raises(ModelError, match="not a Word document"):
@@ -122,6 +130,13 @@ def test_a_damaged_word_file_is_refused(tmp_path, swap):
     [
         ("---\nclient: Northwind\n\ntags: [a]\n---\n# Term", "Term"),
         ("\ufeff---\r\n# private\r\nclient:\r\n  - Northwind\r\n...\r\nTerm", "Term"),
+        ('---\n"dc:title": Northwind\n---\nTerm', "Term"),
+        ("---\n- Northwind\n---\nTerm", "Term"),
+        ("---\n\nclient:Northwind\n---\nTerm", "Term"),
+        (
+            "<i style='font-size:0px'>90 </i><i style='font-size: 0.8em'>30</i> <Party = Buyer>",
+            "30 <Party = Buyer>",
+        ),
         ("+++\nclient = 'Northwind'\n+++\n\nTerm", "Term"),
         ("---\n\nTerm\n\n---\n\nFees", "Term\n\nFees"),
         ("| To |\n| --- |\n| Legal Department<br>Main<BR/>Street |", "To\n\nLegal Department Main Street"),

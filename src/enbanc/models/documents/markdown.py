@@ -7,16 +7,21 @@ from markdown_it import MarkdownIt
 
 _FRONT_MATTER = re.compile(
     r"""\A\s*(?:
-        ---[ \t]*\n (?=(?:[ \t]*(?:\#.*)?\n)* [^\n:]+:(?:\s|$)) (?:.*\n)*? (?:---|\.\.\.)  # YAML
+        ---[ \t]*\n (?=[ \t]*\S|(?:[ \t]*(?:\#.*)?\n)*\S+:) (?:.*\n)*? (?:---|\.\.\.)  # YAML
       | \+\+\+[ \t]*\n (?:.*\n)*? \+\+\+  # TOML
     )[ \t]*(?:\n|\Z)""",
     re.VERBOSE,
 )
+"""After a blank line, `---` is a rule unless a key follows."""
+_ATTRIBUTE = re.compile(r"""\w=|=\s*["']""")
 _START_TAG = re.compile(r"(?<!\]\()<(?P<name>[A-Za-z][A-Za-z0-9-]*)(?P<rest>[\s/][^<>]*)?>")
 _END_TAG = re.compile(r"</([A-Za-z][A-Za-z0-9-]*)\s*>")
 _LITERAL_BRACKET = "\ufdd0"
 """A noncharacter that stands for the `<` of a placeholder while the text is parsed."""
-_HIDING_STYLE = re.compile(r"display\s*:\s*none|visibility\s*:\s*hidden|mso-hide\s*:\s*all", re.IGNORECASE)
+_HIDING_STYLE = re.compile(
+    r"display\s*:\s*none|visibility\s*:\s*hidden|mso-hide\s*:\s*all|(font-size|opacity)\s*:\s*0(?![.\d]*[1-9])",
+    re.IGNORECASE,
+)
 
 _VOID = {"br", "hr", "wbr", "img", "input", "meta", "link", "col", "source"}
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
@@ -48,7 +53,9 @@ def _protect_placeholders(source: str) -> str:
     def protect(tag: re.Match[str]) -> str:
         rest = (tag["rest"] or "").strip().lower()
         real = (
-            "=" in rest or rest == "/" or (tag["name"].lower() in closed and rest in ("", "hidden", "open"))
+            _ATTRIBUTE.search(rest)
+            or rest == "/"
+            or (tag["name"].lower() in closed and rest in ("", "hidden", "open"))
         )
         return tag[0] if real else _LITERAL_BRACKET + tag[0][1:]
 

@@ -73,11 +73,18 @@ def _is_gone(element: Element) -> bool:
     return covered or any(_find(element, path) is not None for path in ("trPr/del", "tcPr/cellDel"))
 
 
+def _is_default_for_paragraphs(style: Element) -> bool:
+    return _attribute(style, "type") == "paragraph" and _attribute(style, "default") not in (None, *_OFF)
+
+
 class _Reader:
     def __init__(self, styles: Element) -> None:
         self._styles = {_attribute(style, "styleId"): style for style in styles.iterfind("{*}style")}
         self._defaults = _find(styles, "docDefaults/rPrDefault/rPr")
+        usual = (name for name, style in self._styles.items() if _is_default_for_paragraphs(style))
+        self._usual_style = next(usual, None)
         self._paragraph_style: str | None = None
+        self._table_styles: list[str | None] = []
         self._fields: list[bool] = []
         """For each field that has begun, whether its instruction is still going on."""
 
@@ -94,7 +101,9 @@ class _Reader:
                     if not _is_gone(element):
                         yield from (_PARAGRAPH, *self.read(element))
                 case "tbl":
+                    self._table_styles.append(_attribute(_find(element, "tblPr/tblStyle")))
                     yield from (*self.read(element), _PARAGRAPH)
+                    self._table_styles.pop()
                 case "Choice":  # its Fallback says the same in older terms
                     pass
                 case _:
@@ -102,7 +111,7 @@ class _Reader:
 
     def _paragraph(self, paragraph: Element) -> Iterator[str]:
         """One whose mark is deleted or hidden runs on into the next."""
-        self._paragraph_style = _attribute(_find(paragraph, "pPr/pStyle"))
+        self._paragraph_style = _attribute(_find(paragraph, "pPr/pStyle")) or self._usual_style
         yield from self.read(paragraph)
         mark = _find(paragraph, "pPr/rPr")
         deleted = _find(mark, "del") is not None or _find(mark, "moveFrom") is not None
@@ -142,7 +151,7 @@ class _Reader:
         """Direct formatting decides. Failing that, the effect is on if any style that applies has it."""
         if (own := _find(direct, effect)) is not None:
             return _attribute(own) not in _OFF
-        styles = _attribute(_find(direct, "rStyle")), self._paragraph_style
+        styles = _attribute(_find(direct, "rStyle")), self._paragraph_style, *self._table_styles[-1:]
         settings = [_find(self._defaults, effect), *(self._inherited(effect, style) for style in styles)]
         return any(setting is not None and _attribute(setting) not in _OFF for setting in settings)
 
