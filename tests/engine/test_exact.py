@@ -115,15 +115,15 @@ def test_an_audit_takes_short_lists_and_no_drafts():
     assert rig.engine.counters["nodes"] == 10
 
 
-def close_call():
-    """Token 3 leads on the second firm's list. Token 4 wins by what the first firm ranks last of all."""
+def close_call(rivals):
+    """The rivals lead on the second firm's list. Token 4 wins by what the first firm ranks last of all."""
     first, second = np.zeros((2, 300))
-    first[4], first[5:], second[3], second[4] = 0.9, 1, 0.501, 0.499
+    first[4], first[20:], second[4], second[5 : 5 + rivals] = 0.9, 1, 1, 1.002
     return [Fixed(first), Fixed(second)]
 
 
 def test_one_follow_up_names_a_rival_that_no_longer_list_would_reach():
-    rig = Rig((1, 1), models=close_call(), max_entries=8)
+    rig = Rig((1, 1), models=close_call(rivals=1), max_entries=8)
     rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=1), 0)
     rig.run()
     assert (rig.written["s"], rig.engine.counters["follow_ups"]) == ([4], 1)
@@ -155,11 +155,12 @@ def test_a_plain_k_above_the_cap_gives_the_same_text_and_dropped_mass(reconstruc
 
 @pytest.mark.parametrize("steps", range(1, 12))
 def test_a_twin_with_a_low_cap_answers_for_the_firm_once_the_generous_one_is_lost(steps):
-    """Every token needs a follow-up, so the generous twin is lost at each stage of one."""
-    rig = Rig((1, 1), models=close_call(), servers=2)
-    rig.restart(0, 8)
+    """Every token needs two follow-ups at the low cap, and the generous twin is lost at each stage."""
+    rig = Rig((1, 1), models=close_call(rivals=5), servers=2)
+    rig.restart(0, 32)
     rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=50), 0)
     rig.run(steps=steps, links=[1, 0, 2])
+    rig.run(steps=20, links=[0, 2])  # the other twin answers all that it is asked, and is outranked
     assert not rig.halted
     rig.engine.detach(1)
     rig.run(links=[0, 2], steps=1000)
@@ -174,6 +175,7 @@ def test_a_low_cap_fails_no_session_while_a_generous_twin_is_connected():
     assert (rig.halted, rig.decided) == ([], [])
     rig.run(links=[1], steps=20)
     assert set(rig.written["s"]) == {2}
+    rig.run(links=[0], steps=20)
     rig.engine.detach(1)
     rig.run(links=[0], steps=100)
     assert rig.halted == [("s", 0, "disclosure_cap")]
