@@ -53,7 +53,7 @@ class Gateway:
         self.admission = Admission(config, store)
         self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
         self.history = History(store, self.sessions)
-        self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission)
+        self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission, self.shares)
         self.intake = Intake(
             config, store, self.catalog, self.coordinators, self.admission, self.sessions, self.metrics
         )

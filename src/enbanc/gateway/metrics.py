@@ -8,6 +8,7 @@ from prometheus_client.registry import Collector
 
 from enbanc.gateway.admission import Admission
 from enbanc.gateway.hub import Hub
+from enbanc.gateway.shares import Shares
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
 
@@ -31,10 +32,11 @@ _CACHE_GAUGES = {
 
 
 class Metrics(Collector):
-    def __init__(self, hub: Hub, feeds: Feeds, admission: Admission) -> None:
+    def __init__(self, hub: Hub, feeds: Feeds, admission: Admission, shares: Shares) -> None:
         self.expiries: dict[str, Callable[[], float]] = {}
         """When each of this gateway's own certificates expires."""
         self._admission = admission
+        self._shares = shares
         self._hub = hub
         self._feeds = feeds
         self.registry = CollectorRegistry()
@@ -58,7 +60,14 @@ class Metrics(Collector):
             "Times that a stream was caught up from the store.",
             self._hub.store_reads,
         )
-        yield GaugeMetricFamily("enbanc_queued", "Requests waiting for a turn here.", self._admission.waiting)
+        yield GaugeMetricFamily(
+            "enbanc_queued", "Requests waiting for a place here.", self._admission.waiting
+        )
+        yield CounterMetricFamily(
+            "enbanc_held_back_seconds",
+            "Time that users over their share have waited.",
+            self._shares.held_back_s,
+        )
         yield GaugeMetricFamily("enbanc_coordinators", "Coordinators that this gateway hears.", len(statuses))
         yield from _coordinators(statuses)
         yield from _firms(statuses)

@@ -59,6 +59,7 @@ class Shares:
         """How long a request may wait for its turn."""
         self.requests = 0
         self.cooling = 0
+        self.held_back_s = 0.0
         self.waiting = 0
         self.held_bytes = 0
         self._shares: dict[str, _Share] = {}
@@ -86,8 +87,9 @@ class Shares:
             self._debtors += 1
             try:
                 await asyncio.sleep(0)  # the request before this one takes its step, and is charged
-                while (left := share.paid_at - time.monotonic()) > 0:  # noqa: ASYNC110
+                while (left := share.paid_at - time.monotonic()) > 0:
                     await asyncio.sleep(left)
+                    self.held_back_s += left
             finally:
                 self._debtors -= 1
 

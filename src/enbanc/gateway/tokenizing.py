@@ -26,8 +26,14 @@ class Tokenizing:
         alone = self._one_each.setdefault(user, asyncio.Lock())
         await alone.acquire()
         job = asyncio.get_running_loop().run_in_executor(self._threads, work)
+
+        def finish(done: asyncio.Future[_Result]) -> None:
+            alone.release()
+            if not done.cancelled():
+                done.exception()  # or asyncio would log an abandoned prompt's fault
+
         # A thread cannot be stopped, so her next prompt waits for this one even if its client hangs up.
-        job.add_done_callback(lambda _: alone.release())
+        job.add_done_callback(finish)
         return await asyncio.shield(job)
 
     def close(self) -> None:
