@@ -108,6 +108,7 @@ async def test_an_honest_record_is_verified_at_the_default_cap(archive, fields):
     finding = await archive.audit()
     assert (finding.verdict, finding.checked) == ("verified", COUNT)
     assert any("which of a firm's servers" in matter for matter in finding.unknown)
+    assert any("had cached" in matter for matter in finding.unknown)
     assert any("drops or changes" in matter for matter in finding.unknown) == (
         fields == {"prompt": "A\u2581B"}
     )
@@ -130,6 +131,7 @@ FORGERIES = {
     "fewer tokens": lambda a: a.output(a.tokens[:-1], [0, 0]),
     "cannot be decoded": lambda a: a.sql("UPDATE pages SET data = $1", b"\xff" * 9),
     "dropped mass": lambda a: a.sql("UPDATE sessions SET dropped = dropped / 2"),
+    "cached_tokens": lambda a: a.sql("UPDATE sessions SET cached = 999"),
     "does not end as": lambda a: a.sql("UPDATE sessions SET finish_reason = 'stop'"),
     "its error": lambda a: a.sql("UPDATE sessions SET failure = 'firm-1 broke'"),
     "was retired": lambda a: a.sql("UPDATE sessions SET finish_reason = 'roster_retired'"),

@@ -29,8 +29,9 @@ ENDINGS = [" ", "   ", "\t", "\xa0", "\u200b", "\xad", " \u200e", "\ufeff\u2009\
         ("E\u200b\u0301nergie, 97 ㎡\u200f", "Énergie, 97 ㎡"),
         ("  §\xa04\tمی\u200cشود 👩\u200d⚖️", "  §\xa04\tمی\u200cشود 👩\u200d⚖️"),
         ("a" + "\u0301\u0316" * 200_000, "a" + "\u0301\u0316" * 200_000),
+        ("One\ufffc\nTwo\x9d\u206a\nThree \u3164\u2800", "One\nTwo\nThree "),
     ],
-    ids=range(6),
+    ids=range(7),
 )
 def test_tidying_changes_nothing_that_a_reader_sees(untidy: str, expected: str) -> None:
     assert tidy(untidy) == expected

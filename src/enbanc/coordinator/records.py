@@ -22,6 +22,7 @@ from enbanc.store import NoSuchSession, Store
 _UNKNOWABLE = (
     "who asked for the session and when, its matter, its parent, and where its precedent ends",
     "which of a firm's servers answered, since they all give the same scores",
+    "how much of the prompt the firms had cached",
     "a change to the prompt's tokens or the settings that leaves the models writing the same",
 )
 
@@ -91,6 +92,8 @@ def _check_settings(session: Session, roster: Roster) -> None:
         raise Altered("the prompt and max_tokens do not fit the roster's context")
     if not all(0 <= token < roster.vocabulary.size for token in session.prompt):
         raise Altered("the prompt holds a token outside the vocabulary")
+    if not 0 <= session.cached_tokens <= len(session.prompt):
+        raise Altered("cached_tokens is not a part of the prompt")
 
 
 def _check_prompt(session: Session, roster: Roster, tokenizer: Tokenizer) -> list[str]:

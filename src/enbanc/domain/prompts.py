@@ -9,7 +9,10 @@ _MEANINGLESS = re.compile("[\x1f\xad\u180e\u200b\u2060-\u2064\ufeff]")
 _SPACES = " \t\xa0\u1680\u202f\u205f\u3000" + "".join(map(chr, range(0x2000, 0x200B)))
 _MARKS = "\u034f\u061c\u200c\u200d\u200e\u200f\u202a\u202b\u202c\u202d\u202e\u2066\u2067\u2068\u2069"
 """Joiners and direction marks. They shape the text that follows them, so they stay inside a line."""
-_BLANKS = _SPACES + _MARKS + "".join(map(chr, [*range(0x20), 0x7F]))
+_FILLERS = "\u115f\u1160\u2800\u3164\uffa0\ufffc"
+"""Characters that draw nothing. U+FFFC is what a pasted picture or field leaves behind."""
+_CONTROLS = "".join(map(chr, [*range(0x20), *range(0x7F, 0xA0), *range(0x206A, 0x2070)]))
+_BLANKS = _SPACES + _MARKS + _FILLERS + _CONTROLS
 _SYMBOL_RUN = re.compile(r"([^\w\s]{64,})")
 """Left as it is, since normalising a run of accents takes time quadratic in its length."""
 
