@@ -42,6 +42,12 @@ def test_a_session_that_was_not_served_counts_as_zero(outcome: str) -> None:
     assert len(report.wrong) == (2 if outcome == "wrong" else 0)
 
 
+def test_a_refusal_is_an_endless_wait_for_the_first_token() -> None:
+    records = [record(outcome="refused", first=None)] * 2 + [record()] * 148
+    report = assemble({}, 24, Played(records, 0), Usage(), 0, [])
+    assert "first token: p50 1.00 s, p99 inf s" in lines(report)
+
+
 def test_every_session_alive_in_the_window_counts() -> None:
     lives = [(0, 19), (0, 21), (0, None), (109, 500), (111, 112)]
     counted = [Timing(20, 90).counts(record(submitted=start, ended=end)) for start, end in lives]

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from enbanc.lab.bench.rush import Rush
 from enbanc.lab.bench.workday import Workday
 from enbanc.lab.bench.workloads import SHAPES, Generated, Precedents, Recorded, WorkloadError, blinded
 from enbanc.models.standins import held_out_documents, standin_tokenizer
@@ -72,6 +73,13 @@ def test_workday_has_its_documented_shape(precedents: Precedents) -> None:
     assert len(added) / len(steps) == pytest.approx(0.5, abs=0.05)
     assert statistics.median(len(words) - words.count("tick") for words in added) == 5
     assert statistics.median(words.count("tick") for words in added) == pytest.approx(90, rel=0.25)
+
+
+def test_a_rush_triples_the_arrivals_of_workday_visits_for_15_seconds(precedents: Precedents) -> None:
+    rush = Rush(1, precedents, lanes=4000)
+    spells = Counter((at_s >= 40) + (at_s >= 55) for at_s in rush.arrivals)
+    assert [spells[0] / 40, spells[1] / 15, spells[2] / 95] == pytest.approx([80, 240, 80], rel=0.06)
+    assert list(rush.requests(7)) == list(Workday(1, precedents).visit(7, rush.arrivals[7], tuple))
 
 
 def test_a_file_groups_requests_by_lane(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """The figures of one run."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -30,6 +31,7 @@ class Session(msgspec.Struct, frozen=True, kw_only=True):
     tokens: int
     speed: float
     first_token: float
+    """Endless, which JSON shows as null, if it was refused or failed before it had a token."""
     longest_pause: float
     reconnects: int
     marks: list[float]
@@ -81,6 +83,7 @@ def summarize(record: Record) -> Session:
     last = record.ended if record.last is None else record.last
     until = last if finished else record.ended
     served = finished or record.outcome == "unfinished"
+    gave_up = record.ended if served else math.inf
     return Session(
         id=record.id,
         lane=record.lane,
@@ -92,7 +95,7 @@ def summarize(record: Record) -> Session:
         length=record.counted if finished else record.stop_at or record.body.get("max_tokens", 0),
         tokens=record.counted,
         speed=record.counted / (until - record.submitted) if served else 0,
-        first_token=(record.ended if record.first is None else record.first) - record.submitted,
+        first_token=(gave_up if record.first is None else record.first) - record.submitted,
         longest_pause=max(record.longest_pause, until - last),
         reconnects=record.reconnects,
         marks=[round(mark - record.submitted, 3) for mark in record.marks],

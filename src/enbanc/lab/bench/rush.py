@@ -1,0 +1,32 @@
+"""The `rush` workload: `workday` visits that arrive whether or not the earlier ones have ended."""
+
+import random
+from collections.abc import Iterator
+
+from enbanc.lab.bench.workday import Workday
+from enbanc.lab.bench.workloads import LastOutput, Precedents, Request
+
+CALM_VISITS_S = 8.0
+"""Half of the most that the first release could serve under the reference conditions."""
+RUSH_S = 40.0, 55.0
+_RUSH_FACTOR = 3
+_END_S = 150.0
+"""The usual warm-up, window and limit together."""
+_USUAL_LANES = 400
+
+
+class Rush(Workday):
+    """Poisson arrivals, with a lane for each visit. The rates are in proportion to `lanes`."""
+
+    def __init__(self, seed: int, precedents: Precedents, lanes: int = _USUAL_LANES) -> None:
+        rng, rate = random.Random(f"arrivals {seed}"), CALM_VISITS_S * lanes / _USUAL_LANES
+        self.arrivals: list[float] = []
+        for begins, ends, visits_s in (0, _END_S, rate), (*RUSH_S, (_RUSH_FACTOR - 1) * rate):
+            at_s = begins
+            while (at_s := at_s + rng.expovariate(visits_s)) < ends:
+                self.arrivals.append(at_s)
+        self.arrivals.sort()
+        super().__init__(seed, precedents, len(self.arrivals))
+
+    def requests(self, lane: int, last_output: LastOutput = tuple) -> Iterator[Request]:
+        return self.visit(lane, self.arrivals[lane], last_output)
