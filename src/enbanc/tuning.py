@@ -57,6 +57,16 @@ class Tuning:
     session_tokens: float = 50
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
 
+    # How users share the firms: policy/fairness.py, journal/fair-shares.md
+    user_share: float = 0.15
+    """The share of a round that one user's work may take for good, while others want the firms."""
+    burst_s: float = 0.8
+    """A burst is what all users together spend in this time."""
+    least_burst: float = 4000
+    """In tokens."""
+    least_earnings: float = 250
+    """Tokens a second. A debt is paid at least this fast, however little the others spend."""
+
     # How much a pass holds: worker/budget.py and worker/gathering.py
     catch_up: float = 1.65
     """A pass holds at most this multiple of the usual work, so a backlog goes in order of urgency."""

@@ -50,3 +50,12 @@ def test_a_server_with_less_room_stops_the_latest_sessions():
     assert (space.stop(), space.admit()) == (["d", "c"], [])
     space.limit = None
     assert space.admit() == ["d", "c"]
+
+
+def test_room_goes_to_the_user_who_holds_least():
+    space = Space()
+    space.limit = 3 * (100 + DRAFTS)
+    assert [space.enter(session, 100, "bulk") for session in "abcd"] == [True, True, False, False]
+    assert not space.enter("lawyer's", 100, "ada")
+    space.leave("a")
+    assert space.admit() == ["lawyer's"]

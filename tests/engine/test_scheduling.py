@@ -125,9 +125,9 @@ def test_a_long_prompt_is_read_although_short_ones_keep_coming_and_only_because_
     assert steps_until_a_long_prompt_is_read(Tuning(first_token_s=1e5, steepness=0)) is None
 
 
-def drafted(lengths, users=None):
+def drafted(lengths, users=None, tuning=None):
     """Each session's tokens after 8 rounds, once the planner has seen others run to their limits."""
-    rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.04)
+    rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.04, tuning=tuning)
     for link in range(2):
         rig.engine.expect(link, 0.02)  # so half of each round is load
 
@@ -153,7 +153,7 @@ def test_short_sessions_go_faster_at_the_cost_of_long_ones():
 
 
 def test_a_bulk_job_goes_slower_than_the_other_users():
-    written = drafted([390] * 16, users=[1, 2, 3] + [0] * 13)
+    written = drafted([390] * 16, users=[1, 2, 3] + [0] * 13, tuning=Tuning(least_burst=100, burst_s=0))
     assert np.mean(written[:3]) > 1.3 * np.mean(written[3:])
 
 

@@ -1,10 +1,13 @@
 """Shares out the room that the firms' models have for open sessions. No clock, socket or await.
 
 A session advances only while every firm holds it, so the servers cannot each choose whom to evict.
-The coordinator gives the engine only sessions that fit, and the rest wait in order of arrival.
+The coordinator gives the engine only sessions that fit, and the rest wait in order of arrival, except
+that the user who holds the least room goes first.
 """
 
+from collections import Counter
 from dataclasses import dataclass
+from typing import NamedTuple
 
 DRAFTS = 64
 """Tokens set aside for each session's tree of drafts."""
@@ -14,8 +17,14 @@ FILL = 0.8
 """New sessions fill only this share of the limit, so that those under way have room to grow."""
 
 
+class _Waiter(NamedTuple):
+    size: int
+    user: str
+
+
 @dataclass(slots=True)
 class _Turn:
+    user: str
     began_with: int
     size: int
 
@@ -32,13 +41,13 @@ class Space:
         self.limit: int | None = None
         """The least that any server can hold for this coordinator. A session may exceed it if it is alone."""
         self._turns: dict[str, _Turn] = {}
-        self._waiting: dict[str, int] = {}
+        self._waiting: dict[str, _Waiter] = {}
         self._used = 0
 
-    def enter(self, session: str, size: int) -> bool:
+    def enter(self, session: str, size: int, user: str = "") -> bool:
         """Whether the session may run now. If not, `admit` will name it when it may."""
-        if session not in self._turns and (self._waiting or not self._begin(session, size)):
-            self._waiting[session] = size
+        if session not in self._turns and (self._waiting or not self._begin(session, size, user)):
+            self._waiting[session] = _Waiter(size, user)
         return session in self._turns
 
     def grow(self, session: str, size: int) -> None:
@@ -69,24 +78,29 @@ class Space:
         return stopped
 
     def admit(self) -> list[str]:
-        """The waiting sessions that may now run. None passes an earlier one, so a long one cannot starve."""
+        """The waiting sessions that may now run. None passes for being short, so a long one cannot starve."""
         admitted = []
-        for session, size in self._waiting.items():
-            if not self._begin(session, size):
-                break
-            admitted.append(session)
-        for session in admitted:
+        while (session := self._next()) is not None and self._begin(session, *self._waiting[session]):
             del self._waiting[session]
+            admitted.append(session)
         return admitted
 
-    def _requeue(self, session: str) -> None:
-        size = self._turns[session].size
-        self.leave(session)
-        self._waiting[session] = size
+    def _next(self) -> str | None:
+        if not self._waiting:
+            return None
+        held = Counter[str]()
+        for turn in self._turns.values():
+            held[turn.user] += turn.size
+        return min(self._waiting, key=lambda session: held.get(self._waiting[session].user, 0))
 
-    def _begin(self, session: str, size: int) -> bool:
+    def _requeue(self, session: str) -> None:
+        turn = self._turns[session]
+        self.leave(session)
+        self._waiting[session] = _Waiter(turn.size, turn.user)
+
+    def _begin(self, session: str, size: int, user: str) -> bool:
         if self._turns and self.limit is not None and self._used + size + DRAFTS > FILL * self.limit:
             return False
-        self._turns[session] = _Turn(size, size)
+        self._turns[session] = _Turn(user, size, size)
         self._used += size + DRAFTS
         return True

@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.base import Setting, Source
+from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.events import Decided, Halted, Reason, Step
-from enbanc.coordinator.verify.terms import Arrival, arrive, with_proofs
+from enbanc.coordinator.verify.terms import Arrival, arrive, as_it_stands, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
 from enbanc.decoding.arrays import F64
 from enbanc.decoding.rule import Rule
@@ -35,6 +36,7 @@ COUNTERS = (
     "stale",
     "follow_ups",
     "drafter_positions",
+    "parked",
 )
 
 LONG_LIST = 1024
@@ -64,13 +66,17 @@ class Engine:
         self._sources: dict[int, Source] = {}
         units = roster.units()
         shares, sources = [unit / sum(units) for unit in units], self._sources.values()
-        setting = Setting(self._editor, shares, sources, self.counters, draft_tokens, tuning or Tuning())
+        tuning = tuning or Tuning()
+        self._fairness = Fairness(self._editor, tuning)
+        setting = Setting(self._editor, shares, sources, self.counters, draft_tokens, tuning, self._fairness)
         self._policy = POLICIES[policy](setting, None)
         self.use_drafter(drafter)
         self._askers: dict[str, _Asker] = {}
         self._arrivals: dict[str, Arrival] = {}
         self._slots: dict[str, int] = {}
         self._names: dict[int, str] = {}
+        self.held_back: set[str] = set()
+        """The sessions that wait because their users are over their shares."""
         self._halted: list[Halted] = []
         self._debts: F64 | None = None
         self._unverified = False
@@ -104,14 +110,21 @@ class Engine:
             self._queue(session, arrival, _Asker(started, user))
 
     def close(self, session: str) -> None:
-        self._askers.pop(session, None)
+        if asker := self._askers.pop(session, None):
+            self._fairness.leave(asker.user, self._slots.get(session))
+            self._policy.wanted |= bool(self.held_back)
         self._arrivals.pop(session, None)
+        self.held_back.discard(session)
         if (slot := self._slots.pop(session, None)) is not None:
             del self._names[slot]
             self._policy.release(slot)
             if self._editor.forest.slots[slot]["size"]:
                 self._editor.close(slot)
             self._policy.wanted = True
+
+    def refund(self, user: int, tokens: int) -> None:
+        """The firms had that much of one of her prompts in their caches."""
+        self._fairness.charge(user, -tokens)
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
         self._sources[link] = Source(firm, server, (max_entries, max_entries if audits else 0))
@@ -135,6 +148,7 @@ class Engine:
         if (taken := self._answers.take(source, payload, self._sources.values())) is None:
             return
         self._policy.hear(source, taken, now)
+        self._fairness.hear(taken)
         source.serial, source.warm = taken.head.serial, taken.head.warm
         if source.heard_at is not None:
             source.heard_at = now
@@ -163,6 +177,13 @@ class Engine:
 
     def _queue(self, session: str, arrival: Arrival, asker: _Asker) -> None:
         self._arrivals[session], self._askers[session], self._policy.wanted = arrival, asker, True
+        self._fairness.enter(asker.user)
+
+    def _requeue(self, slot: int, arrival: Arrival) -> None:
+        session = self._names[slot]
+        asker = self._askers[session]
+        self.close(session)
+        self._queue(session, arrival, asker)
 
     def _verify(self, now: float) -> list[Decided]:
         self._unverified, self._debts, self._policy.wanted = False, None, True
@@ -175,25 +196,33 @@ class Engine:
                 self.close(run.session)
         for slot, firm, reason in self._verdicts.dead_ends():
             if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
-                session = self._names[slot]
-                arrival, asker = with_proofs(self._editor, slot), self._askers[session]
-                self.close(session)
-                self._queue(session, arrival, asker)
+                self._requeue(slot, with_proofs(self._editor, slot))
             else:
                 self._halt(slot, firm, reason)
         return decided
 
     def _admit(self, now: float) -> None:
-        slots = self._editor.forest.slots
+        for slot in self._fairness.review(now, self._policy.load):
+            self._requeue(slot, as_it_stands(self._editor, slot))
+            self.counters["parked"] += 1
+        slots, indebted = self._editor.forest.slots, set()
         long_lists = int(slots["k"][(slots["size"] > 0) & (slots["k"] > LONG_LIST)].sum())
         for session, arrival in list(self._arrivals.items()):
+            started, user = self._askers[session]
+            if user in indebted or self._fairness.must_wait(user):
+                indebted.add(user)
+                self.held_back.add(session)
+                continue
             if arrival.terms.k > LONG_LIST:
                 if long_lists >= window(len(self._roster.members)) // 4:
                     continue
                 long_lists += arrival.terms.k
             slot = self._editor.open(*self._arrivals.pop(session))
             self._slots[session], self._names[slot] = slot, session
-            self._policy.admit(slot, *self._askers[session], now)
+            self._fairness.seat(slot, user, arrival)
+            # A wait that she brought on herself does not make the session urgent.
+            self._policy.admit(slot, now if session in self.held_back else started, now)
+            self.held_back.discard(session)
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         """The farthest servers set the pace, so they go first."""

@@ -10,6 +10,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.servers import Server
@@ -47,6 +48,7 @@ class Setting(NamedTuple):
     counters: Counter[str]
     draft_tokens: int
     tuning: Tuning
+    fairness: Fairness
 
 
 class Policy(ABC):
@@ -54,11 +56,13 @@ class Policy(ABC):
         self.setting, self.drafter = setting, drafter
         self.wanted = False
         """Whether anything has happened that the next batch should act on. The engine sets it too."""
+        self.load = 1.0
+        """The share of a round that grows with the work, if the policy measures it."""
 
     def use_drafter(self, drafter: Model | None) -> None:
         self.drafter = drafter
 
-    def admit(self, slot: int, started: float, user: int, now: float) -> None:  # noqa: B027
+    def admit(self, slot: int, started: float, now: float) -> None:  # noqa: B027
         """A session that was submitted at `started` has been given a slot."""
 
     def release(self, slot: int) -> None:

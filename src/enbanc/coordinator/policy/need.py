@@ -23,6 +23,8 @@ class Progress(NamedTuple):
     front: F64
     """`written`, plus the drafts that are expected to be right."""
     doubt: F64
+    voice: F64
+    """Its weight in every mean, so that one user's many sessions do not set the standard for the rest."""
 
 
 def needs(progress: Progress, lengths: F64, chances: F64, speed: float, tuning: Tuning) -> tuple[F64, F64]:
@@ -30,16 +32,17 @@ def needs(progress: Progress, lengths: F64, chances: F64, speed: float, tuning: 
 
     `speed` is the tokens a second that a session usually gets, and `lengths` and `chances` are the forecast.
     """
-    queued = np.mean((progress.written == 0) & (progress.waited_s > tuning.overdue_s))
+    weights = progress.voice / progress.voice.sum()
+    queued = ((progress.written == 0) & (progress.waited_s > tuning.overdue_s)) @ weights
     speed *= 1 + tuning.rush * queued
     left_s = (
         np.maximum(lengths - progress.front[:, None], 1) + tuning.margin_tokens
     ) / speed + tuning.margin_s
     total_s = progress.age_s[:, None] + left_s
-    aim = tuning.aim * np.exp((chances * np.log(lengths / total_s)).sum(axis=1).mean())
+    aim = tuning.aim * np.exp((chances * np.log(lengths / total_s)).sum(axis=1) @ weights)
     lateness = np.clip((total_s - lengths / aim) / left_s, -tuning.most_early, tuning.most_late)
     need = (chances * np.exp(tuning.steepness * lateness)).sum(axis=1)
-    return need / need.mean(), (chances / left_s).sum(axis=1)
+    return need / (need @ weights), (chances / left_s).sum(axis=1)
 
 
 def urgencies(progress: Progress, need: F64, nearness: F64, tuning: Tuning) -> F64:

@@ -13,7 +13,7 @@ from enbanc.coordinator.policy.evidence import GUESSES, Evidence, fold_answer
 from enbanc.coordinator.policy.lengths import Lengths
 from enbanc.coordinator.policy.need import Progress, needs, urgencies
 from enbanc.coordinator.policy.odds import learn, new_odds
-from enbanc.coordinator.policy.price import Market
+from enbanc.coordinator.policy.price import Market, load_of
 from enbanc.coordinator.trees import Trees
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.decoding.arrays import F64, I64
@@ -30,14 +30,11 @@ WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 STUCK_S = 1.5
 """With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
-FAIR_SHARE = 0.16
-"""A user who holds more than this share of the sessions gets smaller trees."""
 ORDINARY_K = 32
 """A node that asks for longer lists than this costs more, in proportion."""
 
 _SESSION = np.dtype(
     [
-        ("user", np.int64),
         ("started", np.float64),
         ("moved_at", np.float64),  # when a token was last decided
         ("written", np.int64),
@@ -65,13 +62,13 @@ class Planner(Policy):
         super().use_drafter(drafter)
         self._odds = new_odds()
 
-    def admit(self, slot: int, started: float, user: int, now: float) -> None:
+    def admit(self, slot: int, started: float, now: float) -> None:
         editor = self.setting.editor
         self._sessions, self._shapes = (
             grown(each, len(editor.plans)) for each in (self._sessions, self._shapes)
         )
         written = editor.forest.slots[slot]["size"] - editor.plans[slot]["prompt"]
-        self._sessions[slot] = user, started, now if written else min(started, now), written, written, written
+        self._sessions[slot] = started, now if written else min(started, now), written, written, written
         self._shapes[slot] = 0
         if np.count_nonzero(editor.forest.slots["size"]) == 1:  # Idle time is neither slow nor stuck.
             self._planned_at = self._decided_at = now
@@ -79,7 +76,12 @@ class Planner(Policy):
     def release(self, slot: int) -> None:
         super().release(slot)
         row, session = self.setting.editor.forest.slots[slot], self._sessions[slot]
-        if row["size"] and session["written"] and not row["audit"]:
+        if (
+            row["size"]
+            and session["written"]
+            and not row["audit"]
+            and self.setting.fairness.standing[slot]["need"] == 1
+        ):
             self._lengths.stopped((session["wanted"] + session["written"]) / 2)
 
     def hear(self, source: Source, taken: Taken, now: float) -> None:
@@ -114,6 +116,8 @@ class Planner(Policy):
         progress = self._progress(live, now)
         lengths, chances = self._lengths.forecast(progress.written, limits)
         need, nearness = needs(progress, lengths, chances, self._market.speed, tuning)
+        standing = self.setting.fairness.standing[live]
+        need *= standing["need"]
         if now < self._decided_at + STUCK_S:
             self._market.note(self._gained, self._asked, len(live), min(passed_s, STUCK_S))
             self._set_bars(live, need)
@@ -122,7 +126,7 @@ class Planner(Policy):
             self._gained, self._asked = float((front - progress.front).sum()), 0
             self._sessions["front"][live] = front
         urgency = np.zeros(len(slots))
-        urgency[live] = urgencies(self._progress(live, now), need, nearness, tuning)
+        urgency[live] = urgencies(self._progress(live, now), need, nearness, tuning) * standing["urgency"]
         return pack_urgencies(urgency)
 
     def sent(self, serial: int, nodes: int, now: float) -> None:
@@ -142,15 +146,15 @@ class Planner(Policy):
     def _progress(self, live: I64, now: float) -> Progress:
         sessions = self._sessions[live]
         ages, waits = np.maximum(now - sessions["started"], 0), now - sessions["moved_at"]
-        return Progress(ages, waits, sessions["written"], sessions["front"], self._shapes["doubt"][live])
+        doubts, voices = self._shapes["doubt"][live], self.setting.fairness.standing["voice"][live]
+        return Progress(ages, waits, sessions["written"], sessions["front"], doubts, voices)
 
     def _set_bars(self, live: I64, need: F64) -> None:
         setting, shapes, slots = self.setting, self._shapes, self.setting.editor.forest.slots[live]
         known = [source.quickest_s for source in setting.sources if source.quickest_s is not None]
-        price = self._market.price(len(live), self._clock.latency_s, statistics.median(known or [0.0]))
-        _, user, held = np.unique(self._sessions["user"][live], return_inverse=True, return_counts=True)
-        need = need / np.maximum(held[user] / (FAIR_SHARE * len(live)), 1) ** 2
-        bars = price ** ((need / need.mean()) ** setting.tuning.depth)
+        latencies = self._clock.latency_s, statistics.median(known or [0.0])
+        price, self.load = self._market.price(len(live), *latencies), load_of(*latencies)
+        bars = price ** (need**setting.tuning.depth)
         shapes["bar"][live] = np.clip(bars * np.maximum(slots["k"] / ORDINARY_K, 1), LEAST_BAR, 1)
         quotas = np.minimum(window(len(setting.shares)) // (len(live) * slots["k"]), MAX_NODES)
         shapes["quota"][live] = quotas * (1 - slots["audit"])

@@ -18,6 +18,10 @@ _MOST_PRICE = 0.95
 """It is lower with few sessions, so that an even split never leaves the firms with nothing to do."""
 
 
+def load_of(latency_s: float, fixed_s: float) -> float:
+    return max(1 - fixed_s / latency_s, 0) if latency_s else 1
+
+
 class _Ratio:
     """The ratio of two sums that both fade with time."""
 
@@ -50,7 +54,6 @@ class Market:
         self._speed.add(tokens, sessions * passed_s, passed_s)
 
     def price(self, sessions: int, latency_s: float, fixed_s: float) -> float:
-        tuning = self._tuning
-        load = max(1 - fixed_s / latency_s, 0) if latency_s else 1
+        tuning, load = self._tuning, load_of(latency_s, fixed_s)
         price = tuning.price * (1 + latency_s / tuning.slow_round_s) * load**1.25 * self._yield.value
         return min(max(price, sessions * _LEAST_PRICE), _MOST_PRICE, sessions / (sessions + 2))

@@ -34,16 +34,21 @@ def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *,
     return Arrival(_proven(terms, plan) if rule.mode == EXACT else terms, prefix, plan)
 
 
+def as_it_stands(editor: Editor, slot: int) -> Arrival:
+    """An open session, to go on with later."""
+    forest = editor.forest
+    return Arrival(forest.terms(slot), forest.trunk(slot).astype(np.int64), np.array(editor.plans[slot]))
+
+
 def with_proofs(editor: Editor, slot: int) -> Arrival:
     """An open plain session, asked so that its top K need not leave the firms. Its tokens stay the same.
 
     Each firm rebuilds its own row from its top K, and the winner of those rows is proven as under `exact`.
     """
-    forest, plan = editor.forest, np.array(editor.plans[slot])
-    plain = forest.terms(slot)
+    plain, prefix, plan = as_it_stands(editor, slot)
     terms = replace(_proven(plain, plan), rebuild=int(plan["mode"]), top_k=plain.k)
     plan["mode"] = EXACT
-    return Arrival(terms, forest.trunk(slot).astype(np.int64), plan)
+    return Arrival(terms, prefix, plan)
 
 
 def _proven(terms: Terms, plan: Records) -> Terms:

@@ -11,6 +11,7 @@ from typing import Any
 
 import aiohttp
 
+from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.lab.bench.client import bearer, connect
 
 LONG_TOKENS = 14_500
@@ -80,6 +81,10 @@ def _post(body: Callable[[HeavyUser], str]) -> Callable[[Caller], Awaitable[obje
     return post
 
 
+def _write(**settings: object) -> Callable[[Caller], Awaitable[object]]:
+    return lambda her: her.write(random.choice(her.user.short_prompts), **settings)
+
+
 async def _search(her: Caller) -> None:
     """Two of her own words joined: it is in no session, but the index can rule few of them out."""
     word = "".join(random.choices(random.choice(her.user.short_prompts).split(), k=2))
@@ -123,7 +128,10 @@ CASES = {
     "long-prompts": Case(4, lambda her: her.write(her.fresh_long_prompt(), max_tokens=1)),
     "many-long-prompts": Case(340, lambda her: her.write(her.fresh_long_prompt(), max_tokens=1)),
     "cancels": Case(32, _cancel_soon),
-    "top-p": Case(340, lambda her: her.write(random.choice(her.user.short_prompts), top_p=0.9)),
+    "top-p": Case(340, _write(top_p=0.9)),
+    "plain-k": Case(340, _write(reconstruction="uniform", k=DEFAULT_MAX_ENTRIES)),
+    "hot": Case(340, _write(temperature=2, top_p=0.999, ignore_eos=True)),
+    "one-word": Case(340, lambda her: her.write("The Licensee shall", max_tokens=1)),
 }
 
 

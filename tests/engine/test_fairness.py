@@ -1,0 +1,105 @@
+"""What one user's sessions may cost while another user has some."""
+
+import pytest
+
+from enbanc.domain.settings import Reconstruction, Settings
+from enbanc.tuning import Tuning
+from tests.engine.rig import Rig
+
+SHORT, LONG = [1, 7, 9], [1, *[7] * 350]
+HEAVY, LAWYERS = 0, range(1, 7)
+SMALL = Tuning(least_burst=100, least_earnings=1, user_share=0.2)
+"""The made-up models' context is 400 tokens, so a burst must be smaller than usual."""
+
+
+def court(lawyers=LAWYERS, tuning=SMALL):
+    """With no drafter, and a round that is all load, each lawyer spends one token a round."""
+    rig = Rig([1], answer_s=0, tuning=tuning)
+    for user in lawyers:
+        rig.engine.open(f"lawyer {user}", SHORT, 0, Settings(seed=user, max_tokens=390), 0, user=user)
+    return rig
+
+
+def play(rig, rounds):
+    for _ in range(rounds):
+        rig.step()
+        rig.score(0)
+        rig.deliver(0)
+
+
+def submit(rig, names, prompt, **settings):
+    request = Settings(seed=1, **settings)
+    for name in names:
+        rig.engine.open(name, prompt, 0, request, rig.now, user=HEAVY)
+    return request
+
+
+def test_a_user_who_is_alone_starts_everything_at_once():
+    rig = court(lawyers=())
+    submit(rig, map(str, range(30)), LONG, max_tokens=1)
+    rig.step()
+    assert rig.engine.counters["nodes"] == 30
+
+
+def test_long_prompts_wait_their_turn_while_a_newcomer_starts_at_once():
+    rig = court()
+    play(rig, 10)
+    submit(rig, "abcdef", LONG, max_tokens=1)
+    play(rig, 10)
+    assert rig.engine.held_back == set("bcdef")
+    rig.engine.open("new", LONG, 0, Settings(seed=1, max_tokens=1), rig.now, user=99)
+    play(rig, 3)
+    assert rig.written["new"]
+    play(rig, 300)
+    assert rig.written["b"]
+    assert rig.engine.held_back >= set("def")
+    rig.run()
+    assert all(rig.written[name] for name in "abcdef")
+
+
+def test_a_debt_is_paid_in_time_however_little_the_others_spend():
+    rig = court(tuning=Tuning(least_burst=100))
+    play(rig, 10)
+    submit(rig, "abcdef", LONG, max_tokens=1)
+    play(rig, 240)
+    assert not rig.engine.held_back
+
+
+@pytest.mark.parametrize("cached", [False, True])
+def test_a_cancelled_prompt_is_charged_and_a_cached_one_is_not(cached):
+    rig = court()
+    play(rig, 10)
+    submit(rig, "a", LONG, max_tokens=40)
+    play(rig, 1)
+    rig.engine.close("a")
+    rig.engine.refund(HEAVY, len(LONG) * cached)
+    play(rig, 10)
+    submit(rig, "b", SHORT, max_tokens=40)
+    play(rig, 1)
+    assert rig.engine.held_back == (set() if cached else {"b"})
+
+
+@pytest.mark.parametrize("reconstruction", list(Reconstruction))
+def test_a_job_that_began_alone_gives_way_and_still_writes_the_same_text(reconstruction):
+    rig, names = court(lawyers=()), [str(number) for number in range(12)]
+    request = submit(rig, names, SHORT, max_tokens=120, k=48, reconstruction=reconstruction)
+    play(rig, 2)
+    for user in LAWYERS:
+        rig.engine.open(f"lawyer {user}", SHORT, 0, Settings(seed=user, max_tokens=110), 0, user=user)
+    play(rig, 100)
+    assert len(rig.engine.held_back) >= 9
+    rig.run()
+    assert [rig.written[name] for name in names] == [rig.expected(SHORT, request)] * len(names)
+
+
+def test_long_lists_cost_more_than_short_ones():
+    def parked(k):
+        rig = court(lawyers=())
+        submit(rig, "abc", SHORT, max_tokens=390, k=k, reconstruction=Reconstruction.UNIFORM)
+        play(rig, 1)
+        for user in LAWYERS:
+            rig.engine.open(f"lawyer {user}", SHORT, 0, Settings(seed=user, max_tokens=390), 0, user=user)
+        play(rig, 100)
+        return rig.engine.counters["parked"]
+
+    assert parked(8) == 0 < parked(56)
