@@ -57,7 +57,7 @@ which was half of the n-gram kernel's time.
 
 ## Guessing
 
-Rows are sorted by probability and swept 32 tokens at a time for draws below 16 times the probability. Only those, about ten, are scored. Each session's
+Rows are sorted by probability and swept 64 tokens at a time for draws below 16 times the probability. Only those, about ten, are scored. Each session's
 token counts are kept between calls, so a long prompt is read once. A call costs 7 microseconds besides.
 
 | Odds | Sweep stops at, at temperature 1 | Right at 0.8 | at 1 | Microseconds a position at 0.4, 0.8, 1 |

@@ -85,6 +85,11 @@ def lean_kernel(function: _Function) -> _Function:
     return _compiled(function, _nrt=False)
 
 
+def inline_kernel(function: _Function) -> _Function:
+    """A lean kernel that is copied into its callers, since a call passes seven words for each array."""
+    return _compiled(function, _nrt=False, forceinline=True)
+
+
 def _prefetch(_context: Any, array: Any, _index: Any) -> Any:
     def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         word, pointer = ir.IntType(32), ir.IntType(8).as_pointer()

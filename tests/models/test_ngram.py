@@ -4,18 +4,19 @@ import numpy as np
 import pytest
 
 from enbanc.decoding.arrays import ASK, Batch
-from enbanc.decoding.codes import UNIT, entry_mass, fixed
-from enbanc.decoding.noise import boost
-from enbanc.decoding.select import position_key, select_rows
+from enbanc.decoding.codes import UNIT, WHOLE, fixed
+from enbanc.decoding.noise import mix
 from enbanc.models.base import Model
 from enbanc.models.card import CARD, ModelError
 from enbanc.models.firms import load_model
 from enbanc.models.ngram.estimate import kneser_ney, witten_bell
-from enbanc.models.ngram.folder import write_model
-from enbanc.models.ngram.luck import lucky_tokens, new_luck, unlucky_score
-from enbanc.models.ngram.prefix import cache_share, count_trunk, new_counts
+from enbanc.models.ngram.folder import read_model, write_model
+from enbanc.models.ngram.luck import name_lucky, new_tiers
+from enbanc.models.ngram.mixture import TERMS, find_terms, new_mixture, unname
+from enbanc.models.ngram.prefix import add_counts, clear_counts, new_counts
 from enbanc.models.ngram.table import hashed
 from enbanc.models.standins import build_standins, public_tokens, standin_tokenizer
+from tests.decoding.test_select import every_score
 
 TOKENIZER = standin_tokenizer()
 PUBLIC = (
@@ -26,6 +27,13 @@ OWN = "The tenant shall pay the rent. The tenant shall pay the tax. The licensee
 
 def tokens(text):
     return np.array(TOKENIZER.encode(text), np.int32)
+
+
+def assert_same_lists(model, batch):
+    quick, whole = model.score(batch), Model.score(model, batch)
+    np.testing.assert_array_equal(quick.ends, whole.ends)
+    np.testing.assert_array_equal(quick.entries[: quick.ends[-1]], whole.entries[: whole.ends[-1]])
+    np.testing.assert_array_equal(quick.cutoffs, whole.cutoffs)
 
 
 @pytest.fixture
@@ -88,31 +96,46 @@ def test_a_list_found_among_few_tokens_is_the_whole_rows_list(folder, temperatur
     asks = np.zeros(400, ASK)
     asks["trunk_size"], asks["key"] = rng.integers(1, len(text), len(asks)), rng.integers(0, 9, len(asks))
     asks["k"], asks["reach"], asks["heat"], asks["top_p"] = k, reach, fixed(temperature), UNIT
-    few, whole = model.score(Batch(text, asks)), Model.score(model, Batch(text, asks))
-    np.testing.assert_array_equal(few.ends, whole.ends)
-    np.testing.assert_array_equal(few.entries[: few.ends[-1]], whole.entries[: whole.ends[-1]])
-    np.testing.assert_array_equal(few.cutoffs, whole.cutoffs)
+    assert_same_lists(model, Batch(text, asks))
 
 
-@pytest.mark.parametrize("temperature", [0, 0.8, 1, 2])
-@pytest.mark.parametrize("cached", [0, 3000])
-def test_no_unlucky_token_scores_above_the_bound(temperature, cached):
-    unigram = np.random.default_rng(0).permutation(1 / np.arange(1, 32769))
-    unigram, heat = (unigram / unigram.sum()).astype(np.float32), fixed(temperature)
-    luck, asks, counts = new_luck(unigram), np.zeros(1, ASK), new_counts(len(unigram))
-    asks["k"], asks["heat"], asks["top_p"] = 600, heat, UNIT
-    count_trunk(counts, np.random.default_rng(1).choice(2000, cached + 1).astype(np.int32))
-    each, lucky = np.float32(cache_share(cached)), np.zeros(1000, np.uint16)
-    base = np.float32(1 - each * cached)
-    row = (base * unigram + each * counts.by_token).astype(np.float32)
-    for seed in range(50):
-        asks["key"] = seed
-        key = position_key(asks[0])
-        found = lucky[: lucky_tokens(luck, counts, each, key, lucky)]
-        best = select_rows([row], asks, np.zeros(0, np.int32), len(unigram)).entries.tolist()
-        unlucky = [entry for entry in best if entry >> 16 not in found]
-        score = max(entry_mass(entry) * boost(key, entry >> 16, heat) for entry in unlucky)
-        assert score < unlucky_score(luck, base, each, heat)
+@pytest.mark.parametrize("temperature", [0, 0.4, 0.8, 1, 2])
+@pytest.mark.parametrize("least", [0.3, 0.01, 0.0003])
+def test_every_token_that_reaches_the_least_score_is_named(temperature, least):
+    firm, prefix, heat = build_standins(3).firms[0], public_tokens()[:3000], fixed(temperature)
+    model, arrays, counts = load_model(firm), read_model(firm)[1], new_counts(32000)
+    tiers, mixture, asks, terms = (
+        new_tiers(arrays.unigram),
+        new_mixture(32000),
+        np.zeros(150, ASK),
+        np.zeros(150, TERMS),
+    )
+    asks["trunk_size"] = np.linspace(2, len(prefix), len(asks))
+    find_terms(arrays, Batch(prefix, asks), np.array([0, 1], np.int32), 2, terms)
+    for key, size in enumerate(asks["trunk_size"]):
+        clear_counts(counts)
+        add_counts(counts, prefix[1:size], 1.0)
+        count = name_lucky(mixture, arrays, tiers, terms[key], counts, mix(7, key), heat, least * WHOLE)
+        scores = every_score(model.probabilities(0, prefix[:size]), mix(7, key), heat)
+        assert mixture.seats[scores >= least * WHOLE].all()
+        unname(mixture, count)
+
+
+@pytest.mark.parametrize("temperature", [0, 0.4, 0.8, 1, 2])
+def test_a_standins_lists_for_trees_of_drafts_are_the_whole_rows_lists(temperature):
+    model, text, rng = (
+        load_model(build_standins(3).firms[0]),
+        public_tokens()[:2000],
+        np.random.default_rng(0),
+    )
+    asks = np.zeros(1500, ASK)
+    asks["trunk_size"], asks["key"] = (
+        np.repeat(rng.integers(0, 1000, 50), 30),
+        rng.integers(0, 2**63, len(asks)),
+    )
+    asks["branch"], asks["branch_size"] = rng.integers(1000, 1003, len(asks)), rng.integers(1, 150, len(asks))
+    asks["k"], asks["reach"], asks["heat"], asks["top_p"] = 32, 15, fixed(temperature), UNIT
+    assert_same_lists(model, Batch(text, asks))
 
 
 def test_fingerprints_tell_models_apart(folder):
@@ -152,6 +175,4 @@ def test_a_standins_list_is_the_whole_rows_list_after_any_prefix_and_top_p(lengt
     asks["trunk_size"] = asks["branch"] = length + np.arange(60) // 6 * 6
     asks["branch_size"], asks["k"] = np.arange(60) % 6, np.where(np.arange(60) % 4, 32, 32000)
     asks["heat"], asks["top_p"] = fixed(0.8), fixed(top_p)
-    quick, whole = model.score(Batch(text, asks)), Model.score(model, Batch(text, asks))
-    np.testing.assert_array_equal(quick.entries[: quick.ends[-1]], whole.entries[: whole.ends[-1]])
-    np.testing.assert_array_equal(quick.cutoffs, whole.cutoffs)
+    assert_same_lists(model, Batch(text, asks))

@@ -10,9 +10,9 @@ from llvmlite import ir
 from numba import float32, int64, uint8
 from numba.extending import intrinsic
 
-from enbanc.decoding.noise import STRIDE, emit_scramble
+from enbanc.decoding.noise import STRIDE, emit_scramble, emit_unscramble
 
-LANES = 32
+LANES = 64
 DRAWS = 2.0**31
 """A token's draw is uniform below this."""
 
@@ -31,17 +31,31 @@ def _every_lane(builder: Any, value: Any) -> Any:
     return builder.shuffle_vector(builder.insert_element(empty, value, _WORD(0)), empty, _WORDS(None))
 
 
+def _words(builder: Any, number: Any) -> Any:
+    return _every_lane(builder, builder.trunc(number, _WORD))
+
+
+def _halves(builder: Any, key: Any) -> tuple[Any, Any]:
+    return _words(builder, key), _words(builder, builder.lshr(key, key.type(32)))
+
+
+def _spread(builder: Any, tokens: Any) -> Any:
+    return builder.mul(builder.zext(tokens, _WORDS), _WORDS(STRIDE))
+
+
+def _draws(builder: Any, key: Any, spreads: Any) -> Any:
+    low, high = _halves(builder, key)
+    return emit_scramble(builder, builder.add(low, spreads), high)
+
+
 def _mask(builder: Any, flags: Any) -> Any:
-    return builder.zext(builder.bitcast(flags, ir.IntType(LANES)), ir.IntType(64))
+    return builder.bitcast(flags, ir.IntType(LANES))
 
 
 def _lucky_lanes(_context: Any, tokens: Any, weights: Any, _at: Any, _position_key: Any, _odds: Any) -> Any:
     def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         at, key, odds = arguments[2:]
-        halves = key, builder.lshr(key, key.type(32))
-        low, high = (_every_lane(builder, builder.trunc(half, _WORD)) for half in halves)
-        token = builder.zext(_load(context, builder, tokens, arguments[0], at), _WORDS)
-        draws = emit_scramble(builder, builder.add(low, builder.mul(token, _WORDS(STRIDE))), high)
+        draws = _draws(builder, key, _spread(builder, _load(context, builder, tokens, arguments[0], at)))
         weight = _load(context, builder, weights, arguments[1], at)
         if weight.type != _FLOATS:
             weight = builder.uitofp(weight, _FLOATS)
@@ -58,10 +72,66 @@ lucky_lanes = intrinsic(_lucky_lanes)
 `odds * weights[at + i]`. A weight of one byte stands for its fourth power."""
 
 
+def _draws_at_most(_context: Any, spreads: Any, _at: Any, _position_key: Any, _limit: Any) -> Any:
+    def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        array, at, key, limit = arguments
+        draws = _draws(builder, key, _load(context, builder, spreads, array, at))
+        return _mask(builder, builder.icmp_signed("<=", draws, _words(builder, limit)))
+
+    return int64(spreads, int64, int64, int64), emit
+
+
+draws_at_most = intrinsic(_draws_at_most)
+"""`(spreads, at, position_key, limit)` tests the draws of tokens that are given times `STRIDE`."""
+
+
+def _owned_words(_context: Any, _first: Any, _position_key: Any, _size: Any) -> Any:
+    def emit(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        first, key, size = arguments
+        words = builder.add(_words(builder, first), _WORDS(list(range(LANES))))
+        owners = emit_unscramble(builder, words, *_halves(builder, key))
+        return _mask(builder, builder.icmp_unsigned("<", owners, _words(builder, size)))
+
+    return int64(int64, int64, int64), emit
+
+
+owned_words = intrinsic(_owned_words)
+"""`(first, position_key, size)` has bit `i` set if `unscramble(position_key, first + i)` is below `size`."""
+
+
+def _entries_reaching(_context: Any, entries: Any, _at: Any, _key: Any, _heat: Any, _floor: Any) -> Any:
+    def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        array, at, key, heat, floor = arguments
+        first = builder.gep(context.make_array(entries)(context, builder, array).data, [at])
+        halves = builder.load(
+            builder.bitcast(first, ir.VectorType(ir.IntType(16), 3 * LANES).as_pointer()), align=1
+        )
+        tokens, tops = (
+            builder.shuffle_vector(halves, halves, _WORDS(list(range(part, 3 * LANES, 3)))) for part in (0, 2)
+        )
+        draws = builder.bitcast(
+            builder.sitofp(_draws(builder, key, _spread(builder, tokens)), _FLOATS), _WORDS
+        )
+        noise = builder.mul(builder.lshr(draws, _WORDS(17)), _words(builder, heat))
+        bounds = builder.sub(builder.shl(builder.zext(tops, _WORDS), _WORDS(15)), noise)
+        # A share's lower half was left out, so the floor is lowered by as much as that could add.
+        return _mask(
+            builder,
+            builder.icmp_signed(">=", bounds, _words(builder, builder.sub(floor, floor.type(1 << 15)))),
+        )
+
+    return int64(entries, int64, int64, int64, int64), emit
+
+
+entries_reaching = intrinsic(_entries_reaching)
+"""`(entries, at, position_key, heat, floor)` has bit `i` set if the bound of `entries[at + i]`, as
+`decoding.select` defines it, may reach `floor`. An entry is a uint16 token and a float32 share, packed."""
+
+
 def _lanes_between(_context: Any, words: Any, _at: Any, _low: Any, _high: Any) -> Any:
     def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         values = _load(context, builder, words, *arguments[:2])
-        low, high = (_every_lane(builder, builder.trunc(limit, _WORD)) for limit in arguments[2:])
+        low, high = (_words(builder, limit) for limit in arguments[2:])
         return _mask(builder, builder.icmp_unsigned("<", builder.sub(values, low), builder.sub(high, low)))
 
     return int64(words, int64, int64, int64), emit

@@ -44,11 +44,14 @@ def mix(state: int, value: int) -> int:
 STRIDE = 0x9E3779B1
 
 
+_FIRST_FACTOR, _SECOND_FACTOR = 0x21F0AAAD, 0x735A2D97
+
+
 def emit_scramble(ir: Any, x: Any, high: Any) -> Any:
     """The instructions of `scramble`, for a word or a vector of words. `high` is the key's upper half."""
     word = x.type
-    x = ir.mul(ir.add(ir.xor(x, ir.lshr(x, word(16))), high), word(0x21F0AAAD))
-    x = ir.mul(ir.xor(x, ir.lshr(x, word(15))), word(0x735A2D97))
+    x = ir.mul(ir.add(ir.xor(x, ir.lshr(x, word(16))), high), word(_FIRST_FACTOR))
+    x = ir.mul(ir.xor(x, ir.lshr(x, word(15))), word(_SECOND_FACTOR))
     return ir.lshr(x, word(1))
 
 
@@ -65,6 +68,27 @@ scramble = intrinsic(_scramble)
 
 Spelled in LLVM's terms because Numba widens all arithmetic to 64 bits, which halves a sweep's speed.
 """
+
+
+def emit_unscramble(ir: Any, x: Any, low: Any, high: Any) -> Any:
+    """The instructions of `unscramble`, for a word or a vector of words, and the key's two halves."""
+    word = x.type
+    x = ir.mul(x, word(pow(_SECOND_FACTOR, -1, 1 << 32)))
+    x = ir.xor(ir.xor(x, ir.lshr(x, word(15))), ir.lshr(x, word(30)))
+    x = ir.sub(ir.mul(x, word(pow(_FIRST_FACTOR, -1, 1 << 32))), high)
+    return ir.mul(ir.sub(ir.xor(x, ir.lshr(x, word(16))), low), word(pow(STRIDE, -1, 1 << 32)))
+
+
+def _unscramble(_context: Any, _position_key: Any, _word: Any) -> Any:
+    def emit(_context: Any, ir: Any, _signature: Any, arguments: Any) -> Any:
+        key, x = arguments
+        return emit_unscramble(ir, x, ir.trunc(key, x.type), ir.trunc(ir.lshr(key, key.type(32)), x.type))
+
+    return uint32(int64, uint32), emit
+
+
+unscramble = intrinsic(_unscramble)
+"""`(position_key, word)` is the one number that would draw `word >> 1` from that word. Few are tokens."""
 
 
 @kernel

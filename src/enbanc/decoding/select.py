@@ -12,12 +12,14 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32, F64, I32, I64, Batch, Lists, Records, aligned
 from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
+from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
 from enbanc.decoding.noise import STRIDE, boost, mix, scramble
 from enbanc.decoding.nucleus import Head, ban, checked, new_head, nucleus
-from enbanc.jit import kernel, lean_kernel
+from enbanc.jit import inline_kernel, kernel, lean_kernel
 
 _FINE, _COARSE = 4096, 256
 """A row is seen as a table with this many columns, and the best bound of each column is kept."""
+_FEW = 64
 _OCTAVE = 1 << 22
 _SLACK = _OCTAVE // 10  # reading a float's bits as its logarithm is at most 0.087 octaves short
 _NOTHING = -(1 << 31)
@@ -31,7 +33,6 @@ class Scratch(NamedTuple):
     fine: I32
     coarse: I32
     columns: I32
-    open_columns: I32
     found: I64
     scores: F64
     spare: F64
@@ -44,7 +45,6 @@ def new_scratch(size: int) -> Scratch:
         fine=aligned(_FINE),
         coarse=aligned(_COARSE),
         columns=aligned(_FINE + 1),
-        open_columns=aligned(_COARSE + 1),
         found=np.empty(size + 1, np.int64),
         scores=np.empty(size),
         spare=np.empty(max(size, _FINE)),
@@ -90,7 +90,7 @@ def nth_largest(values: F64, count: int, n: int) -> float:
 
 @kernel
 def _bound(bits: int, key: int, token: int, heat: int) -> np.int32:
-    """A bound on a token's score, using E >= u, on the scale of `_as_bound`."""
+    """A bound on a token's score, using E >= u, on the scale of `as_bound`."""
     log_uniform = np.float32(scramble(key, key + token * STRIDE)).view(np.int32) >> 17
     return np.int32((bits >> 1) - np.int32(log_uniform * np.int32(heat)))
 
@@ -105,7 +105,7 @@ def _fold(wide: I32, narrow: I32, width: int) -> None:
             narrow[column] = max(narrow[column], line[column])
 
 
-@lean_kernel
+@inline_kernel
 def _sweep(row: F32, tokens: I32, key: int, heat: int, fine: I32, coarse: I32) -> None:
     for column in range(len(fine)):
         fine[column] = _NOTHING
@@ -117,13 +117,13 @@ def _sweep(row: F32, tokens: I32, key: int, heat: int, fine: I32, coarse: I32) -
 
 
 @kernel
-def _as_bound(score: float, heat: int) -> int:
+def as_bound(score: float, heat: int) -> int:
     """A bound that every token with at least this score reaches. Bounds are logarithms, shifted."""
     logarithm = (np.float64(score).view(np.int64) >> 30) - 1023 * _OCTAVE
     return int(logarithm - (40 - 127) * _OCTAVE - (127 + 31) * heat * (_OCTAVE // UNIT) - _SLACK)
 
 
-@lean_kernel
+@inline_kernel
 def _likely_floor(peaks: I32, wanted: int, reach: int, folded: I32, spare: F64) -> int:
     """A bound that the list's tokens and the next one should reach, and not many more."""
     if wanted > len(peaks):
@@ -144,38 +144,56 @@ def _likely_floor(peaks: I32, wanted: int, reach: int, folded: I32, spare: F64) 
     return (floor if above < wanted else int(nth_largest(spare, width, wanted))) - 3 * _SLACK
 
 
+@inline_kernel
+def _sort(entries: I64, spare: I64) -> None:
+    """A few distinct entries are ranked by counting, with no branch. Many are usually in order already."""
+    if len(entries) <= _FEW:
+        for at in range(len(entries)):
+            spare[at] = entries[at]
+        for at in range(len(entries)):
+            rank = 0
+            for other in range(len(entries)):
+                rank += spare[other] < spare[at]
+            entries[np.uint32(rank)] = spare[at]
+        return
+    for at in range(len(entries)):
+        entry, place = entries[at], at
+        while place and entries[place - 1] > entry:
+            entries[place], place = entries[place - 1], place - 1
+        entries[place] = entry
+
+
 @lean_kernel
 def _gather(row: F32, tokens: I32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
     """Score every token of some mass whose bound reaches `floor`, in order of token."""
-    fine, coarse, columns, open_columns, found, scores = scratch[:6]
+    fine, columns, found, scores = scratch.fine, scratch.columns, scratch.found, scratch.scores
     bits, floor = row.view(np.int32), max(floor, _NOTHING + 1)
-    opened = narrowed = count = 0
-    for column in range(_COARSE):
-        open_columns[np.uint32(opened)] = column
-        opened += int(coarse[column] >= floor)
-    for first in range(0, min(len(row), _FINE), _COARSE):
-        for at in range(opened):
-            columns[np.uint32(narrowed)] = first + open_columns[at]
-            narrowed += int(fine[np.uint32(first + open_columns[at])] >= floor)
+    narrowed = count = 0
+    for first in range(0, min(len(row), _FINE), LANES):
+        lanes = lanes_between(fine, first, floor, -_NOTHING)
+        while lanes:
+            columns[np.uint32(narrowed)], lanes = first + lowest_bit(lanes), lanes & lanes - 1
+            narrowed += 1
     for first in range(0, len(row), _FINE):
         for at in range(narrowed):
             place = first + columns[at]
             if place < len(row):
                 found[count] = place
-                count += int(_bound(bits[np.uint32(place)], key, tokens[place], heat) >= floor)
+                count += int(
+                    len(row) <= _FINE or _bound(bits[np.uint32(place)], key, tokens[place], heat) >= floor
+                )
     kept = 0
     for at in range(count):
-        entry, place = tokens[found[at]] << 16 | code_of(row[found[at]]), kept
-        if entry_mass(entry):
-            while place and found[place - 1] > entry:
-                found[place], place = found[place - 1], place - 1
-            found[place], kept = entry, kept + 1
+        entry = tokens[np.uint32(found[at])] << 16 | code_of(row[np.uint32(found[at])])
+        found[np.uint32(kept)] = entry
+        kept += int(entry_mass(entry) > 0)
+    _sort(found[:kept], scores.view(np.int64))
     for at in range(kept):
         scores[at] = entry_mass(found[at]) * boost(key, entry_token(found[at]), heat)
     return kept
 
 
-@lean_kernel
+@inline_kernel
 def _nth_score(scratch: Scratch, count: int, n: int) -> float:
     if count < n:
         return 0.0
@@ -184,7 +202,7 @@ def _nth_score(scratch: Scratch, count: int, n: int) -> float:
     return nth_largest(scratch.spare, count, n)
 
 
-@lean_kernel
+@inline_kernel
 def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, float, float]:
     """The least score within reach, the score that ranks after `k`, and the least that could matter."""
     best = second = 0.0
@@ -194,12 +212,12 @@ def _limits(scratch: Scratch, count: int, k: int, reach: int) -> tuple[float, fl
     return least, runner_up, min(max(least / _NEAR_MISS, runner_up), second)
 
 
-@lean_kernel
+@inline_kernel
 def position_key(ask: np.void) -> int:
     return mix(ask["key"], ask["trunk_size"] + ask["branch_size"])
 
 
-@lean_kernel
+@inline_kernel
 def prefix_of(batch: Batch, index: int) -> tuple[I32, I32]:
     """The trunk and the branch of a position. They count no reference, so only lean kernels may call this."""
     ask = batch.asks[index]
@@ -220,7 +238,7 @@ def select_among(row: F32, tokens: I32, ask: np.void, scratch: Scratch, lists: L
     floor = _likely_floor(peaks, k + 1, reach, scratch.columns, scratch.spare)
     count = _gather(row, tokens, key, heat, floor, scratch)
     least, runner_up, needed = _limits(scratch, count, k, reach)
-    safe_floor = _as_bound(needed, heat)
+    safe_floor = as_bound(needed, heat)
     if safe_floor < floor:
         count = _gather(row, tokens, key, heat, safe_floor, scratch)
         least, runner_up, needed = _limits(scratch, count, k, reach)

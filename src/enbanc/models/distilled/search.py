@@ -75,7 +75,7 @@ def _search_rows(
             if table.codes[np.uint32(first)] < least_code:
                 break
             lucky = lucky_lanes(table.tokens, table.codes, first, key, scale)
-            lucky &= (1 << min(end - first, LANES)) - 1
+            lucky &= ~(-2 << min(end - first, LANES) - 1)
             while lucky:
                 at, lucky = first + lowest_bit(lucky), lucky & lucky - 1
                 count = _note(found, count, table.tokens[at], share * PROBABILITIES[table.codes[at]])

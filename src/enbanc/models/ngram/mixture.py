@@ -6,23 +6,38 @@
 is the frequency of each token in the prefix. All of it is float32 arithmetic in a fixed order: the
 unigram, the rows, and then one addition for each time that the token occurs in the prefix.
 
-A token that no row and no prefix names has just `base` times its unigram, so it is left implicit.
+A position's tokens are first *named*, and only those are then weighed. A token that is in no row and
+no prefix has just `base` times its unigram.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, U16, Records
+from enbanc.decoding.arrays import F32, I32, U16, Batch, Records
 from enbanc.decoding.codes import ulps_to_next_code
 from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
-from enbanc.jit import lean_kernel
+from enbanc.decoding.select import prefix_of
+from enbanc.jit import inline_kernel, lean_kernel, prefetch
 from enbanc.models.ngram.folder import Arrays
-from enbanc.models.ngram.prefix import Counts, cache_share, count_branch
-from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find
+from enbanc.models.ngram.prefix import Counts, cache_share
+from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find, home_slot
 
+ROWS = 6
+"""A position's rows: the base's and then the model's own, each from the longest context to the shortest."""
+TERMS = np.dtype(
+    [
+        ("contexts", np.int64, ROWS // 2),
+        ("starts", np.uint32, ROWS),
+        ("sizes", np.uint32, ROWS),
+        ("shares", np.float32, ROWS),
+        ("base", np.float32),  # the unigram's share
+        ("each", np.float32),  # what each occurrence in the prefix adds
+    ]
+)
 _NO_CONTEXT = 0
-UNNAMED = -1
+_AHEAD = 4
+"""Slots are prefetched this many positions before they are read."""
 
 
 class Mixture(NamedTuple):
@@ -30,22 +45,17 @@ class Mixture(NamedTuple):
 
     tokens: I32
     probabilities: F32
-    times: I32
-    """Working memory, by place."""
-    sums: F32
-    """Working memory, by token. Between positions it is all `UNNAMED`."""
+    seats: U16
+    """By token: 0, or 1 more than its place among the named. Between positions it is all 0."""
+    spare: I32
 
 
 def new_mixture(size: int) -> Mixture:
-    return Mixture(
-        np.empty(size + 1, np.int32),
-        np.empty(size, np.float32),
-        np.zeros(size + LANES, np.int32),
-        np.full(size, UNNAMED, np.float32),
-    )
+    tokens, spare = np.zeros((2, size + LANES), np.int32)
+    return Mixture(tokens, np.empty(size, np.float32), np.zeros(size, np.uint16), spare)
 
 
-@lean_kernel
+@inline_kernel
 def context_keys(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, int, int]:
     """The keys of the last one, two and three tokens. BOS reads as the EOS between two documents."""
     packed, length = 0, min(3, len(trunk) + len(branch))
@@ -62,29 +72,85 @@ def context_keys(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, i
     )
 
 
-@lean_kernel
-def _rows(slots: Records, contexts: tuple[int, int, int]) -> tuple[np.void, np.void, np.void]:
-    one, two, three = contexts
-    return slots[find(slots, one)], slots[find(slots, two)], slots[find(slots, three)]
+@inline_kernel
+def _note_rows(terms: np.void, first: int, slots: Records, share: np.float32) -> np.float32:
+    """Fill in one table's rows, from number `first`. Returns what they leave of `share`."""
+    one, two, three = terms["contexts"]
+    rows, left = (slots[find(slots, one)], slots[find(slots, two)], slots[find(slots, three)]), share
+    for order in range(3):
+        row, at = rows[2 - order], first + order
+        terms["starts"][at], terms["sizes"][at], terms["shares"][at] = row["start"], row["size"], share
+        share, left = share * row["backoff"], left * rows[order]["backoff"]
+    return left
 
 
 @lean_kernel
-def _left_over(rows: tuple[np.void, np.void, np.void], share: np.float32) -> np.float32:
-    for row in rows:
-        share *= row["backoff"]
-    return share
+def find_terms(arrays: Arrays, batch: Batch, banned: I32, eos: int, found: Records) -> None:
+    """The `TERMS` of every position."""
+    for index in range(len(found) + _AHEAD):
+        if index < len(found):
+            (trunk, branch), contexts = prefix_of(batch, index), found[index]["contexts"]
+            contexts[0], contexts[1], contexts[2] = context_keys(trunk, branch, banned, eos)
+            for context in contexts:
+                for slots in arrays.public_slots, arrays.own_slots:
+                    prefetch(slots, home_slot(context, len(slots)))
+                    prefetch(slots, home_slot(context, len(slots)) + 3)
+        if index >= _AHEAD:
+            terms, ask = found[index - _AHEAD], batch.asks[index - _AHEAD]
+            cached = max(ask["trunk_size"] + ask["branch_size"] - 1, 0)  # The first token is BOS.
+            terms["each"] = cache_share(cached)
+            half = (np.float32(1) - terms["each"] * np.float32(cached)) * np.float32(0.5)
+            public_share = half + _note_rows(terms, ROWS // 2, arrays.own_slots, half)
+            terms["base"] = _note_rows(terms, 0, arrays.public_slots, public_share)
 
 
-@lean_kernel
-def _add(out: Mixture, count: int, unigram: F32, base: np.float32, token: int, amount: np.float32) -> int:
+@inline_kernel
+def row_of(arrays: Arrays, terms: np.void, row: int) -> tuple[Records, np.float32]:
+    """A row's entries and its share. The entries count no reference, so only lean kernels may call this."""
+    entries, start = arrays.public_entries if row < ROWS // 2 else arrays.own_entries, terms["starts"][row]
+    return entries[start : start + terms["sizes"][row]], terms["shares"][row]
+
+
+@inline_kernel
+def name(out: Mixture, count: int, token: int) -> int:
     """Returns the new count. It has no branch, since whether a token is new is as good as random."""
-    at = np.uint32(token)
-    before = out.sums[at]
-    out.tokens[np.uint32(count)], out.sums[at] = token, max(before, base * unigram[at]) + amount
-    return count + int(before < 0)
+    seat = out.seats[np.uint32(token)]
+    out.tokens[np.uint32(count)], out.seats[np.uint32(token)] = token, seat if seat else count + 1
+    return count + int(seat == 0)
+
+
+@inline_kernel
+def name_row(out: Mixture, count: int, entries: Records) -> int:
+    for at in range(len(entries)):
+        count = name(out, count, entries[at]["token"])
+    return count
 
 
 @lean_kernel
+def name_all(out: Mixture, arrays: Arrays, terms: np.void, counts: Counts) -> int:
+    """Name every token of the rows and the prefix. Returns how many they are."""
+    count = name_row(out, 0, counts.entries[1 : counts.size[0]])
+    for row in range(ROWS):
+        count = name_row(out, count, row_of(arrays, terms, row)[0])
+    return count
+
+
+@inline_kernel
+def _add_row(out: Mixture, entries: Records, share: np.float32, all_named: bool) -> None:
+    probabilities, seats, named, count = out.probabilities, out.seats, out.spare, 0
+    if all_named:
+        for at in range(len(entries)):
+            probabilities[np.uint32(seats[entries[at]["token"]] - 1)] += share * entries[at]["share"]
+        return
+    for at in range(len(entries)):
+        named[np.uint32(count)] = at
+        count += seats[entries[at]["token"]] != 0
+    for at in range(count):
+        entry = entries[np.uint32(named[at])]
+        probabilities[np.uint32(seats[entry["token"]] - 1)] += share * entry["share"]
+
+
+@inline_kernel
 def _add_cache(probabilities: F32, times: I32, each: np.float32, exact: bool) -> None:
     """Add `each` to every probability that many `times`. Unless `exact`, only the sums' codes are right.
 
@@ -106,60 +172,41 @@ def _add_cache(probabilities: F32, times: I32, each: np.float32, exact: bool) ->
             probabilities[at] = total
 
 
-@lean_kernel
-def fill(
+@inline_kernel
+def weigh(
     out: Mixture,
+    count: int,
     arrays: Arrays,
+    terms: np.void,
     counts: Counts,
-    prefix: tuple[I32, I32],
-    also: U16,
-    controls: tuple[I32, int],
+    banned: I32,
+    longest_named: int,
     exact: bool,
-) -> tuple[int, np.float32]:
-    """Name the tokens of the rows, of the branch and of `also`. Returns how many they are, and `base`.
-
-    `prefix` is the trunk, which `counts` must hold, and the branch. `controls` is the banned tokens and EOS.
-    """
-    (trunk, branch), (banned, eos) = prefix, controls
-    contexts = context_keys(trunk, branch, banned, eos)
-    public, own = _rows(arrays.public_slots, contexts), _rows(arrays.own_slots, contexts)
-    # The first token is BOS, and is not cached.
-    cached, branch = max(len(trunk) + len(branch) - 1, 0), branch if len(trunk) else branch[1:]
-    each = cache_share(cached)
-    half = (np.float32(1) - each * np.float32(cached)) * np.float32(0.5)
-    public_share = half + _left_over(own, half)
-    unigram, base, count = arrays.unigram, _left_over(public, public_share), 0
-    for control in banned:
-        count = _add(out, count, unigram, base, control, np.float32(0))
-    controlled = count
-    for entries, rows, share in (
-        (arrays.public_entries, public, public_share),
-        (arrays.own_entries, own, half),
-    ):
-        for row in rows[::-1]:
-            seen = entries[row["start"] : row["start"] + row["size"]]
-            for at in range(len(seen)):
-                count = _add(out, count, unigram, base, seen[at]["token"], share * seen[at]["share"])
-            share *= row["backoff"]
-    for token in branch:
-        if np.uint32(token) < len(unigram):
-            count = _add(out, count, unigram, base, token, np.float32(0))
-    for at in range(len(also)):
-        count = _add(out, count, unigram, base, also[at], np.float32(0))
-    count_branch(counts, branch, 1)
+) -> None:
+    """Give the named tokens their probabilities. Rows up to the size `longest_named` are wholly named."""
+    tokens, probabilities, base = out.tokens, out.probabilities, terms["base"]
     for at in range(count):
-        named = np.uint32(out.tokens[at])
-        out.probabilities[at], out.times[at] = out.sums[named], counts.by_token[named]
-        out.sums[named] = UNNAMED
-    _add_cache(out.probabilities[:count], out.times, each, exact)
-    count_branch(counts, branch, -1)
-    out.probabilities[:controlled] = 0
-    return count, base
+        probabilities[at] = base * arrays.unigram[np.uint32(tokens[at])]
+    for row in range(ROWS):
+        entries, share = row_of(arrays, terms, row)
+        _add_row(out, entries, share, len(entries) <= longest_named)
+    for at in range(count):
+        out.spare[at] = np.int32(counts.entries[counts.places[np.uint32(tokens[at])]]["share"])
+    _add_cache(probabilities[:count], out.spare, terms["each"], exact)
+    for control in banned:
+        if out.seats[control]:
+            probabilities[out.seats[control] - 1] = 0
+
+
+@inline_kernel
+def unname(out: Mixture, count: int) -> None:
+    for at in range(count):
+        out.seats[np.uint32(out.tokens[at])] = 0
 
 
 @lean_kernel
 def spread(row: F32, mixture: Mixture, count: int, unigram: F32, base: np.float32) -> None:
-    """Write out every token's probability. All of the prefix's tokens must have been named."""
+    """Write out every token's probability, after `name_all`."""
     for token in range(len(row)):
         row[token] = base * unigram[token]
     for at in range(count):

@@ -7,76 +7,121 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, U16, Batch, Lists, aligned
-from enbanc.decoding.codes import UNIT
+from enbanc.decoding.arrays import ASK, F32, F64, I32, Batch, Lists, Records, aligned
+from enbanc.decoding.codes import UNIT, WHOLE
 from enbanc.decoding.select import Scratch, new_lists, new_scratch, position_key, prefix_of, select_among
-from enbanc.jit import lean_kernel
+from enbanc.jit import inline_kernel, lean_kernel, prefetch
 from enbanc.models.base import Model, States
 from enbanc.models.ngram.folder import Arrays, read_model
-from enbanc.models.ngram.luck import ODDS, Luck, lucky_tokens, new_luck, unlucky_score
-from enbanc.models.ngram.mixture import Mixture, fill, new_mixture, spread
+from enbanc.models.ngram.luck import SHORT_ROW, Tiers, name_lucky, new_tiers
+from enbanc.models.ngram.mixture import (
+    ROWS,
+    TERMS,
+    Mixture,
+    find_terms,
+    name_all,
+    new_mixture,
+    row_of,
+    spread,
+    unname,
+    weigh,
+)
 from enbanc.models.ngram.nucleus import Ranking, rank, sparse_nucleus
-from enbanc.models.ngram.prefix import Counts, cache_share, count_trunk, new_counts
+from enbanc.models.ngram.prefix import Counts, add_counts, change_branch, clear_counts, new_counts
+from enbanc.models.ngram.table import MAX_VOCABULARY
+
+_LONGEST_SPARSE = 64
+"""A longer list is found sooner in the whole row."""
+_LEAST_SCORE = WHOLE * 1e-6
+"""So is one that goes down to this score."""
+_HEAT_STEP = UNIT // 8
+_RISE, _FALL = 1.005, 0.92
+"""A guess at the least score that matters settles where it is too high one time in eighteen."""
+
+
+class _Tables(NamedTuple):
+    arrays: Arrays
+    tiers: Tiers
+    ranking: Ranking
+    banned: I32
 
 
 class _Workspace(NamedTuple):
     mixture: Mixture
     counts: Counts
-    luck: Luck
     scratch: Scratch
     row: F32
-    lucky: U16
+    guesses: F64
+    """By temperature, the least score to look for first. It changes the time and never a list."""
+
+
+@inline_kernel
+def _write_list(
+    tables: _Tables, terms: np.void, ask: np.void, space: _Workspace, lists: Lists, index: int
+) -> None:
+    """Choose among the lucky tokens. If others could have mattered, look again for all that could."""
+    (arrays, tiers, ranking, banned), (mixture, counts, scratch, row, guesses) = tables, space
+    key, heat, head, base = position_key(ask), ask["heat"], scratch.head, terms["base"]
+    step = min(heat // _HEAT_STEP, len(guesses) - 1)
+    least = guess = guesses[step] if ask["k"] <= _LONGEST_SPARSE and ask["top_p"] >= UNIT else 0.0
+    while True:
+        sparse = least >= _LEAST_SCORE
+        if sparse:
+            count = name_lucky(mixture, arrays, tiers, terms, counts, key, heat, least)
+        else:
+            count = name_all(mixture, arrays, terms, counts)
+        weigh(mixture, count, arrays, terms, counts, banned, SHORT_ROW if sparse else MAX_VOCABULARY, False)
+        probabilities, tokens = mixture.probabilities[:count], mixture.tokens
+        if ask["top_p"] < UNIT:
+            size = sparse_nucleus(head, mixture, count, ranking, arrays.unigram, base, ask["top_p"])
+            probabilities, tokens = head.probabilities[:size], head.tokens
+        elif not sparse:
+            spread(row, mixture, count, arrays.unigram, base)
+            probabilities, tokens = row, scratch.every_token
+        unname(mixture, count)
+        needed = select_among(probabilities, tokens, ask, scratch, lists, index)
+        if not sparse or least <= needed:
+            break
+        least = needed
+    if guess:
+        guesses[step] = min(max(guess * (_RISE if least == guess else _FALL), _LEAST_SCORE), WHOLE)
 
 
 @lean_kernel
-def _score(
-    arrays: Arrays, ranking: Ranking, controls: tuple[I32, int], batch: Batch, space: _Workspace, lists: Lists
-) -> None:
-    """Choose among the named and the lucky tokens, and among all only if another could have mattered."""
-    mixture, counts, luck, scratch, row, lucky = space
-    asks, head, counted = batch.asks, scratch.head, (-1, -1)
-    for index in range(len(asks)):
-        ask, prefix = asks[index], prefix_of(batch, index)
+def _score(tables: _Tables, batch: Batch, terms: Records, space: _Workspace, lists: Lists) -> None:
+    counted, last_branch = (-1, -1), batch.tokens[:0]
+    for index in range(len(terms)):
+        for row in range(ROWS if index + 1 < len(terms) else 0):
+            entries, _ = row_of(tables.arrays, terms[index + 1], row)
+            for at in range(0, min(len(entries), 64), 10):
+                prefetch(entries, at)
+        ask, (trunk, branch) = batch.asks[index], prefix_of(batch, index)
+        branch = branch if len(trunk) else branch[1:]  # The first token is BOS, and is not cached.
         if counted != (ask["trunk"], ask["trunk_size"]):
-            counted = ask["trunk"], ask["trunk_size"]
-            count_trunk(counts, prefix[0])
-        sparse = ask["k"] <= ODDS and ask["top_p"] >= UNIT
-        each = cache_share(max(len(prefix[0]) + len(prefix[1]) - 1, 0))
-        found = lucky_tokens(luck, counts, each, position_key(ask), lucky) if sparse else 0
-        # One call of each kernel serves every case, since each call would be compiled on its own.
-        while True:
-            also = lucky[:found] if found else counts.tokens[: counts.distinct[0]]
-            count, base = fill(mixture, arrays, counts, prefix, also, controls, False)
-            probabilities, tokens = mixture.probabilities[:count], mixture.tokens
-            if ask["top_p"] < UNIT:
-                size = sparse_nucleus(head, mixture, count, ranking, arrays.unigram, base, ask["top_p"])
-                probabilities, tokens = head.probabilities[:size], head.tokens
-            elif not found:
-                spread(row, mixture, count, arrays.unigram, base)
-                probabilities, tokens = row, scratch.every_token
-            needed = select_among(probabilities, tokens, ask, scratch, lists, index)
-            if not found or unlucky_score(luck, base, each, ask["heat"]) < needed:
-                break
-            found = 0
+            counted, last_branch = (ask["trunk"], ask["trunk_size"]), branch[:0]
+            clear_counts(space.counts)
+            add_counts(space.counts, trunk[1:], 1.0)
+        change_branch(space.counts, last_branch, branch)
+        last_branch = branch
+        _write_list(tables, terms[index], ask, space, lists, index)
 
 
 @lean_kernel
 def _whole_row(
-    arrays: Arrays, controls: tuple[I32, int], prefix: I32, mixture: Mixture, counts: Counts, row: F32
+    arrays: Arrays, banned: I32, prefix: I32, terms: Records, mixture: Mixture, counts: Counts, row: F32
 ) -> None:
-    count_trunk(counts, prefix)
-    also = counts.tokens[: counts.distinct[0]]
-    count, base = fill(mixture, arrays, counts, (prefix, prefix[:0]), also, controls, True)
-    spread(row, mixture, count, arrays.unigram, base)
+    clear_counts(counts)
+    add_counts(counts, prefix[1:], 1.0)
+    count = name_all(mixture, arrays, terms[0], counts)
+    weigh(mixture, count, arrays, terms[0], counts, banned, MAX_VOCABULARY, True)
+    spread(row, mixture, count, arrays.unigram, terms[0]["base"])
+    unname(mixture, count)
 
 
 class _PerThread(threading.local):
-    def __init__(self, unigram: F32) -> None:
-        size = len(unigram)
-        row, lucky = aligned(size).view(np.float32), np.empty(2 * size, np.uint16)
-        self.space = _Workspace(
-            new_mixture(size), new_counts(size), new_luck(unigram), new_scratch(size), row, lucky
-        )
+    def __init__(self, size: int) -> None:
+        row, guesses = aligned(size).view(np.float32), np.full(2 * UNIT // _HEAT_STEP + 1, WHOLE / 256)
+        self.space = _Workspace(new_mixture(size), new_counts(size), new_scratch(size), row, guesses)
 
 
 class NgramModel(Model):
@@ -89,12 +134,23 @@ class NgramModel(Model):
     def __init__(self, folder: Path) -> None:
         card, self._arrays, self.fingerprint = read_model(folder)
         self.vocabulary, self.context = card.vocabulary, card.context
-        self._controls = np.array(card.vocabulary.banned, np.int32), card.vocabulary.eos
-        self._ranking, self._thread = rank(self._arrays.unigram), _PerThread(self._arrays.unigram)
+        unigram, banned = self._arrays.unigram, np.array(card.vocabulary.banned, np.int32)
+        self._tables = _Tables(self._arrays, new_tiers(unigram), rank(unigram), banned)
+        self._thread = _PerThread(len(unigram))
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
-        space, row = self._thread.space, np.empty_like(self._arrays.unigram)
-        _whole_row(self._arrays, self._controls, np.array(prefix, np.int32), space.mixture, space.counts, row)
+        batch, row = Batch(np.array(prefix, np.int32), np.zeros(1, ASK)), np.empty_like(self._arrays.unigram)
+        batch.asks["trunk_size"] = len(prefix)
+        space = self._thread.space
+        _whole_row(
+            self._arrays,
+            self._tables.banned,
+            batch.tokens,
+            self._terms(batch),
+            space.mixture,
+            space.counts,
+            row,
+        )
         return row
 
     def save(self, handle: int, prefix: I32, start: int) -> States:
@@ -106,5 +162,10 @@ class NgramModel(Model):
 
     def score(self, batch: Batch) -> Lists:
         lists = new_lists(batch.asks, self.vocabulary.size)
-        _score(self._arrays, self._ranking, self._controls, batch, self._thread.space, lists)
+        _score(self._tables, batch, self._terms(batch), self._thread.space, lists)
         return lists
+
+    def _terms(self, batch: Batch) -> Records:
+        terms = np.empty(len(batch.asks), TERMS)
+        find_terms(self._arrays, batch, self._tables.banned, self.vocabulary.eos, terms)
+        return terms

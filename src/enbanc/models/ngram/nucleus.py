@@ -8,7 +8,7 @@ from enbanc.decoding.arrays import F32, I32, I64
 from enbanc.decoding.codes import code_of, mass_of
 from enbanc.decoding.nucleus import BANDS, Head, collect, cut, mass_from, needed_mass, total_mass
 from enbanc.jit import lean_kernel
-from enbanc.models.ngram.mixture import UNNAMED, Mixture
+from enbanc.models.ngram.mixture import Mixture
 
 
 class Ranking(NamedTuple):
@@ -39,8 +39,8 @@ def _unnamed_mass(ranking: Ranking, named: I32, unigram: F32, base: np.float32, 
 def sparse_nucleus(
     head: Head, mixture: Mixture, count: int, ranking: Ranking, unigram: F32, base: np.float32, top_p: int
 ) -> int:
-    """As `decoding.nucleus.nucleus`, for `count` named tokens that include all of the prefix's."""
-    named, row, marks = mixture.tokens[:count], mixture.probabilities[:count], mixture.sums
+    """As `decoding.nucleus.nucleus`, for the `count` tokens of `name_all`."""
+    named, row = mixture.tokens[:count], mixture.probabilities[:count]
     needed = needed_mass(
         total_mass(row) + _unnamed_mass(ranking, named, unigram, base, head.probabilities), top_p
     )
@@ -51,16 +51,12 @@ def sparse_nucleus(
             probability = np.float32(base * ranking.values[value])
             if probability.view(np.int32) < BANDS[band + 1]:
                 break
-            for at in range(0 if value else count):
-                marks[np.uint32(named[at])] = 0
             each = mass_of(code_of(probability))
             for token in ranking.tokens[ranked : ranked + ranking.sizes[value]]:
                 head.tokens[np.uint32(size)], head.masses[np.uint32(size)] = token, each
-                size += marks[np.uint32(token)] == UNNAMED
+                size += mixture.seats[np.uint32(token)] == 0
             value, ranked = value + 1, ranked + ranking.sizes[value]
         mass += mass_from(head.masses[start:size], 0)
         if mass >= needed:
             break
-    for at in range(count if value else 0):
-        marks[np.uint32(named[at])] = UNNAMED
     return cut(head, start, size, needed)

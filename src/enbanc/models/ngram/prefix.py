@@ -1,30 +1,29 @@
-"""The cache term: how often each token occurs in a prefix. A trunk is counted once for all its branches."""
+"""The cache term: how often each token occurs in a prefix. Few counts change between positions."""
 
 from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, U16
+from enbanc.decoding.arrays import I32, U16, Records
 from enbanc.decoding.lanes import LANES
-from enbanc.jit import kernel, lean_kernel
+from enbanc.jit import inline_kernel, kernel, lean_kernel
+from enbanc.models.ngram.table import ENTRY
 
 _CACHE_ONE_IN = 10
 _CACHE_RAMP = 20  # a prefix of this many tokens gives the cache half of its full share
 
 
 class Counts(NamedTuple):
-    by_token: I32
-    tokens: U16
-    """The trunk's distinct tokens. Both this and `weights` have `LANES` items to spare."""
-    weights: F32
-    """How often each of those occurs in the trunk."""
-    distinct: I32
-    """One number."""
+    entries: Records
+    """A row whose shares are counts. The first entry stands for every token that has none."""
+    places: U16
+    """Each token's entry."""
+    size: I32
+    """One number: how many entries are in use. The others have a share of 0."""
 
 
 def new_counts(size: int) -> Counts:
-    tokens, weights = np.zeros(size + LANES, np.uint16), np.zeros(size + LANES, np.float32)
-    return Counts(np.zeros(size, np.int32), tokens, weights, np.zeros(1, np.int32))
+    return Counts(np.zeros(size + LANES, ENTRY), np.zeros(size, np.uint16), np.ones(1, np.int32))
 
 
 @kernel
@@ -34,25 +33,33 @@ def cache_share(cached: int) -> np.float32:
 
 
 @lean_kernel
-def count_trunk(counts: Counts, trunk: I32) -> None:
-    """Forget the last trunk and count this one, but for its first token, which is BOS."""
-    by_token, tokens, distinct, cached = counts.by_token, counts.tokens, 0, trunk[1:]
-    for at in range(counts.distinct[0]):
-        by_token[tokens[at]] = 0
-    for at in range(len(cached)):
-        token = np.uint32(cached[at])
-        if token < len(by_token):
-            tokens[np.uint32(distinct)] = token
-            distinct += by_token[token] == 0
-            by_token[token] += 1
-    for at in range(distinct):
-        counts.weights[at] = by_token[tokens[at]]
-    counts.weights[distinct : distinct + LANES], counts.distinct[0] = 0, distinct
+def clear_counts(counts: Counts) -> None:
+    for entry in counts.entries[: counts.size[0]]:
+        counts.places[entry["token"]], entry["share"] = 0, 0
+    counts.size[0] = 1
 
 
 @lean_kernel
-def count_branch(counts: Counts, branch: I32, step: int) -> None:
-    """Add a branch's tokens to `by_token` with a `step` of 1, and take them out again with -1."""
-    for token in branch:
-        if np.uint32(token) < len(counts.by_token):
-            counts.by_token[token] += step
+def add_counts(counts: Counts, tokens: I32, step: float) -> None:
+    """Count each of `tokens` with a `step` of 1, or take them out again with -1."""
+    entries, places, size = counts.entries, counts.places, np.uint32(counts.size[0])
+    for at in range(len(tokens)):
+        token = np.uint32(tokens[at])
+        if token < len(places):
+            place = np.uint32(places[token] if places[token] else size)
+            places[token], entries[place]["token"], size = place, token, np.uint32(size + (place == size))
+            entries[place]["share"] += np.float32(step)
+    counts.size[0] = size
+
+
+@inline_kernel
+def change_branch(counts: Counts, old: I32, new: I32) -> None:
+    shared, differing = min(len(old), len(new)), 0
+    for at in range(shared):
+        differing |= old[at] ^ new[at]
+    if differing:
+        shared = 0
+        while old[shared] == new[shared]:
+            shared += 1
+    add_counts(counts, old[shared:], -1.0)
+    add_counts(counts, new[shared:], 1.0)
