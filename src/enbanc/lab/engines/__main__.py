@@ -18,7 +18,9 @@ from enbanc.lab.engines.pytorch import Transformers
 
 def main(
     folder: Annotated[Path, typer.Argument(help="A Transformers model.", exists=True)],
-    llama_cpp: Annotated[Path | None, Option(help="Its program llama-batched-bench.", exists=True)] = None,
+    llama_cpp: Annotated[
+        Path | None, Option(help="Its llama-batched-bench, built natively.", exists=True)
+    ] = None,
     prompt: Annotated[list[int], Option(help="The tokens of each session's prompt.")] = [128, 2048],  # noqa: B006
     threads: Annotated[int, Option(min=1)] = 4,
     repeats: Annotated[int, Option(min=1)] = 3,

@@ -1,7 +1,7 @@
 """Runs a program for the tokens of one forward pass, on several threads.
 
 A stage is cut into tasks, which threads claim by counting. No thread has a share of its own, so one that
-is late or has lost its core holds up at most the task that it has begun.
+is late or has lost its core holds up at most the tasks that it has claimed.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -14,13 +14,25 @@ from enbanc.jit import lean_kernel
 from enbanc.models.hf.attention import QUERIES, attend
 from enbanc.models.hf.graph import LINEAR, Graph
 from enbanc.models.hf.matmul import PANEL, multiply
-from enbanc.models.hf.native import FLOAT, aligned, count_of, count_up, floats, integers, sched_yield
+from enbanc.models.hf.native import (
+    CACHE_LINE,
+    FLOAT,
+    aligned,
+    count_of,
+    count_up,
+    floats,
+    integers,
+    prefetch,
+    sched_yield,
+)
 from enbanc.models.hf.program import Program, lay_out
 from enbanc.models.hf.steps import run_token
 
 ROWS = 256
 """The most tokens of one forward pass."""
 _TASK_ROWS = 96  # of a matrix product
+_CLAIM_ROWS = 192
+"""A claim takes up to 0.5 µs between distant cores, so it is for about this many rows of panels."""
 _AHEAD = 4096  # bytes of weights that are prefetched
 _SPINS = 2000  # before a waiting thread offers its core to others
 _COUNTERS = 16  # words for each stage: tasks claimed and tasks done, a cache line apart
@@ -76,6 +88,14 @@ def _attend(
 
 
 @lean_kernel
+def _fetch_inputs(instruction: np.void, rows: I64) -> None:
+    """Other cores wrote most of them. Asked for all at once, they come far sooner than line by line."""
+    for row in rows:
+        for at in range(0, instruction["size"] * FLOAT, CACHE_LINE):
+            prefetch(instruction["first"][0] + row * instruction["first"][1] + at)
+
+
+@lean_kernel
 def _work(
     program: Program,
     rows: Records,
@@ -83,6 +103,7 @@ def _work(
     wanted: _Selection,
     out: F32,
     counters: I64,
+    threads: int,
     thread: int,
     scratch: int,
 ) -> None:
@@ -90,35 +111,46 @@ def _work(
     for stage in range(len(program.stages) - 1):
         instructions = program.instructions[program.stages[stage] : program.stages[stage + 1]]
         chosen = every if stage < program.storing else wanted
-        tasks = len(chosen.rows) if len(instructions) else 0
-        if stage % 2:
-            tasks = 0
-            for instruction in instructions:
-                tasks += _tasks_of(instruction, program.layers, chosen)
+        tasks = len(chosen.rows) if len(instructions) and stage % 2 == 0 else 0
+        for instruction in instructions[: len(instructions) * (stage % 2)]:
+            tasks += _tasks_of(instruction, program.layers, chosen)
+        if tasks == 0:
+            continue
+        claim = min(-(-tasks // threads), -(-_CLAIM_ROWS // len(chosen.rows)) if stage % 2 else tasks)
         claimed = counters.ctypes.data + stage * _COUNTERS * 8
         done = claimed + _COUNTERS * 4
         at = first = 0  # the instruction that this thread has reached, and the number of its first task
-        while tasks:
-            task = count_up(claimed)
-            if task >= tasks:
-                break
-            if stage % 2:
+        finished = fetched = 0  # tasks, and the address of the last input that was prefetched
+        start = count_up(claimed, claim)
+        while start < tasks:
+            for task in range(start, min(start + claim, tasks)):
+                finished += 1
+                if stage % 2 == 0:
+                    index, result = chosen.rows[task], out.ctypes.data + task * out.shape[1] * FLOAT
+                    run_token(instructions, program.layers, rows[index], index, thread, result)
+                    continue
                 while task >= first + _tasks_of(instructions[at], program.layers, chosen):
                     first += _tasks_of(instructions[at], program.layers, chosen)
                     at += 1
-                if instructions[at]["operation"] == LINEAR:
-                    _linear(instructions[at], task - first, chosen.rows, scratch)
-                else:
+                if instructions[at]["operation"] != LINEAR:
                     _attend(instructions[at], task - first, program.layers, rows, chosen, scratch)
-            else:
-                index, result = chosen.rows[task], out.ctypes.data + task * out.shape[1] * FLOAT
-                run_token(instructions, program.layers, rows[index], index, thread, result)
-            count_up(done)
-        spins = 0
-        while count_of(done) < tasks:
-            spins += 1
-            if spins > _SPINS:
-                sched_yield()
+                    continue
+                if threads > 1 and fetched != instructions[at]["first"][0]:
+                    fetched = instructions[at]["first"][0]
+                    _fetch_inputs(instructions[at], chosen.rows)
+                _linear(instructions[at], task - first, chosen.rows, scratch)
+            start = count_up(claimed, claim) if start + claim < tasks else tasks
+        if count_up(done, finished) + finished < tasks:
+            _wait(done, tasks)
+
+
+@lean_kernel
+def _wait(counter: int, count: int) -> None:
+    spins = 0
+    while count_of(counter) < count:
+        spins += 1
+        if spins > _SPINS:
+            sched_yield()
 
 
 @lean_kernel
@@ -151,7 +183,7 @@ class Machine:
         selections = self._select(rows, np.arange(len(rows))), self._select(rows, wanted)
         # Each pass has its own counters, so a helper that starts after its end finds nothing to claim.
         counters = aligned(len(self._program.stages) * _COUNTERS, np.int64)
-        shared = (self._program, rows, *selections, out, counters)
+        shared = (self._program, rows, *selections, out, counters, len(self._scratch))
         _fill_in(self._program, rows)
         for thread in range(1, len(self._scratch)):
             self.helpers.submit(_work, *shared, thread, self._scratch[thread].ctypes.data)

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from enbanc.decoding.arrays import F32
 from enbanc.jit import lean_kernel
-from enbanc.models.hf.native import CACHE_LINE, FLOAT, Emit, aligned, words
+from enbanc.models.hf.native import CACHE_LINE, FLOAT, Emit, emit_prefetch, words
 
 PANEL = 32
 """The columns multiplied at once. A panel is stored line by line: PANEL values for each inner index."""
@@ -43,9 +43,7 @@ def panels(matrix: F32) -> Panels:
     bits = padded.view(np.uint32).reshape(depth, -1, PANEL).swapaxes(0, 1)
     narrow = not (bits & 0xFFFF).any()
     content = bits[..., :_HALF] >> 16 | bits[..., _HALF:] if narrow else bits
-    lines = aligned(content.size, np.uint32).reshape(content.shape)
-    lines[:] = content
-    return Panels(lines, narrow, columns)
+    return Panels(np.ascontiguousarray(content), narrow, columns)
 
 
 def _tile(height: int, narrow: bool) -> Any:
@@ -79,8 +77,7 @@ def _tile(height: int, narrow: bool) -> Any:
         with cgutils.for_range(builder, depth) as loop:
             line = builder.add(panel, builder.mul(loop.index, word(CACHE_LINE * (1 if narrow else 2))))
             for part in range(1 if narrow else 2):
-                address = at(builder.add(line, ahead), ir.IntType(8), part * CACHE_LINE)
-                call("llvm.prefetch.p0", ir.VoidType(), address, *map(ir.IntType(32), (0, 3, 1)))
+                emit_prefetch(builder, builder.add(builder.add(line, ahead), word(part * CACHE_LINE)))
             if narrow:
                 pairs = builder.load(at(line, bits), align=FLOAT)
                 low, high = (

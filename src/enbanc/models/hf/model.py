@@ -11,19 +11,17 @@ import msgspec
 import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists
-from enbanc.decoding.select import select_rows
 from enbanc.models.base import Model, States
 from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
 from enbanc.models.hf.attention import PAGE, ROW
 from enbanc.models.hf.cache import Cache, Shape
+from enbanc.models.hf.lists import Lister, joined
 from enbanc.models.hf.machine import ROWS, Machine
 from enbanc.models.hf.native import FLOAT
 from enbanc.models.hf.network import load_network
 
 ARITHMETIC = 1
 """Part of the fingerprint. It goes up whenever the same weights would give other probabilities."""
-
-_ROWS_WORTH_A_THREAD = 4
 
 _Asked = tuple[Cache, list[int]]
 """A cache, and the slots whose probabilities are wanted."""
@@ -42,12 +40,13 @@ class TransformersModel(Model):
         self._folder = folder
         self.vocabulary = load_tokenizer(folder).vocabulary
         budget = _setting("ENBANC_KV_CACHE_MIB", 4096) << 20
-        self._threads = max(_setting("ENBANC_THREADS", min(4, _cores())), 1)
+        threads = max(_setting("ENBANC_THREADS", min(4, _cores())), 1)
         native_tables = (folder / CARD).exists() and read_json(folder / CARD, _Card).native_tables
         network = load_network(folder, self.vocabulary.size, native_tables=native_tables)
         gc.collect()  # PyTorch's copy of the weights hangs on cycles
         self.context = network.context
-        self._machine = Machine(network.graph, self.vocabulary.size, self._threads)
+        self._machine = Machine(network.graph, self.vocabulary.size, threads)
+        self._lister = Lister(self.vocabulary.size, threads, self._machine.helpers)
         self._shape = shape = Shape.of(network.graph.layers)
         self._caches: dict[int, Cache] = {}  # the least recently used first
         self.state_bytes = shape.state_floats * FLOAT
@@ -96,22 +95,12 @@ class TransformersModel(Model):
         yield from self._answer(list(group.values()))
 
     def score(self, batch: Batch) -> Lists:
-        """Drawing the lists would take a fifth of a pass on one thread, so all threads share that too."""
-        if self._threads == 1 or len(batch.asks) < 2 * _ROWS_WORTH_A_THREAD:
-            return super().score(batch)
+        """As the base class does it, but on all threads and without checking our own rows."""
         banned, rows, parts = np.array(self.vocabulary.banned, np.int32), self.rows(batch), []
         for start in range(0, len(batch.asks), ROWS):
             asks = batch.asks[start : start + ROWS]
-            threads = min(self._threads, -(-len(asks) // _ROWS_WORTH_A_THREAD))
-            own, *others = [
-                (list(itertools.islice(rows, len(share))), share, banned, self.vocabulary.size)
-                for share in np.array_split(asks, threads)
-            ]
-            drawn = [self._machine.helpers.submit(select_rows, *share) for share in others]
-            parts += [select_rows(*own), *(lists.result() for lists in drawn)]
-        counts = np.concatenate([[0], *(np.diff(part.ends) for part in parts)])
-        entries = np.concatenate([part.entries[: part.ends[-1]] for part in parts])
-        return Lists(np.cumsum(counts), entries, np.concatenate([part.cutoffs for part in parts]))
+            parts += self._lister.draw(list(itertools.islice(rows, len(asks))), asks, banned)
+        return joined(parts)
 
     def _rooted(self, handle: int, trunk: I32) -> Cache:
         cache = self._caches.pop(handle) if handle in self._caches else Cache(self._shape)

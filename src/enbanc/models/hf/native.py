@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import DTypeLike, NDArray
 
@@ -37,21 +38,35 @@ def _array_at(element: Any) -> Any:
     return intrinsic(lambda context, address, size: (kind(types.int64, types.int64), code))
 
 
-def _on_counter(emit: Callable[[Any, Any], Any]) -> Any:
-    def code(context: Any, builder: Any, signature: Any, arguments: Sequence[Any]) -> Any:
-        return emit(builder, builder.inttoptr(arguments[0], ir.IntType(64).as_pointer()))
+def _load(context: Any, builder: Any, signature: Any, arguments: Sequence[Any]) -> Any:
+    return builder.load_atomic(builder.inttoptr(arguments[0], arguments[0].type.as_pointer()), "acquire", 8)
 
-    return intrinsic(lambda context, address: (types.int64(types.int64), code))
+
+def _add(context: Any, builder: Any, signature: Any, arguments: Sequence[Any]) -> Any:
+    address, amount = arguments
+    return builder.atomic_rmw("add", builder.inttoptr(address, amount.type.as_pointer()), amount, "acq_rel")
+
+
+def emit_prefetch(builder: Any, address: Any) -> None:
+    values = [
+        builder.inttoptr(address, cgutils.voidptr_t),
+        *map(ir.IntType(32), (0, 3, 1)),
+    ]  # read, keep, data
+    kind = ir.FunctionType(ir.VoidType(), [value.type for value in values])
+    builder.call(cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0"), values)
+
+
+def _prefetch(context: Any, builder: Any, signature: Any, arguments: Sequence[Any]) -> None:
+    emit_prefetch(builder, arguments[0])
 
 
 floats, words, integers = map(_array_at, (types.float32, types.uint32, types.int64))
 """`floats(address, size)` is the array at that address. It does not keep the memory alive."""
-count_of = _on_counter(lambda builder, counter: builder.load_atomic(counter, "acquire", 8))
+count_of = intrinsic(lambda context, address: (types.int64(types.int64), _load))
 """Read the counter at an address. Whatever a thread wrote before it counted is then visible."""
-count_up = _on_counter(
-    lambda builder, counter: builder.atomic_rmw("add", counter, ir.IntType(64)(1), "acq_rel")
-)
-"""Add 1 to a counter, and return what it was."""
+count_up = intrinsic(lambda context, address, amount: (types.int64(types.int64, types.int64), _add))
+"""Add to a counter, and return what it was."""
+prefetch = intrinsic(lambda context, address: (types.void(types.int64), _prefetch))
 sched_yield = types.ExternalFunction("sched_yield", types.int32())
 
 

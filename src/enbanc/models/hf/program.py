@@ -11,7 +11,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import I64, Records
 from enbanc.models.hf.graph import LINEAR, POSITION, STORE, TOKEN, Graph, Place
-from enbanc.models.hf.matmul import PANEL
+from enbanc.models.hf.matmul import PANEL, Panels
 from enbanc.models.hf.native import CACHE_LINE, FLOAT, aligned
 
 OPERAND = (np.int64, 3)
@@ -51,6 +51,8 @@ def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object
         address, by_row, by_thread = operands[place.value]
         return address + place.offset * FLOAT, by_row, by_thread
 
+    arena, addresses = _side_by_side([step.weights for step in graph.steps if step.weights])
+    memory.append(arena)
     instructions, order = np.zeros(len(stages), INSTRUCTION), np.argsort(stages, kind="stable")
     for instruction, index in zip(instructions, order, strict=True):
         step = graph.steps[index]
@@ -62,9 +64,8 @@ def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object
         for name, place in zip(("out", "first", "second"), (step.out, *step.inputs), strict=False):
             instruction[name] = operand(place)
         if step.weights:
-            instruction["weights"] = step.weights.lines.ctypes.data
+            instruction["weights"] = addresses[id(step.weights)]
             instruction["columns"], instruction["narrow"] = step.weights.columns, step.weights.narrow
-            memory.append(step.weights)
     program = Program(
         instructions,
         np.searchsorted(np.sort(stages), np.arange(max(stages) + 2)),
@@ -73,6 +74,15 @@ def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object
         np.array([operands[TOKEN], operands[POSITION]], np.int64),
     )
     return program, memory
+
+
+def _side_by_side(weights: list[Panels]) -> tuple[object, dict[int, int]]:
+    """One block for all weights, which NumPy gives huge pages, and the address of each by `id`."""
+    distinct = {id(each): each.lines.ravel() for each in weights}
+    arena = aligned(sum(map(len, distinct.values())), np.uint32)
+    np.concatenate(list(distinct.values()), out=arena)
+    starts = np.cumsum([0, *(lines.nbytes for lines in distinct.values())])
+    return arena, dict(zip(distinct, (arena.ctypes.data + starts).tolist(), strict=False))
 
 
 def _stages(graph: Graph) -> list[int]:
