@@ -13,7 +13,7 @@ class Tuning:
     """Batches that may await their answers at once. With 2, one is scored while the other travels."""
     patience: float = 1.22
     """A batch stops waiting at this multiple of the time that half of the firms took to answer it."""
-    spacing: float = 0.29
+    spacing: float = 0.3
     """The least time between two batches, as a share of a batch's latency. Closer ones share a pass."""
     timeout_s: float = 0.7
     """The longest that a batch waits for half of the firms."""
@@ -29,10 +29,8 @@ class Tuning:
     # Who needs speed most: policy/need.py
     aim: float = 0.9
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""
-    margin_s: float = 1.1
+    margin_s: float = 1.25
     """Kept in hand for the last commit, which waits for every firm although one may be stalled."""
-    margin_tokens: float = 8
-    """And for a last guess that turns out wrong."""
     steepness: float = 4.2
     """Need is e to the power of this times a session's lateness, as a share of the time that it has left."""
     most_early: float = 0.5
@@ -40,7 +38,7 @@ class Tuning:
     """Limits on that share: a session that is ahead keeps moving, and a hopeless one does not take all."""
     depth: float = 0.57
     """The depth of a tree, as -log(bar), grows with its session's need to this power."""
-    rush: float = 6
+    rush: float = 12
     """While prompts queue, the speed to come is put higher by this multiple of the share that is queued."""
 
     # Whom a server that is behind serves first: policy/need.py and worker/budget.py
@@ -50,10 +48,8 @@ class Tuning:
     """The same for a wait between tokens."""
     overdue_s: float = 1.2
     """Beyond this wait, urgency grows only in proportion, so that need still orders a long queue."""
-    doubt: float = 9
-    """The urgency that each expected wrong guess adds. The sooner it is found, the less is built on it."""
     urgency_need: float = 1.2
-    urgency_span: float = 0.3
+    """Urgency grows with need to this power."""
     session_tokens: float = 50
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
 
@@ -74,5 +70,5 @@ class Tuning:
     """A pass may always be this long, and reads for no longer unless prompts pile up."""
     drain_passes: float = 55
     """However many prompts are queued, a pass reads one part in this many of them."""
-    linger: float = 0.25
+    linger: float = 0.4
     """A pass waits for the other coordinators' batches for at most this share of a usual pass."""

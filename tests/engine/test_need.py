@@ -27,9 +27,7 @@ def need(*sessions, lengths=None, queued=0):
     limits, written, ages = np.array(sessions).T
     waits = 5.0 * (np.arange(len(ages)) >= len(ages) - queued)
     forecast = (lengths or taught()).forecast(written.astype(int), limits.astype(int))
-    return needs(Progress(ages, waits, written, written, 0 * ages, 1 + 0 * ages), *forecast, SPEED, Tuning())[
-        0
-    ]
+    return needs(Progress(ages, waits, written, written, 1 + 0 * ages), *forecast, SPEED, Tuning())
 
 
 def test_a_session_that_is_alone_gets_the_usual_share_however_late_it_is():

@@ -24,7 +24,6 @@ TREE = np.dtype(
         ("longest_run", np.int64),  # of the drafter's guesses; at 0 it is not asked
         ("nodes", np.int64),
         ("ahead", np.float64),  # how many of the nodes are expected to lie on the final text
-        ("doubt", np.float64),  # how many guesses are expected to fall when the missing firms answer
     ]
 )
 """A slot's limits, which the planner sets, and the state of its tree, which it reads."""
@@ -70,7 +69,7 @@ def survey(trees: Trees, evidence: Evidence, odds: Odds, shapes: Records, keep: 
             continue
         tree, root = shapes[index], trees.slots[index]["root"]
         first = belief_of(trees, evidence, root)
-        first["likely"], first["run"], tree["ahead"], tree["doubt"], node, seen = 1, 0, 0, 0, root, 0
+        first["likely"], first["run"], tree["ahead"], node, seen = 1, 0, 0, root, 0
         while node != NONE:
             belief, verdict = evidence.beliefs[node], trees.marks[node]["verdict"]
             if verdict >= 0:
@@ -91,7 +90,6 @@ def survey(trees: Trees, evidence: Evidence, odds: Odds, shapes: Records, keep: 
             if trees.marks[node]["refusals"] == 0:  # otherwise the session ends here, if it gets here
                 _branch(trees, evidence, tree, node)
             tree["ahead"] += belief["likely"]
-            tree["doubt"] += belief["likely"] * (1 - belief["chances"][0]) if belief["missing"] < 1 else 0
             node, seen = following(nodes, root, node), seen + 1
         tree["nodes"] = seen
     return tips[:count]

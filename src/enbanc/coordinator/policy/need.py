@@ -22,33 +22,29 @@ class Progress(NamedTuple):
     written: I64
     front: F64
     """`written`, plus the drafts that are expected to be right."""
-    doubt: F64
     voice: F64
     """Its weight in every mean, so that one user's many sessions do not set the standard for the rest."""
 
 
-def needs(progress: Progress, lengths: F64, chances: F64, speed: float, tuning: Tuning) -> tuple[F64, F64]:
-    """Each session's need, with a mean of 1, and the inverse of the seconds that it has left.
+def needs(progress: Progress, lengths: F64, chances: F64, speed: float, tuning: Tuning) -> F64:
+    """Each session's need, with a mean of 1.
 
     `speed` is the tokens a second that a session usually gets, and `lengths` and `chances` are the forecast.
     """
     weights = progress.voice / progress.voice.sum()
     queued = ((progress.written == 0) & (progress.waited_s > tuning.overdue_s)) @ weights
     speed *= 1 + tuning.rush * queued
-    left_s = (
-        np.maximum(lengths - progress.front[:, None], 1) + tuning.margin_tokens
-    ) / speed + tuning.margin_s
+    left_s = np.maximum(lengths - progress.front[:, None], 0) / speed + tuning.margin_s
     total_s = progress.age_s[:, None] + left_s
     aim = tuning.aim * np.exp((chances * np.log(lengths / total_s)).sum(axis=1) @ weights)
     lateness = np.clip((total_s - lengths / aim) / left_s, -tuning.most_early, tuning.most_late)
     need = (chances * np.exp(tuning.steepness * lateness)).sum(axis=1)
-    return need / (need @ weights), (chances / left_s).sum(axis=1)
+    return np.asarray(need / (need @ weights))
 
 
-def urgencies(progress: Progress, need: F64, nearness: F64, tuning: Tuning) -> F64:
+def urgencies(progress: Progress, need: F64, tuning: Tuning) -> F64:
     """What it is worth to each session that a server which cannot serve all should serve it."""
     waited_s = progress.waited_s
     doubling_s = np.where(progress.written == 0, tuning.first_token_s, tuning.pause_s)
     impatience = 1 + waited_s * np.minimum(waited_s, tuning.overdue_s) ** 2 / doubling_s**3
-    worth = need**tuning.urgency_need * nearness**tuning.urgency_span
-    return np.asarray(worth * impatience * (1 + tuning.doubt * progress.doubt))
+    return np.asarray(need**tuning.urgency_need * impatience)

@@ -115,7 +115,7 @@ class Planner(Policy):
         limits = slots["room"][live] - self.setting.editor.plans["prompt"][live]
         progress = self._progress(live, now)
         lengths, chances = self._lengths.forecast(progress.written, limits)
-        need, nearness = needs(progress, lengths, chances, self._market.speed, tuning)
+        need = needs(progress, lengths, chances, self._market.speed, tuning)
         standing = self.setting.fairness.standing[live]
         need *= standing["need"]
         if now < self._decided_at + STUCK_S:
@@ -126,7 +126,7 @@ class Planner(Policy):
             self._gained, self._asked = float((front - progress.front).sum()), 0
             self._sessions["front"][live] = front
         urgency = np.zeros(len(slots))
-        urgency[live] = urgencies(self._progress(live, now), need, nearness, tuning) * standing["urgency"]
+        urgency[live] = urgencies(progress, need, tuning) * standing["urgency"]
         return pack_urgencies(urgency)
 
     def sent(self, serial: int, nodes: int, now: float) -> None:
@@ -146,8 +146,8 @@ class Planner(Policy):
     def _progress(self, live: I64, now: float) -> Progress:
         sessions = self._sessions[live]
         ages, waits = np.maximum(now - sessions["started"], 0), now - sessions["moved_at"]
-        doubts, voices = self._shapes["doubt"][live], self.setting.fairness.standing["voice"][live]
-        return Progress(ages, waits, sessions["written"], sessions["front"], doubts, voices)
+        voices = self.setting.fairness.standing["voice"][live]
+        return Progress(ages, waits, sessions["written"], sessions["front"], voices)
 
     def _set_bars(self, live: I64, need: F64) -> None:
         setting, shapes, slots = self.setting, self._shapes, self.setting.editor.forest.slots[live]
