@@ -27,7 +27,7 @@ class Tuning:
     """A node is withdrawn when its chance falls below this share of its session's bar."""
 
     # Who needs speed most: policy/need.py
-    aim: float = 0.9
+    aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""
     margin_s: float = 1.25
     """Kept in hand for the last commit, which waits for every firm although one may be stalled."""
@@ -38,7 +38,7 @@ class Tuning:
     """Limits on that share: a session that is ahead keeps moving, and a hopeless one does not take all."""
     depth: float = 0.57
     """The depth of a tree, as -log(bar), grows with its session's need to this power."""
-    rush: float = 12
+    rush: float = 4
     """While prompts queue, the speed to come is put higher by this multiple of the share that is queued."""
 
     # Whom a server that is behind serves first: policy/need.py and worker/budget.py
@@ -68,7 +68,7 @@ class Tuning:
     """A pass holds at most this multiple of the usual work, so a backlog goes in order of urgency."""
     read_s: float = 0.11
     """A pass may always be this long, and reads for no longer unless prompts pile up."""
-    drain_passes: float = 55
+    drain_passes: float = 33
     """However many prompts are queued, a pass reads one part in this many of them."""
     linger: float = 0.4
     """A pass waits for the other coordinators' batches for at most this share of a usual pass."""

@@ -14,7 +14,7 @@ _YIELD_S, _SPEED_S = 2.0, 8.0
 """About how long the two averages remember."""
 _LEAST_PRICE = 5e-4
 """For each session: however light the load seems, a batch stays a few thousand nodes."""
-_MOST_PRICE = 0.95
+_MOST_PRICE = 0.8
 """It is lower with few sessions, so that an even split never leaves the firms with nothing to do."""
 
 
