@@ -42,13 +42,13 @@ class Tuning:
     """While prompts queue, the speed to come is put higher by this multiple of the share that is queued."""
 
     # Whom a server that is behind serves first: policy/need.py and worker/budget.py
-    first_token_s: float = 0.19
+    first_token_s: float = 0.09
     """A wait for the first token that doubles a session's urgency. It grows with the cube of the wait."""
-    pause_s: float = 0.45
+    pause_s: float = 0.3
     """The same for a wait between tokens."""
     overdue_s: float = 1.2
     """Beyond this wait, urgency grows only in proportion, so that need still orders a long queue."""
-    urgency_need: float = 1.2
+    urgency_need: float = 0.8
     """Urgency grows with need to this power."""
     session_tokens: float = 50
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
@@ -66,8 +66,10 @@ class Tuning:
     # How much a pass holds: worker/budget.py and worker/gathering.py
     catch_up: float = 1.65
     """A pass holds at most this multiple of the usual work, so a backlog goes in order of urgency."""
-    read_s: float = 0.11
+    read_s: float = 0.1
     """A pass may always be this long, and reads for no longer unless prompts pile up."""
+    pile_up: float = 3
+    """With this many passes of prompts queued, they come on top of the sessions under way."""
     drain_passes: float = 33
     """However many prompts are queued, a pass reads one part in this many of them."""
     linger: float = 0.4

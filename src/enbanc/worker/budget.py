@@ -28,17 +28,16 @@ class Budget:
     def fit(self, nodes: I64, unread: I64, new: Flags, urgency: F64, reading: int) -> tuple[I64, Flags]:
         """For each session, the tokens to read in this pass, and whether to score it if that reads it all.
 
-        `new` marks the sessions whose unread tokens are a prompt. However urgent those are, they leave up to
-        half of the budget to the sessions under way.
+        `new` marks the sessions whose unread tokens are a prompt.
         """
         tuning, prompts = self._tuning, unread * new
-        queued, under_way = int(prompts.sum()), int((nodes + unread)[~new].sum())
+        queued = int(prompts.sum())
         allowance = min(queued, max(reading, int(queued / tuning.drain_passes)))
         self._demands.append(int(nodes[unread <= reading].sum()) + allowance)
-        budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading)
+        least = reading + allowance * (queued > tuning.pile_up * reading)
+        budget = max(int(tuning.catch_up * statistics.median(self._demands)), least)
         if queued == allowance and unread.sum() + nodes.sum() <= budget:
             return unread, np.ones(len(nodes), np.bool_)
-        allowance = min(allowance, budget - min(under_way, budget // 2))
         order = np.argsort(-urgency / (nodes + unread + tuning.session_tokens), kind="stable")
         read = (
             np.diff(np.minimum(np.cumsum(prompts[order]), allowance), prepend=0) + (unread - prompts)[order]
