@@ -16,7 +16,7 @@ class Tuning:
     spacing: float = 0.3
     """The least time between two batches, as a share of a batch's latency. Closer ones share a pass."""
     timeout_s: float = 0.7
-    """The longest that a batch waits for half of the firms."""
+    """The longest that a batch waits for half of the firms, or twice the usual latency if that is more."""
 
     # What a node costs: policy/price.py
     price: float = 0.84

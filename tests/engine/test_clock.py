@@ -38,6 +38,19 @@ def test_a_batch_waits_for_all_the_firms_but_not_for_a_stalled_one(shares, answe
     assert clock.next_at(wanted=False) == math.inf
 
 
+def test_the_wait_grows_until_slow_firms_are_no_longer_late():
+    clock, source, late = Clock([1], TUNING), Source(0, 0, (1, 1)), []
+    for serial in range(1, 20):
+        clock.start(serial, 2.0 * serial)
+        clock.settle(2.0 * serial + 1.99)
+        late.append(clock.is_late(source))
+        clock.hear(source, serial, 2.0 * serial + 2)
+        source.serial = serial
+        clock.settle(2.0 * serial + 2)
+    assert late[0]
+    assert not any(late[-5:])
+
+
 def test_a_server_is_late_only_once_a_batch_that_it_has_not_answered_has_settled():
     clock, silent = heard([0.5, 0.5], {0: 0.1}), Source(1, 0, (1, 1))
     assert not clock.is_late(silent)

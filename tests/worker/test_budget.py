@@ -31,6 +31,10 @@ def test_a_long_prompt_is_read_in_parts_and_drafts_go_with_each():
     assert fit(used_to(100), [(5, 1000, 99), (20, 0, 1)]) == ([100, 0], [True, True])
 
 
+def test_a_pile_of_urgent_new_sessions_does_not_crowd_out_those_under_way():
+    assert fit(used_to(100), [*[(150, 10, 99)] * 40, (20, 0, 1)])[1][-1]
+
+
 def test_a_pass_reads_more_when_prompts_pile_up():
     reads, _ = fit(Budget(Tuning(drain_passes=10)), [(1, 500, 1)] * 20)
     assert sum(reads) == 1000

@@ -34,8 +34,8 @@ class Budget:
         queued = int(prompts.sum())
         allowance = min(queued, max(reading, int(queued / tuning.drain_passes)))
         self._demands.append(int(nodes[unread <= reading].sum()) + allowance)
-        least = reading + allowance * (queued > tuning.pile_up * reading)
-        budget = max(int(tuning.catch_up * statistics.median(self._demands)), least)
+        reserved = reading * (queued > tuning.pile_up * reading)  # for the sessions under way
+        budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading, allowance + reserved)
         if queued == allowance and unread.sum() + nodes.sum() <= budget:
             return unread, np.ones(len(nodes), np.bool_)
         order = np.argsort(-urgency / (nodes + unread + tuning.session_tokens), kind="stable")
@@ -43,7 +43,8 @@ class Budget:
             np.diff(np.minimum(np.cumsum(prompts[order]), allowance), prepend=0) + (unread - prompts)[order]
         )
         used = read + nodes[order] * (read == unread[order])
-        left = budget - (np.cumsum(used) - used)
+        left, going = budget - (np.cumsum(used) - used), ~new[order]
+        left[going] = np.maximum(left[going], reserved - (np.cumsum(used[going]) - used[going]))
         reads, served = np.empty_like(unread), np.empty(len(nodes), np.bool_)
         reads[order], served[order] = np.clip(left, 0, read), left > 0
         return reads, served

@@ -40,7 +40,8 @@ class Pass:
 
     @property
     def scored(self) -> int:
-        return sum(len(share.nodes) for share in self.shares)
+        """A follow-up, or a list that the firm rebuilds, may score its position twice."""
+        return sum(len(share.nodes) + len(share.questions.specials) for share in self.shares)
 
     @property
     def tokens(self) -> int:

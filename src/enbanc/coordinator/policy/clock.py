@@ -15,6 +15,7 @@ from enbanc.coordinator.policy.base import Source
 from enbanc.tuning import Tuning
 
 _SMOOTHING = 0.25
+_LONGEST_S = 10.0
 _WHOLE = 1 - 1e-9
 
 
@@ -40,11 +41,16 @@ class Clock:
         self.latency_s = 0.0
         """How long batches have lately taken to settle."""
 
+    @property
+    def timeout_s(self) -> float:
+        """The longest that a batch waits for half of the firms. It grows for models whose passes are slow."""
+        return min(max(self._tuning.timeout_s, 2 * self.latency_s), _LONGEST_S)
+
     def is_late(self, source: Source) -> bool:
         return source.serial < self._settled
 
     def start(self, serial: int, now: float) -> None:
-        self._in_flight.append(_Batch(serial, now, now + self._tuning.timeout_s, [0.0] * len(self._shares)))
+        self._in_flight.append(_Batch(serial, now, now + self.timeout_s, [0.0] * len(self._shares)))
         self.sent_at = now
 
     def hear(self, source: Source, serial: int, now: float) -> bool:

@@ -136,7 +136,7 @@ class Planner(Policy):
     @property
     def _quiet_at(self) -> float:
         """If nothing happens until then, a server may have frozen with a part of its share unscored."""
-        return max(self._clock.sent_at, self._decided_at) + self.setting.tuning.timeout_s
+        return max(self._clock.sent_at, self._decided_at) + self._clock.timeout_s
 
     def _trees(self, room: int = 0) -> Trees:
         trees = self.setting.editor.trees(room)
