@@ -103,3 +103,24 @@ def test_long_lists_cost_more_than_short_ones():
         return rig.engine.counters["parked"]
 
     assert parked(8) == 0 < parked(56)
+
+
+@pytest.mark.parametrize("reconstruction", list(Reconstruction))
+def test_a_session_that_gave_way_keeps_its_own_settings_when_others_take_its_slot(reconstruction):
+    rig, requests = court(lawyers=()), {}
+
+    def begin(name, prompt, user, **settings):
+        requests[name] = prompt, Settings(seed=len(requests), **settings)
+        rig.engine.open(name, prompt, 0, requests[name][1], rig.now, user=user)
+
+    for number in range(12):
+        begin(str(number), SHORT, HEAVY, max_tokens=120, k=48, reconstruction=reconstruction)
+    play(rig, 2)
+    for user in LAWYERS:
+        begin(f"lawyer {user}", SHORT, user, max_tokens=110)
+    play(rig, 100)
+    assert rig.engine.counters["parked"]
+    for user in range(100, 112):
+        begin(f"newcomer {user}", SHORT, user, max_tokens=2, temperature=2)
+    rig.run()
+    assert rig.written == {name: rig.expected(*request) for name, request in requests.items()}

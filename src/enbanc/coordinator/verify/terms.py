@@ -37,7 +37,8 @@ def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *,
 def as_it_stands(editor: Editor, slot: int) -> Arrival:
     """An open session, to go on with later."""
     forest = editor.forest
-    return Arrival(forest.terms(slot), forest.trunk(slot).astype(np.int64), np.array(editor.plans[slot]))
+    plan = editor.plans[slot, ...].copy()  # np.array of one record is a view, and the slot will be reused
+    return Arrival(forest.terms(slot), forest.trunk(slot).astype(np.int64), plan)
 
 
 def with_proofs(editor: Editor, slot: int) -> Arrival:
