@@ -1,0 +1,60 @@
+# Shares of a gateway
+
+## The problem
+
+Admission counted sessions, and nothing counted anything else. This is `34a7c3e` on SQLite under the cases of
+`bench heavy`, measured as in [the manual](../docs/heavy-users.md), which has today's figures. Memory is not
+given back at once, so a row includes what earlier ones left.
+
+| Case | Others' tokens/s | First token, p50, s | Slowest key check, s | Peak MB |
+| --- | --- | --- | --- | --- |
+| `nobody` | 34.5 | 0.17 | 0.01 | 166 |
+| `lists` | 18.5 | 16.52 | 20.06 | 4,571 |
+| `searches` | 21.7 | 10.84 | 6.87 | 1,796 |
+| `stop-readers` | 17.5 | 10.35 | 15.16 | 1,692 |
+| `bodies` | 20.4 | 10.32 | 4.53 | 4,567 |
+| `many-exports` | 32.0 | 0.28 | 3.09 | 2,388 |
+| `live-readers` | 31.9 | 0.66 | 7.88 | 2,137 |
+| `unread-answers` | 34.1 | 0.17 | 0.23 | 1,654 |
+| `nested-bodies` | 18.7 | none in time | 30.03 | 2,652 |
+| `matters` | 18.2 | 12.46 | 10.03 | 2,031 |
+| `small-requests` | 31.7 | 1.21 | 1.06 | 1,612 |
+| `nobody` | 33.5 | 0.18 | 0.04 | 1,608 |
+
+## Options
+
+| Option | Built | Why not, or why |
+| --- | --- | --- |
+| A limit of requests a second | No | One request costs from 0.3 ms to about a second |
+| A price for each route | No | A new route, or a costly argument to an old one, would be free until somebody noticed |
+| Charging a request's wall time | No | A slow store would put ordinary users in debt |
+| Pausing a debtor at any `await` | No | It could stop inside a lock that others need, and a thousand half-done requests would all be in memory |
+| Measuring each step of the handler, and pausing only at chosen points | `d70f18e` | Every route is charged without knowing it. Eight turns a user bound her memory, and in debt she gets one, so that each request is charged before the next starts |
+| Interrupting abandoned SQL | No | The store never cancels a PostgreSQL statement, for durability's sake. Short statements make it needless |
+
+The share is a fixed quarter of a core, not whatever is idle. An event loop that is kept full adds a heavy step to each
+of another request's many waits, however fairly the steps are ordered. The price is that several bulk jobs at one gateway
+get a quarter between them. In 20 s each of `peak`, `bursts` and `all-hands` on three firms, nobody was held back at all.
+
+Stop strings were checked token by token, also for a backlog of thousands. They are now checked once for the whole backlog,
+which is halved only if it holds a match. That change was not measured by itself.
+
+## What the first version got wrong
+
+All four were mended in `d0c41da`. The figures are from a probe with no lawyers, on two firms.
+
+| Mistake | Before | After |
+| --- | --- | --- |
+| A cancelled request is a reference cycle that holds its body, and Python collects by counting objects. The gateway now collects whenever it has grown by 96 MB | 2.1 GB after 1,000 abandoned bodies | 410 MB |
+| Every charge was capped at 0.4 s, to forgive a frozen process. Tokenizing 1 MB costs more. Thread time is processor time and needs no cap | 0.92 of a core | 0.57, most of it her first eight bodies |
+| Parsing a request and checking its key happen outside the handler, and were free | 0.89 of a core under 3,000 small requests | 0.32 |
+| A refused connection was held for a second after its answer. Behind a proxy, the next request on it may be another user's | Not measured | The wait comes before the answer |
+
+The first showed as 4.2 GB in the export case, and was taken for an error of measurement when it did not repeat.
+The case before it was the bodies, which alone reproduced 2.1 GB. The benchmark now watches memory until the heavy user's clean-up is done.
+
+## Not done
+
+Memory was measured, not capped. Four heavy users sending 1 MB bodies together took the gateway to 770 MB.
+A user's writes are bounded by her turns, but their time in the store is not charged.
+In the 15 s windows on PostgreSQL, the heavy user's own floods of lists and searches got no answer at all.
