@@ -22,8 +22,9 @@ Drafter = Annotated[
 _BUNDLED = {"distilled": distilled_drafter, "trigram": trigram_drafter, "public": public_model}
 
 
+def drafter_folder(drafter: str) -> Path:
+    return _BUNDLED[drafter]() if drafter in _BUNDLED else Path(drafter).absolute()
+
+
 def drafting(tokens: int | None, drafter: str | None) -> Drafting:
-    drafter = str(_BUNDLED[drafter]()) if drafter in _BUNDLED else drafter
-    return Drafting(
-        tokens, drafter if drafter is None or drafter == "none" else str(Path(drafter).absolute())
-    )
+    return Drafting(tokens, drafter if drafter is None or drafter == "none" else str(drafter_folder(drafter)))

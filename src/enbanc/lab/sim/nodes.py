@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -18,19 +18,24 @@ from enbanc.worker.scorer import Scorer
 
 @dataclass(frozen=True)
 class Costs:
-    """What the conditions do not say. Times are in seconds."""
+    """What the conditions do not say, in seconds. These are from a trace of `peak` on one 32-core machine."""
 
     answer: float = 150e-6
     list: float = 0.5e-6
     step: float = 60e-6
-    drafted: float = 6e-6
     proof: float = 10e-6
-    send: float = 80e-6
+    batch: float = 2e-3
+    drafted: float = 11e-6
+    send: float = 40e-6
+    """A coordinator's time for each answer and each list in it, each step, token, batch, guess and server."""
+    passing: float = 6e-3
+    scored: float = 13e-6
+    """A stand-in's real time for each pass and each node, which rules if the injected time is shorter."""
+    between_passes: float = 2e-3
     hop: float = 1e-3
     """Sockets, TLS and the link emulator's timers, each way."""
-    between_passes: float = 1e-3
-    submit: float = 8e-3
-    commit: float = 8e-3
+    submit: float = 10e-3
+    commit: float = 10e-3
     list_bytes: int = 36
     frame_bytes: int = 80
 
@@ -89,6 +94,7 @@ class Coordinator:
         step = self.engine.step(now)
         now += costs.step + (counters["drafter_positions"] - before[1]) * costs.drafted
         now += (counters["tokens"] - before[2]) * costs.proof
+        now += costs.batch * bool(step.sends)
         for link, payload in step.sends:
             now += costs.send
             server = self.servers[link]
@@ -115,7 +121,7 @@ class Server:
         self.scorer = Scorer(max_entries=128, audits=False, tuning=tuning)
         self.up, self.down = paths
         self.coordinators: list[Coordinator] = []
-        self.totals: Counter[str] = Counter()
+        self.totals: defaultdict[str, float] = defaultdict(float)
         self._time, self._link, self._firm, self._costs = time, link, firm, costs
         self._random = random.Random(f"stalls {seed} {link}")
         self._passing, self._frozen_s, self._frozen_until = False, 0.0, 0.0
@@ -127,16 +133,30 @@ class Server:
         self._begin()
 
     def _begin(self) -> None:
-        time, firm = self._time, self._firm
+        time = self._time
         if self._passing:
             return
         if wait_s := max(self._frozen_until - time.now, 0) or self.scorer.linger(time.now):
             time.at(time.now + wait_s + 1e-9, self._begin)
         elif work := self.scorer.next_pass(time.now):
             self._passing = True
-            lasts = firm.pass_ms / 1e3 + work.tokens * firm.position_us / 1e6
-            self.totals.update(passes=1, scored=work.scored, read=work.read)
+            lasts = self._charge(work)
             time.at(time.now + lasts, self._end, work, self._frozen_s, True)
+
+    def _charge(self, work: Pass) -> float:
+        """Add a pass to the totals, and return how long it lasts."""
+        token_s = self._firm.position_us / 1e6
+        parts = {
+            "fixed_s": self._firm.pass_ms / 1e3,
+            "scored_s": work.scored * token_s,
+            "read_s": work.read * token_s,
+        }
+        parts["overrun_s"] = max(
+            self._costs.passing + work.scored * self._costs.scored - sum(parts.values()), 0
+        )
+        for name, amount in {**parts, "passes": 1, "scored": work.scored, "read": work.read}.items():
+            self.totals[name] += amount
+        return sum(parts.values())
 
     def _end(self, work: Pass, frozen_s: float, may_stall: bool) -> None:
         if may_stall and self._random.random() < self._firm.stall_rate:
@@ -161,4 +181,4 @@ class Server:
         seconds = self._random.uniform(*self._firm.stall_ms) / 1e3
         self._frozen_s += seconds
         self._frozen_until = max(self._frozen_until, self._time.now) + seconds
-        self.totals["stalled_ms"] += round(seconds * 1e3)
+        self.totals["stalled_s"] += seconds

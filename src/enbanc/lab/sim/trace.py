@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.coordinator.verify.terms import FIRST_LIST, REACH
 from enbanc.decoding.arrays import ASK, F32, F64, I32, I64, U16, Batch, Lists, Records
 from enbanc.decoding.codes import code_of, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
@@ -16,12 +17,11 @@ from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.settings import Settings
 from enbanc.jit import kernel
-from enbanc.models.base import Model
+from enbanc.models.base import Model, States
 
 CANDIDATES = 12
 _FROM_DRAFTER = 6
 _FROM_BLEND = CANDIDATES - _FROM_DRAFTER
-_LIST, _REACH = 32, 15
 
 
 class Opening(NamedTuple):
@@ -61,7 +61,7 @@ def record(
     for handle, (ask, (prompt, settings)) in enumerate(zip(asks, openings, strict=True)):
         rule = Rule.of(settings, size)
         ask["handle"], ask["trunk"], ask["trunk_size"] = handle, start, len(prompt)
-        ask["k"], ask["reach"], ask["top_p"] = _LIST, _REACH, rule.top_p
+        ask["k"], ask["reach"], ask["top_p"] = FIRST_LIST, REACH, rule.top_p
         ask["key"], ask["heat"] = rule.key, rule.heat
         start += len(prompt) + length
     codes = np.zeros((len(openings), length, len(firms) + 1, CANDIDATES), np.uint16)
@@ -101,12 +101,19 @@ class Replay(Model):
 
     vocabulary = Vocabulary("replay", size=CANDIDATES + 1, eos=CANDIDATES, banned=())
     context = 1 << 15
+    state_bytes = 4
 
     def __init__(self, name: str, codes: U16) -> None:
         self.fingerprint, self._codes = name, codes
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         raise NotImplementedError("a recording holds lists, not rows")
+
+    def save(self, handle: int, prefix: I32, start: int) -> States:
+        return prefix[start:].copy()
+
+    def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
+        """A recording needs no state."""
 
     def score(self, batch: Batch) -> Lists:
         return Lists(*_replay(self._codes, batch.asks), np.zeros(len(batch.asks)))

@@ -1,13 +1,19 @@
-"""A simulated cluster, and the lanes of a workload that play against it as `enbanc bench` would."""
+"""A simulated cluster, and the lanes of a workload that play against it as `enbanc bench` would.
+
+It has no follow-ups, published precedents or faults other than stalls, and the store is only a delay.
+"""
 
 import itertools
-from collections import Counter
+import zlib
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 
 from enbanc.coordinator.engine import Decided, Engine
+from enbanc.coordinator.kinship import LONG_RUN
 from enbanc.decoding.arrays import U16
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
@@ -21,6 +27,7 @@ from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
 from enbanc.tuning import Tuning
+from enbanc.wire.reuse import Tagged, handle_of
 
 _POLL_S = 0.5
 
@@ -30,6 +37,7 @@ class Scenario:
     conditions: Conditions
     timing: Timing = field(default_factory=Timing)
     blind: bool = False
+    cache: bool = True
     coordinators: int = 6
     servers_per_firm: int = 1
     seed: int = 0
@@ -55,20 +63,12 @@ class World:
         models = [Replay(firm_name(index), codes[index]) for index in range(len(firms))]
         members = (Member(m.fingerprint, f.weight, m.fingerprint) for m, f in zip(models, firms, strict=True))
         roster = Roster(tuple(members), Replay.vocabulary, Replay.context)
+        drafter = Replay("drafter", codes[-1])
+        engine = partial(
+            Engine, draft_tokens=scenario.draft_tokens, policy=scenario.policy, tuning=scenario.tuning
+        )
         self.coordinators = [
-            Coordinator(
-                time,
-                number,
-                Engine(
-                    roster,
-                    Replay("drafter", codes[-1]),
-                    draft_tokens=scenario.draft_tokens,
-                    policy=scenario.policy,
-                    tuning=scenario.tuning,
-                ),
-                costs,
-                self._commit,
-            )
+            Coordinator(time, number, engine(roster, drafter), costs, self._commit)
             for number in range(scenario.coordinators)
         ]
         self.servers: list[Server] = []
@@ -90,7 +90,7 @@ class World:
         self._records: list[Record] = []
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
 
-    def play(self, workload: Workload) -> tuple[list[Record], Counter[str]]:
+    def play(self, workload: Workload) -> tuple[list[Record], defaultdict[str, float]]:
         """Returns the sessions that count, and what was used inside the window."""
         time, timing = self.time, self._scenario.timing
         for lane in range(workload.lanes):
@@ -99,7 +99,7 @@ class World:
         time.run(timing.window[0])
         before = self._totals()
         time.run(timing.window[1])
-        used = self._totals() - before
+        used = defaultdict(float, {name: total - before[name] for name, total in self._totals().items()})
         while any(
             timing.counts(playing.record) and time.now - playing.record.submitted < timing.limit_s
             for playing in self._playing.values()
@@ -109,13 +109,17 @@ class World:
             playing.record.ended = time.now
         return list(filter(timing.counts, self._records)), used
 
-    def _totals(self) -> Counter[str]:
-        totals: Counter[str] = Counter(link_up=sum(link.carried for link in {s.up for s in self.servers}))
+    def _totals(self) -> defaultdict[str, float]:
+        totals = defaultdict[str, float](
+            float, link_up=sum(link.carried for link in {s.up for s in self.servers})
+        )
         for server in self.servers:
-            totals.update({f"server_{name}": count for name, count in server.totals.items()})
+            for name, amount in server.totals.items():
+                totals[f"server_{name}"] += amount
         for coordinator in self.coordinators:
-            totals.update({f"engine_{name}": count for name, count in coordinator.engine.counters.items()})
-            totals["coordinator_ms"] += round(coordinator.busy_s * 1e3)
+            totals["cpu_coordinator"] += coordinator.busy_s
+            for name, count in coordinator.engine.counters.items():
+                totals[f"engine_{name}"] += count
         return totals
 
     def _next(self, lane: int, rest: Iterator[Request], output: list[int]) -> None:
@@ -136,9 +140,16 @@ class World:
 
     def _open(self, name: str) -> None:
         record, owner = self._playing[name].record, self._playing[name].owner
-        prompt = np.array(self._tokenizer.encode(record.body["prompt"])) % CANDIDATES
+        tokens, user = (
+            np.array(self._tokenizer.encode(record.body["prompt"])),
+            zlib.crc32(record.user.encode()),
+        )
+        if self._scenario.cache and len(tokens) >= LONG_RUN:
+            tagged = Tagged(handle_of(name), [zlib.crc32(tokens[:LONG_RUN].tobytes(), user)])
+            for server in self.servers:
+                server.scorer.caches.hear(tagged)
         settings = Settings(seed=0, max_tokens=record.body["max_tokens"], temperature=0)
-        owner.engine.open(name, prompt.tolist(), 0, settings, record.submitted, user=hash(record.user))
+        owner.engine.open(name, (tokens % CANDIDATES).tolist(), 0, settings, record.submitted, user=user)
         owner.wake(self.time.now)
 
     def _commit(self, decided: Decided) -> None:

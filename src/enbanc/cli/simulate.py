@@ -1,0 +1,83 @@
+"""`enbanc simulate`."""
+
+import contextlib
+import dataclasses
+from typing import Annotated
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from enbanc.cli.cluster_flags import drafter_folder
+from enbanc.cli.console import Bars, orderly
+from enbanc.coordinator.policy import POLICIES
+from enbanc.lab.bench.builtin import NAMES
+from enbanc.lab.bench.load import Timing
+from enbanc.lab.conditions import load_conditions
+from enbanc.lab.sim import run
+from enbanc.lab.sim.world import Scenario
+from enbanc.lab.study.panel import run_all
+from enbanc.lab.topology import usable_cores
+from enbanc.tuning import Tuning
+
+app = typer.Typer()
+_TIMING = Timing()
+
+
+@app.command()
+def simulate(
+    workload: Annotated[str, Argument(help=", ".join(NAMES))],
+    conditions: Annotated[str, Option(help="A conditions file or a built-in name.")] = "reference",
+    blind: Annotated[bool, Option("--blind", help="As for `enbanc bench`.")] = False,
+    cache: Annotated[bool, Option(help="Whether a lawyer's sessions share what was read.")] = True,
+    drafter: Annotated[str, Option(help="A folder, or `distilled`, `trigram` or `public`.")] = "distilled",
+    draft_tokens: Annotated[int, Option(min=0, max=64)] = 64,
+    policy: Annotated[str, Option(help=" or ".join(POLICIES))] = "planner",
+    changes: Annotated[
+        list[str] | None,
+        Option("--set", help="NAME=VALUE, for a constant of tuning.py. Repeat it for several."),
+    ] = None,
+    coordinators: Annotated[int, Option(min=1, max=64)] = 6,
+    servers_per_firm: Annotated[int, Option(min=1, max=8)] = 1,
+    lanes: Annotated[int | None, Option(min=1)] = None,
+    warm_up: Annotated[float, Option(min=0)] = _TIMING.warm_up_s,
+    window: Annotated[float, Option(min=1)] = _TIMING.window_s,
+    limit: Annotated[float, Option(min=0)] = _TIMING.limit_s,
+    seed: Annotated[int, Option(min=0, help="Of the first run. The same seed gives the same figures.")] = 0,
+    runs: Annotated[int, Option(min=1, help="Each has the next seed, and a core of its own.")] = 1,
+) -> None:
+    """Play a workload against the real scheduler on simulated time, and account for each millisecond."""
+    for value, known in (workload, NAMES), (policy, POLICIES):
+        if value not in known:
+            raise typer.BadParameter(f"{value} is not one of: {', '.join(known)}")
+    scenario = Scenario(
+        conditions=load_conditions(conditions),
+        timing=Timing(warm_up, window, limit),
+        blind=blind,
+        cache=cache,
+        coordinators=coordinators,
+        servers_per_firm=servers_per_firm,
+        policy=policy,
+        draft_tokens=draft_tokens,
+        tuning=_tuning(changes or []),
+    )
+    with orderly(interrupted=130), contextlib.closing(Bars()) as bars:
+        folder, outcomes = drafter_folder(drafter), []
+        scenarios = [dataclasses.replace(scenario, seed=seed + number) for number in range(runs)]
+        trials = [run.Trial(workload, lanes, folder, each) for each in scenarios]
+        bars("Runs", 0, runs)
+        for outcome in run_all(run.simulate, trials, min(runs, usable_cores())):
+            outcomes.append(outcome)
+            bars("Runs", len(outcomes), runs)
+    print(*run.lines(outcomes), sep="\n")
+
+
+def _tuning(changes: list[str]) -> Tuning:
+    values = dict(change.partition("=")[::2] for change in changes)
+    names = [field.name for field in dataclasses.fields(Tuning)]
+    if unknown := values.keys() - names:
+        raise typer.BadParameter(f"{min(unknown)} is not one of: {', '.join(names)}")
+    try:
+        return msgspec.convert(values, Tuning, strict=False)
+    except msgspec.ValidationError as error:
+        raise typer.BadParameter(str(error)) from None

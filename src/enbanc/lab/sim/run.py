@@ -1,0 +1,122 @@
+"""One simulated benchmark, and the account of where its time went."""
+
+import hashlib
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from enbanc.decoding.arrays import U16
+from enbanc.domain.request import MAX_SEED
+from enbanc.domain.settings import Settings
+from enbanc.files import build_once
+from enbanc.jit import cache_home
+from enbanc.lab.bench import builtin
+from enbanc.lab.bench.gauges import Usage
+from enbanc.lab.bench.load import Played
+from enbanc.lab.bench.report import Report, assemble
+from enbanc.lab.bench.workloads import Precedents
+from enbanc.lab.sim.roofline import Roofline, roofline
+from enbanc.lab.sim.trace import Opening, record
+from enbanc.lab.sim.world import Scenario, World
+from enbanc.models.drafters import load_drafter
+from enbanc.models.firms import load_model
+from enbanc.models.standins import build_standins, held_out_documents, standin_tokenizer
+
+_OPENINGS, _TOKENS = 160, 400
+_PARTS = {
+    "scored": "scoring the token",
+    "read": "reading prompts, and a twin's text",
+    "wasted": "scoring drafts that lose",
+    "fixed": "the fixed time of passes",
+    "overrun": "real compute beyond the injected time",
+    "stalled": "stalls",
+    "idle": "waiting for batches",
+}
+
+
+@dataclass(frozen=True)
+class Trial:
+    workload: str
+    lanes: int | None
+    drafter: Path
+    scenario: Scenario
+
+
+@dataclass(frozen=True)
+class Outcome:
+    report: Report
+    account_s: dict[str, float]
+    """A server's time for each token of each lane. The parts sum to the mean time of a token."""
+    roofline: Roofline
+
+
+def recording(trial: Trial) -> U16:
+    """The stand-ins' and the drafter's scores for the workload's kind of request, kept in the cache."""
+    weights = [firm.weight for firm in trial.scenario.conditions.firms]
+    firms, drafter = (
+        [load_model(each) for each in build_standins(len(weights)).firms],
+        load_drafter(trial.drafter),
+    )
+    workload, rng = builtin.generate(trial.workload, 0, _precedents(), _OPENINGS), random.Random(0)
+    openings = []
+    for lane in range(_OPENINGS):
+        body = next(iter(workload.requests(lane))).body
+        sampling = {name: body[name] for name in ("temperature", "top_p") if name in body}
+        settings = Settings(seed=rng.randint(0, MAX_SEED), **sampling)
+        openings.append(Opening(standin_tokenizer().encode(body["prompt"]), settings))
+    named = repr((weights, [model.fingerprint for model in (*firms, drafter)], openings))
+
+    def build(folder: Path) -> None:
+        np.save(folder / "codes.npy", record(firms, weights, drafter, openings, _TOKENS))
+
+    folder = build_once(cache_home() / "recordings" / hashlib.sha256(named.encode()).hexdigest()[:16], build)
+    return np.asarray(np.load(folder / "codes.npy"))
+
+
+def simulate(trial: Trial) -> Outcome:
+    scenario, codes = trial.scenario, recording(trial)
+    workload = builtin.generate(trial.workload, scenario.seed, _precedents(), trial.lanes)
+    records, used = World(scenario, codes, standin_tokenizer()).play(workload)
+    usage, firms = Usage(scenario.timing.window_s), len(scenario.conditions.firms)
+    usage.totals.update(used)
+    report = assemble({"seed": scenario.seed}, firms, Played(records, 0), usage, 0, [])
+
+    written = max(sum(each.in_window for each in records), 1)
+    servers = firms * scenario.servers_per_firm
+    spent = {part: used[f"server_{part}_s"] / servers for part in _PARTS}
+    spent["wasted"] = spent["scored"] * (1 - written * firms / max(used["server_scored"], 1))
+    spent["scored"] -= spent["wasted"]
+    spent["idle"] = usage.seconds - sum(spent.values())
+    account = {part: seconds * workload.lanes / written for part, seconds in spent.items()}
+    twins = scenario.servers_per_firm
+    read = max(used["server_read"] / firms / written - (twins - 1), 0) / twins
+    length = float(np.mean([session.length for session in report.sessions]))
+    return Outcome(report, account, roofline(scenario, codes, workload.lanes, read, length))
+
+
+def lines(outcomes: list[Outcome]) -> Iterator[str]:
+    """Each run's main figures, and then the means of all."""
+    reports = [outcome.report for outcome in outcomes]
+    for report in reports:
+        yield (
+            f"seed {report.setup['seed']}: slowest 1% {report.slowest_1pct:.1f}, median {report.median:.1f}, "
+            f"first token p99 {report.first_token_s.p99:.2f} s, pause p99 {report.longest_pause_s.p99:.2f} s"
+        )
+    best = Roofline(*np.mean([outcome.roofline for outcome in outcomes], axis=0))
+    yield (
+        f"roofline: {best.speed:.1f} tokens/s, from {1e3 * best.rounds_s:.1f} ms a token for rounds, "
+        f"{1e3 * best.rollbacks_s:.1f} for rollbacks and {1e3 * best.ends_s:.1f} for a session's two ends"
+    )
+    yield "a server's time, in ms for each token of each lane:"
+    account = {part: np.mean([outcome.account_s[part] for outcome in outcomes]) for part in _PARTS}
+    yield from (f"  {1e3 * seconds:6.1f}  {_PARTS[part]}" for part, seconds in account.items())
+    yield f"  {1e3 * sum(account.values()):6.1f}  in all, or {1 / sum(account.values()):.1f} tokens/s"
+    yield f"median: {np.mean([report.median for report in reports]):.2f} tokens/s"
+    yield f"slowest 1%: {np.mean([report.slowest_1pct for report in reports]):.2f} tokens/s"
+
+
+def _precedents() -> Precedents:
+    return Precedents(held_out_documents(), standin_tokenizer())

@@ -1,0 +1,73 @@
+"""The simulator, on small clusters whose speed can be worked out by hand."""
+
+import numpy as np
+import pytest
+
+from enbanc.decoding.codes import code_of
+from enbanc.lab.bench.load import Timing
+from enbanc.lab.bench.report import summarize
+from enbanc.lab.bench.workloads import Request
+from enbanc.lab.conditions import Conditions, Firm, reference
+from enbanc.lab.sim import run
+from enbanc.lab.sim.nodes import Costs
+from enbanc.lab.sim.roofline import roofline
+from enbanc.lab.sim.trace import CANDIDATES
+from enbanc.lab.sim.world import Scenario, World
+from enbanc.models.standins import standin_tokenizer, trigram_drafter
+
+FREE = Costs(**dict.fromkeys(Costs.__dataclass_fields__, 0))
+FIRM = Firm(rtt_ms=30, pass_ms=20, position_us=100)
+
+
+class Same:
+    """Every lane asks for 100 tokens, again and again."""
+
+    users = ("a",)
+
+    def __init__(self, lanes):
+        self.lanes = lanes
+
+    def requests(self, lane, last_output):
+        while True:
+            yield Request(0, str(lane), {"prompt": "", "max_tokens": 100})
+
+
+def certain(firms):
+    """A recording in which the firms and the drafter always agree."""
+    codes = np.zeros((firms + 1, 512, CANDIDATES), np.uint16)
+    codes[..., 0] = code_of(0.5)
+    return codes
+
+
+def speeds(lanes=1, firm=FIRM, **options):
+    scenario = Scenario(Conditions((firm,) * 3), Timing(3, 6, 9), coordinators=1, costs=FREE, **options)
+    records, _ = World(scenario, certain(3), standin_tokenizer()).play(Same(lanes))
+    return np.array([summarize(record).speed for record in records if record.outcome == "finished"])
+
+
+def test_lockstep_takes_a_round_trip_and_a_pass_for_each_chain():
+    round_s = 0.03 + 0.02 + 5 * 100e-6
+    assert speeds(policy="lockstep", draft_tokens=4) == pytest.approx(5 / round_s, rel=0.01)
+
+
+def test_the_planner_keeps_the_firms_nearly_full_and_stays_under_the_roofline():
+    best = roofline(Scenario(Conditions((FIRM,) * 3), costs=FREE), certain(3), 40, 0, 100).speed
+    assert best < 1 / (40 * 100e-6)
+    assert 0.75 * best < np.median(speeds(40)) < 1 / (40 * 100e-6)
+
+
+def test_the_same_seed_gives_the_same_run_and_stalls_slow_it():
+    firm = Firm(rtt_ms=30, pass_ms=20, stall_rate=0.05, stall_ms=(200, 800))
+    first, again, other = (speeds(4, firm, seed=seed).tolist() for seed in (1, 1, 2))
+    assert first == again != other
+    assert min(first) < min(speeds(4, Firm(rtt_ms=30, pass_ms=20))) / 2
+
+
+@pytest.mark.heavy
+def test_a_recording_of_the_stand_ins_replays_with_the_drafters_real_acceptance():
+    scenario = Scenario(reference(3), Timing(10, 5, 2), coordinators=2)
+    outcome = run.simulate(run.Trial("peak", 40, trigram_drafter(), scenario))
+    assert outcome.report.acceptance == pytest.approx(0.72, abs=0.03)
+    assert min(outcome.account_s.values()) >= 0
+    assert 1 / sum(outcome.account_s.values()) == pytest.approx(outcome.report.total_tokens_s / 40)
+    assert list(run.lines([outcome]))[-1].startswith("slowest 1%: ")
