@@ -32,6 +32,9 @@ from enbanc.wire.credentials import Credentials
 from enbanc.wire.feed import Audit, Cancel, Commits, Gone, Nudge, Status, ToCoordinator
 
 _TICK_S = 0.25
+import os
+os.makedirs("/tmp/tr", exist_ok=True)
+LOG = open(f"/tmp/tr/c{os.getpid()}", "a", 1)
 _REVIEW_S = 0.5
 _DRAIN_S = 5.0
 _log = structlog.get_logger()
@@ -139,8 +142,12 @@ class Coordinator:
         for panel in self._links.panels.values():
             now = time.monotonic()
             step = panel.engine.step(now)
+            t1 = time.monotonic()
             for link, payload in step.sends:
                 panel.send(link, payload, now)
+            if step.sends:
+                p = panel.engine._policy
+                print(now, t1, time.monotonic(), p._clock.latency_s, p._market.price(67, p._clock.latency_s, .047), panel.engine.counters["nodes"], panel.engine.counters["batches"], sum(map(p._clock.is_late, p.setting.sources)), file=LOG)
             for decided in step.decided:
                 (self._audits if decided.session in audited else self._sessions).decided(decided)
             for halted in step.halted:

@@ -46,6 +46,9 @@ from enbanc.worker.scorer import Scorer, warm
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
+import os
+os.makedirs("/tmp/tr", exist_ok=True)
+LOG = open(f"/tmp/tr/w{os.getpid()}", "a", 1)
 _FOLLOW_S = 1.0
 _BACKLOG = 256 << 10
 _STUCK_S = 0.25
@@ -114,6 +117,7 @@ class Worker:
         while True:
             while sum(uplink.congested() for uplink in self._uplinks()):  # noqa: ASYNC110
                 await asyncio.sleep(0.002)
+            t0 = time.monotonic()
             while wait_s := self.scorer.linger(time.monotonic()):
                 self.asked.clear()
                 with contextlib.suppress(TimeoutError):
@@ -121,15 +125,19 @@ class Worker:
             started = self._pacer.now()
             work = self.scorer.next_pass(time.monotonic())
             self._report_reuse()
+            t1 = started + self._pacer._frozen_s; fz = self._pacer._frozen_s
             if work is None:
                 await self._idle(started)
                 continue
-            for answer in await self._pacer.run(work.run, work.tokens, started):
+            answers = await self._pacer.run(work.run, work.tokens, started)
+            t2 = time.monotonic()
+            for answer in answers:
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
                     uplink.write(frame(lane, answer.payload))
                     if self._record:
                         self._record.add(uplink.identity.name, model, answer)
+            print(t0, t1, self._pacer.began, self._pacer.computed, t2, time.monotonic(), self._pacer._frozen_s - fz, work.scored, work.read, len(answers), file=LOG)
             self._report.passes += 1
             self._report.scored += work.scored
             self._report.read += work.read

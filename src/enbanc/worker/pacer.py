@@ -34,7 +34,9 @@ class Pacer:
         end = started + config.pass_ms / 1e3 + tokens * config.position_us / 1e6
 
         def paced() -> _Result:
+            self.began = time.monotonic()
             result = work()
+            self.computed = time.monotonic()
             self._sleep_until(end)  # here, because the event loop's timers round to milliseconds
             return result
 
