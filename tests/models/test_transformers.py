@@ -120,8 +120,15 @@ def test_it_passes_the_worker_check(tmp_path):
     assert "same from a shared prefix" in findings
 
 
-def test_another_instruction_set_gives_the_same_fingerprint_and_bits(tmp_path):
-    save_tiny(tmp_path, "qwen3", rope_parameters={"rope_type": "default", "rope_theta": 1e6}, head_dim=128)
+@pytest.mark.parametrize(
+    ("family", "options"),
+    [
+        ("gpt2", {}),
+        ("qwen3", {"rope_parameters": {"rope_type": "default", "rope_theta": 1e6}, "head_dim": 128}),
+    ],
+)
+def test_another_instruction_set_gives_the_same_fingerprint_and_bits(tmp_path, family, options):
+    save_tiny(tmp_path, family, **options)
     script = """
 import numpy as np, pathlib
 from enbanc.models.firms import load_model
