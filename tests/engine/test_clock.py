@@ -56,3 +56,11 @@ def test_a_server_is_late_only_once_a_batch_that_it_has_not_answered_has_settled
     assert not clock.is_late(silent)
     clock.settle(1)
     assert clock.is_late(silent)
+
+
+def test_a_second_batch_keeps_its_distance_from_one_in_flight():
+    clock = heard([1], {0: 0.1})
+    clock.settle(1)
+    assert clock.next_at(wanted=True) <= 1
+    clock.start(2, 1)
+    assert 1 < clock.next_at(wanted=True) < 1 + clock.latency_s

@@ -156,3 +156,18 @@ def test_a_server_that_freezes_with_a_part_of_its_share_unscored_is_replaced(mon
         patched.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
         rig.rounds(31)
     rig.assert_ends_right(links=[1, 2, 3])
+
+
+def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothing_moves(monkeypatch):
+    """No batch is in flight, so only the alarm for a quiet spell can hand the unscored share over."""
+    rig = Busy(sessions=2 * FEWEST_SESSIONS)
+    monkeypatch.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
+    rig.rounds(2)
+    for session in rig.rounds(2):
+        rig.engine.close(session)
+    rig.rounds(1)
+    while any(rig.down.values()):  # the drafts run ahead for a while
+        rig.rounds(1)
+    assert rig.engine.sessions == FEWEST_SESSIONS
+    wake_at = rig.engine.step(rig.now).wake_at
+    assert Work.decode(dict(rig.engine.step(wake_at).sends)[1]).duty.shares == 1
