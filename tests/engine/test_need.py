@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from enbanc.coordinator.policy.lengths import Lengths
-from enbanc.coordinator.policy.need import Progress, needs
+from enbanc.coordinator.policy.need import Progress, needs, urgencies
 from enbanc.coordinator.policy.price import Market
 from enbanc.tuning import Tuning
 
@@ -55,6 +55,14 @@ def test_young_sessions_are_favoured_once_sessions_are_seen_to_stop_long_before_
     (young, old, *_), (wary, other, *_) = need(*sessions), need(*sessions, lengths=taught(stop_at=60))
     assert young / old < 1.1
     assert wary / other > 3
+
+
+@pytest.mark.parametrize("written", [0, 100])
+def test_a_session_that_is_passed_over_comes_to_outrank_the_neediest(written):
+    ones = np.ones(2)
+    progress = Progress(9 * ones, np.array([3.0, 0.0]), written * ones, written * ones, ones)
+    passed_over, neediest = urgencies(progress, np.array([0.1, 10]), Tuning())
+    assert passed_over > neediest
 
 
 def test_the_forecast_is_of_lengths_between_what_is_written_and_the_limit():

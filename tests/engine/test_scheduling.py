@@ -152,6 +152,38 @@ def test_short_sessions_go_faster_at_the_cost_of_long_ones():
     assert sum(mixed[4:]) < 0.9 * sum(alike[4:])
 
 
+def test_sessions_that_are_stopped_early_shorten_the_forecast_for_the_next():
+    rig = Rig([1])
+    for seed in range(10):
+        rig.engine.open(str(seed), PROMPT, 0, Settings(seed=seed, max_tokens=390), 0)
+    rig.run(steps=40)
+
+    def forecast():
+        return np.vdot(*rig.engine._policy._lengths.forecast(np.array([0]), np.array([390])))
+
+    before = forecast()
+    for seed in range(10):
+        rig.engine.close(str(seed))
+    assert forecast() < before / 2
+
+
+def test_a_server_holds_its_pass_for_a_second_coordinator_for_a_part_of_a_pass():
+    rig = Rig([1])
+    (scorer,) = rig.scorers
+    scorer.attach(1, rig.models[0])
+    for session in "ab":
+        rig.engine.open(session, PROMPT, 0, Settings(seed=1, max_tokens=9), rig.now)
+        rig.step()
+    first, second = rig.down[0]
+    for feed in (0, 1):
+        scorer.receive(feed, first)
+    scorer.next_pass(0)
+    scorer.receive(0, second)
+    assert 0 < scorer.linger(0.1) < 0.1
+    scorer.receive(1, second)
+    assert scorer.linger(0.1) == 0
+
+
 def test_a_bulk_job_goes_slower_than_the_other_users():
     written = drafted([390] * 16, users=[1, 2, 3] + [0] * 13, tuning=Tuning(least_burst=100, burst_s=0))
     assert np.mean(written[:3]) > 1.3 * np.mean(written[3:])
