@@ -39,15 +39,23 @@ def certain(firms):
     return codes
 
 
-def speeds(lanes=1, firm=FIRM, **options):
+def speeds(lanes=1, firm=FIRM, codes=None, **options):
     scenario = Scenario(Conditions((firm,) * 3), Timing(3, 6, 9), coordinators=1, costs=FREE, **options)
-    records, _ = World(scenario, certain(3), standin_tokenizer()).play(Same(lanes))
+    records, _ = World(scenario, certain(3) if codes is None else codes, standin_tokenizer()).play(
+        Same(lanes)
+    )
     return np.array([summarize(record).speed for record in records if record.outcome == "finished"])
 
 
 def test_lockstep_takes_a_round_trip_and_a_pass_for_each_chain():
     round_s = 0.03 + 0.02 + 5 * 100e-6
     assert speeds(policy="lockstep", draft_tokens=4) == pytest.approx(5 / round_s, rel=0.01)
+
+
+def test_a_wrong_drafter_learns_nothing_from_the_order_of_the_candidates():
+    codes = certain(3)
+    codes[-1, :, :2] = code_of(0.1), code_of(0.5)
+    assert speeds(codes=codes, policy="lockstep", draft_tokens=4) == pytest.approx(1 / 0.0505, rel=0.01)
 
 
 def test_the_planner_keeps_the_firms_nearly_full_and_stays_under_the_roofline():

@@ -89,9 +89,10 @@ def _replay(codes: U16, asks: Records) -> tuple[I64, I64]:
     ends, entries, end = np.zeros(len(asks) + 1, np.int64), np.empty(len(asks) * CANDIDATES, np.int64), 0
     for index, ask in enumerate(asks):
         row = codes[(ask["handle"] % len(codes) + ask["trunk_size"] + ask["branch_size"]) % len(codes)]
+        least = max(np.sort(row)[-ask["k"]], 1) if ask["k"] < CANDIDATES else 1
         for token in range(CANDIDATES):
             entries[end] = token << 16 | row[token]
-            end += row[token] > 0
+            end += row[token] >= least
         ends[index + 1] = end
     return ends, entries[:end]
 
