@@ -11,8 +11,11 @@ class Tuning:
     # When a coordinator sends: policy/clock.py
     in_flight: float = 2
     """Batches that may await their answers at once. With 2, one is scored while the other travels."""
-    patience: float = 1.22
-    """A batch stops waiting at this multiple of the time that half of the firms took to answer it."""
+    patience: float = 0.03
+    """Once half of the firms have answered a batch, the rest get this share of the time that took, for each
+    token that a session gains in a round. A guess made without them risks the next round's tokens."""
+    most_patience: float = 0.22
+    """The most that this share can be."""
     spacing: float = 0.3
     """The least time between two batches, as a share of a batch's latency. Closer ones share a pass."""
     timeout_s: float = 0.7

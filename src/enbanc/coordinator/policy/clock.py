@@ -53,16 +53,20 @@ class Clock:
         self._in_flight.append(_Batch(serial, now, now + self.timeout_s, [0.0] * len(self._shares)))
         self.sent_at = now
 
-    def hear(self, source: Source, serial: int, now: float) -> bool:
-        """A server has answered the work up to `serial`. Returns whether no batch was waiting for that."""
+    def hear(self, source: Source, serial: int, speed: float, now: float) -> bool:
+        """A server has answered the work up to `serial`. Returns whether no batch was waiting for that.
+
+        `speed` is the tokens a second that a session gets.
+        """
         awaited = [batch for batch in self._in_flight if source.serial < batch.serial <= serial]
+        patience = min(self._tuning.patience * speed * self.latency_s, self._tuning.most_patience)
         for batch in awaited:
             part = min(1 / source.duty.shares, 1 - batch.heard[source.firm])
             batch.heard[source.firm] += part
             batch.firms += part / len(self._shares)
             batch.weight += part * self._shares[source.firm]
             if 2 * min(batch.firms, batch.weight) >= _WHOLE:
-                allowed = 1 if batch.firms >= _WHOLE else self._tuning.patience
+                allowed = 1 if batch.firms >= _WHOLE else 1 + patience
                 batch.settles_at = min(batch.settles_at, batch.sent_at + allowed * (now - batch.sent_at))
         return not awaited
 

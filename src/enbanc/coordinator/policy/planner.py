@@ -87,7 +87,7 @@ class Planner(Policy):
     def hear(self, source: Source, taken: Taken, now: float) -> None:
         scores, share = taken.scores, self.setting.shares[source.firm]
         fold_answer(self._trees(), self._evidence, scores.nodes, scores.lists, taken.first, share)
-        self.wanted |= self._clock.hear(source, taken.head.serial, now)
+        self.wanted |= self._clock.hear(source, taken.head.serial, self._market.speed, now)
 
     def learn(self, decided: I64, now: float) -> None:
         drafted, accepted = learn(self._trees(), self._evidence, self._odds, decided)
