@@ -11,12 +11,13 @@ from enbanc.tuning import Tuning
 TUNING = Tuning()
 
 
-def heard(shares, answers):
+def heard(shares, answers, speed=100):
     """A clock that sent one batch at time 0, and has had those firms' answers at those times."""
     clock = Clock(shares, TUNING)
+    clock.latency_s = 0.1
     clock.start(1, 0)
     for firm, now in answers.items():
-        clock.hear(Source(firm, 0, (1, 1)), 1, now)
+        clock.hear(Source(firm, 0, (1, 1)), 1, speed, now)
     return clock
 
 
@@ -24,7 +25,7 @@ def heard(shares, answers):
     ("shares", "answers", "settles_at"),
     [
         ([0.25] * 4, {0: 0.1, 1: 0.1, 2: 0.1, 3: 0.11}, 0.11),
-        ([0.25] * 4, {0: 0.05, 1: 0.1, 2: 0.11}, 0.1 * TUNING.patience),
+        ([0.25] * 4, {0: 0.05, 1: 0.1, 2: 0.11}, 0.1 * (1 + TUNING.most_patience)),
         ([0.25] * 4, {0: 0.05}, TUNING.timeout_s),
         ([0.1, 0.1, 0.1, 0.7], {0: 0.1, 1: 0.1, 2: 0.1}, TUNING.timeout_s),
     ],
@@ -38,13 +39,18 @@ def test_a_batch_waits_for_all_the_firms_but_not_for_a_stalled_one(shares, answe
     assert clock.next_at(wanted=False) == math.inf
 
 
+def test_it_waits_less_when_a_round_yields_few_tokens():
+    clock = heard([0.25] * 4, {0: 0.05, 1: 0.1}, speed=20)
+    assert clock.next_at(wanted=False) == pytest.approx(0.1 * (1 + 2 * TUNING.patience))
+
+
 def test_the_wait_grows_until_slow_firms_are_no_longer_late():
     clock, source, late = Clock([1], TUNING), Source(0, 0, (1, 1)), []
     for serial in range(1, 20):
         clock.start(serial, 2.0 * serial)
         clock.settle(2.0 * serial + 1.99)
-        late.append(clock.is_late(source))
-        clock.hear(source, serial, 2.0 * serial + 2)
+        late.append(clock.missed(source))
+        clock.hear(source, serial, 1, 2.0 * serial + 2)
         source.serial = serial
         clock.settle(2.0 * serial + 2)
     assert late[0]
@@ -53,9 +59,9 @@ def test_the_wait_grows_until_slow_firms_are_no_longer_late():
 
 def test_a_server_is_late_only_once_a_batch_that_it_has_not_answered_has_settled():
     clock, silent = heard([0.5, 0.5], {0: 0.1}), Source(1, 0, (1, 1))
-    assert not clock.is_late(silent)
+    assert not clock.missed(silent)
     clock.settle(1)
-    assert clock.is_late(silent)
+    assert clock.missed(silent) == 1
 
 
 def test_a_second_batch_keeps_its_distance_from_one_in_flight():
