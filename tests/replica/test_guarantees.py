@@ -69,9 +69,9 @@ async def test_a_caller_that_gives_up_does_not_cancel_its_commit(trio: Trio) -> 
     peek.terminate()
 
 
-@pytest.mark.parametrize(("verb", "barriers"), [("read", 6 + 1), ("write", 1)])
+@pytest.mark.parametrize("verb", ["read", "write"])
 async def test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_mixed_up(
-    trio: Trio, verb: str, barriers: int
+    trio: Trio, verb: str
 ) -> None:
     primary, *standbys = await trio.healthy()
     peek = await dial(trio.nodes[primary], trio.identity)
@@ -96,8 +96,9 @@ async def test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_
     *answers, refusal = await held_up(verb, 41)
     assert [rows[0][0] for rows in answers] == [100 // (40 - n) for n in range(40)]
     assert "division by zero" in str(refusal)
-    assert database.answers - before == 40 + barriers
-    await held_up(verb, 20)  # every connection still waits for a standby
+    assert database.answers - before == 40 + 1  # one barrier for all
+    await asyncio.gather(*(database.read("SELECT 1") for _ in range(2)))  # prompt again, so each goes alone
+    await held_up("write", 1)  # the connection that the crowd used waits for a standby as before
     await database.close()
     peek.terminate()
 

@@ -72,3 +72,14 @@ async def test_an_outage_is_waited_out_once_and_then_forgotten() -> None:
     tasks = await table.ask(1, 2, 3)
     table.gate.set()
     assert await asyncio.gather(*tasks) == [1, 4, 9]
+
+
+async def test_a_crowd_does_not_wait_for_a_query_that_is_held_up() -> None:
+    table = Table()
+    tasks = await table.ask(1, 2, 3) + await table.ask(4, 5)
+    async with asyncio.timeout(60):
+        while len(table.queries) < 4:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+    assert table.queries == [[1], [2], [3], [4, 5]]
+    table.gate.set()
+    assert await asyncio.gather(*tasks) == [1, 4, 9, 16, 25]

@@ -7,7 +7,10 @@ from typing import Generic, TypeVar
 from enbanc.store.errors import Unavailable
 
 _ALONE = 2
+_MOST_OVERLAPPING = 6
 _MOST_KEYS = 128
+_OVERLAP_S = 0.15
+"""A query that has taken this long is waiting for a standby, so the next need not wait for it."""
 _Key = TypeVar("_Key", bound=Hashable)
 _Found = TypeVar("_Found")
 
@@ -23,6 +26,7 @@ class Lookups(Generic[_Key, _Found]):
         self._alone = 0
         self._waiting: list[tuple[_Key, asyncio.Future[_Found | None]]] = []
         self._serving: asyncio.Task[None] | None = None
+        self._answering: set[asyncio.Task[None]] = set()
 
     async def get(self, key: _Key) -> _Found | None:
         if self._alone < _ALONE:
@@ -39,16 +43,23 @@ class Lookups(Generic[_Key, _Found]):
     async def _serve(self) -> None:
         while self._waiting:
             crowd, self._waiting = self._waiting[:_MOST_KEYS], self._waiting[_MOST_KEYS:]
-            try:
-                found = await self._fetch(list(dict.fromkeys(key for key, _ in crowd)))
-            except Exception as error:
-                if isinstance(error, Unavailable):  # the rest have been waiting out the same outage
-                    crowd, self._waiting = crowd + self._waiting, []
-                for _, answer in crowd:
-                    if not answer.done():
-                        answer.set_exception(error)
-            else:
-                for key, answer in crowd:
-                    if not answer.done():
-                        answer.set_result(found.get(key))
+            self._answering.add(task := asyncio.create_task(self._answer(crowd)))
+            task.add_done_callback(self._answering.discard)
+            await asyncio.wait([task], timeout=_OVERLAP_S)
+            while len(self._answering) >= _MOST_OVERLAPPING:
+                await asyncio.wait(self._answering, return_when=asyncio.FIRST_COMPLETED)
         self._serving = None
+
+    async def _answer(self, crowd: list[tuple[_Key, asyncio.Future[_Found | None]]]) -> None:
+        try:
+            found = await self._fetch(list(dict.fromkeys(key for key, _ in crowd)))
+        except Exception as error:
+            if isinstance(error, Unavailable):  # the rest have been waiting out the same outage
+                crowd, self._waiting = crowd + self._waiting, []
+            for _, answer in crowd:
+                if not answer.done():
+                    answer.set_exception(error)
+        else:
+            for key, answer in crowd:
+                if not answer.done():
+                    answer.set_result(found.get(key))

@@ -18,8 +18,8 @@ PATIENCE_S = 15.0
 _READERS = 6
 _WRITERS = 10
 _RETRY_S = 0.05
-_SLOW_BARRIER_S = 0.05
-"""Beyond this, statements that find every connection busy share one. Below it, queueing costs less."""
+_SLOW_BARRIER_S = 0.1
+"""Beyond this, statements share connections, or the pool could not carry 400 sessions."""
 _DIALECT = {
     "blob": "BYTEA",
     "no_bytes": "''::bytea",
@@ -89,7 +89,7 @@ class PostgresDatabase:
             await asyncio.wait(self._running)
 
     async def _ask(self, query: Query, slots: asyncio.Semaphore, repeatable: bool) -> Sequence[Row]:
-        if repeatable and slots.locked() and self._barrier_s > _SLOW_BARRIER_S:
+        if repeatable and self._barrier_s > _SLOW_BARRIER_S:
             if not isinstance(outcome := await self._crowds[slots].join(query), Exception):
                 return outcome
             _judge(outcome, repeatable)
@@ -105,6 +105,7 @@ class PostgresDatabase:
     async def _together(self, slots: asyncio.Semaphore, queries: Callable[[], list[Query]]) -> list[Outcome]:
         """Each commits, or is refused, by itself. One barrier then makes them all durable."""
         outcomes: list[Outcome] = []
+        await asyncio.sleep(min(self._barrier_s / 4, _SLOW_BARRIER_S))  # so that a connection is always free
 
         async def work(connection: Connection) -> Sequence[Row]:
             outcomes.clear()
