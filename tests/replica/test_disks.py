@@ -13,6 +13,15 @@ from tests.replica.trio import Trio
 pytestmark = pytest.mark.heavy
 
 
+async def copy_primarys_disk(trio: Trio, load: Load) -> tuple[int, ...]:
+    """Returns the roles. Copying freezes the primary, on a busy machine for long enough to replace it."""
+    while True:
+        trio.snapshot(copied := (await trio.healthy())[0])
+        await load.advance()
+        if (roles := await trio.healthy())[0] == copied:
+            return roles
+
+
 async def leave_behind(trio: Trio, load: Load, standby: int) -> None:
     """Stops the standby's intake, and writes more than its sockets can hold for it."""
     trio.program(standby, "walreceiver").suspend()
@@ -26,7 +35,7 @@ async def test_two_nodes_that_lack_a_commit_wait_for_the_third(trio: Trio, disk:
     primary, witness, laggard = await trio.healthy()
     async with loaded(trio.address) as load:
         if disk == "old":
-            trio.snapshot(primary)
+            primary, witness, laggard = await copy_primarys_disk(trio, load)
         await leave_behind(trio, load, laggard)
         # The witness keeps its place in etcd, so that the other two get as far as an election.
         witness_database = [process for process in trio.tree(witness) if process.name() == "postgres"]
@@ -44,9 +53,9 @@ async def test_two_nodes_that_lack_a_commit_wait_for_the_third(trio: Trio, disk:
 
 
 async def test_a_cold_start_picks_the_only_disk_that_has_everything(trio: Trio) -> None:
-    primary, witness, laggard = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
-        trio.snapshot(primary)
+        primary, witness, laggard = await copy_primarys_disk(trio, load)
         await leave_behind(trio, load, laggard)
         trio.kill()
         trio.swap_disk(primary, "old")

@@ -10,6 +10,8 @@ import psutil
 import pytest
 
 from enbanc.replica.status import survey
+from enbanc.store.postgres.servers import LOST, dial
+from enbanc.wire.credentials import Role
 from tests.replica.load import loaded
 from tests.replica.trio import Trio
 
@@ -59,6 +61,24 @@ async def test_a_crash_of_postgres_alone_is_survived(trio: Trio) -> None:
         trio.program(primary, "bin/postgres").kill()
         await load.advance()
         await trio.healthy()
+
+
+async def test_a_log_that_ends_in_mid_record_is_followed_without_a_new_copy(trio: Trio) -> None:
+    """As on a full disk, the primary cannot make the log's next file. One standby is down meanwhile."""
+    primary, standby, _ = await trio.healthy()
+    wal = trio.folder(primary) / "postgres" / "pg_wal"
+    admin = await dial(trio.nodes[primary], trio.issue(Role.STORE, "admin"), "postgres")
+    async with loaded(trio.address) as load:
+        trio.kill(standby)
+        copies = trio.logs().count("copying the database")
+        wal.chmod(0o500)
+        with pytest.raises(LOST):
+            for _ in range(40):  # more than its spare files hold
+                await admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 16000000))")
+        await trio.wait_for(lambda roles: "voting" in roles)
+        wal.chmod(0o700)
+        await load.advance()
+        assert trio.logs().count("copying the database") == copies
 
 
 @contextlib.contextmanager

@@ -1,16 +1,20 @@
 """What is said to ail a store node, and the measurements that it rests on."""
 
 import ipaddress
+import os
 import socket
+import time
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from enbanc.replica import losses, scratch
+from enbanc.replica import buffers, losses, scratch
 from enbanc.replica.fitness import ailment, problems
+from enbanc.replica.pulse import Pulse
 from enbanc.replica.status import Status
 
+LOGS = [(1, 0xFE), (1, 0xFF), (2, 0)]
 BOTH = ("coordinator", "gateway")
 
 
@@ -61,6 +65,24 @@ def test_causes_come_before_their_effects() -> None:
     ]
 
 
+def test_a_disk_that_was_slow_under_load_still_counts_as_slow_when_the_load_stops(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    pulse, delays = Pulse(tmp_path / "pulse", 1.5), iter([0.05] * 3 + [0] * 12)
+    monkeypatch.setattr(os, "fdatasync", lambda _: time.sleep(next(delays)))
+    for _ in range(15):
+        pulse._flush()
+    assert pulse.flush_s >= 0.05
+
+
+def test_only_the_coming_files_of_the_present_timeline_are_cached(tmp_path: Path) -> None:
+    names = [f"{timeline:08X}{high:08X}{low:08X}" for timeline in (9, 10) for high, low in LOGS]
+    (tmp_path / "pg_wal").mkdir()
+    for name in [*names, "0000000A.history", f"{names[-1]}.partial"]:
+        (tmp_path / "pg_wal" / name).touch()
+    assert [file.name for file in buffers.coming_files(tmp_path, 10, 0x1_FF00_0028)] == names[-2:]
+
+
 def test_the_kernel_counts_each_connections_segments() -> None:
     with socket.create_server(("127.0.0.77", 0)) as server, socket.socket() as client:
         client.connect(server.getsockname())
@@ -71,6 +93,14 @@ def test_the_kernel_counts_each_connections_segments() -> None:
             host = ipaddress.ip_address("127.0.0.77")
             [counts] = [each for _, each in losses.connections() if each.host == host]
     assert counts.sent - counts.resent == 9
+
+
+def test_a_receive_buffer_is_widened_and_still_wakes_its_reader() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as reader:
+        reader.connect(server.getsockname())
+        buffers.widen(os.getpid())
+        assert reader.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= 2 << 20
+        assert reader.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
 
 
 def test_scratch_that_a_killed_node_left_is_removed_and_a_running_nodes_is_not(

@@ -81,6 +81,7 @@ class Keeper:
 
     async def _serve(self) -> bool:
         """Runs Patroni until it ends, or, returning False, until this copy proves useless."""
+        process = patroni.load(self._disk)
         try:
             self._settings.reset()
             await self._disk.start_as_standby()
@@ -90,7 +91,7 @@ class Keeper:
             return False
         while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
-        process = patroni.start(self._config, self._bind, self._disk.programs, self._disk)
+        patroni.release(self._config, self._bind, self._disk)
         useful = await self._watch(process)
         await self._stop()
         return useful

@@ -21,8 +21,7 @@ from enbanc.replica.status import POLL_S, Peers, Role, Status
 
 _PROMOTION_S = 30.0
 _ESTRANGED_S = 10.0
-_SLOW_FOR_S = 10.0
-"""A slow disk that is spared seems faster, so it counts as slow for this long after it was seen to be."""
+_HURRY_S = 3.0
 
 log = structlog.get_logger()
 
@@ -49,7 +48,7 @@ class Member:
         self._target: Position | None = None
         self._vote: Vote | None = None
         self._won = ""
-        self._promoting_until = self._slow_until = 0.0
+        self._promoting_until = 0.0
         self._primary_seen_at = self._term_began_at = time.monotonic()
 
     def status(self) -> Status:
@@ -88,7 +87,7 @@ class Member:
     def duty(self) -> Duty:
         if self._leads():
             return "primary"
-        return "slow standby" if time.monotonic() < self._slow_until else "standby"
+        return "slow standby" if fitness.is_slow(self._config.index, self._statuses()) else "standby"
 
     def all_empty(self) -> bool:
         return bool(self.term and election.all_empty(self.term, self._ballots()))
@@ -110,7 +109,7 @@ class Member:
                 self.reading = await probe.read()
                 if self.reading and self.reading.primary:
                     self._promoting_until = 0.0
-                await asyncio.sleep(POLL_S)
+                await asyncio.sleep(self._poll_s)
 
     async def _excuse(self) -> None:
         """Time in which this node could not listen is not the primary's silence."""
@@ -135,7 +134,8 @@ class Member:
                         f"etcd has no majority although both other nodes answer ({error}); "
                         "check that all four ports of each node are open to the others"
                     ) from None
-            await asyncio.sleep(POLL_S)
+            self._peers.every_s = self._poll_s
+            await asyncio.sleep(self._poll_s)
 
     async def _act(self, record: Record) -> None:
         term = record.term
@@ -164,6 +164,8 @@ class Member:
                     await self._cast(term, probe)
                 elif not self._proven:
                     await self._prove()
+                else:
+                    await self._cover_torn_record(probe)
                 await asyncio.sleep(POLL_S / 2)
 
     async def _admit(self) -> None:
@@ -177,8 +179,6 @@ class Member:
         while True:
             await asyncio.sleep(5 * POLL_S)
             statuses = self._statuses()
-            if fitness.is_slow(self._config.index, statuses):
-                self._slow_until = time.monotonic() + _SLOW_FOR_S
             for node in range(NODES):
                 kind, cause = fitness.ailment(node, statuses) or (None, "")
                 if kind == seen.get(node) != logged.get(node):
@@ -201,6 +201,15 @@ class Member:
             log.error("the store nodes hold different databases; empty the data_dir of the one that is wrong")
             await asyncio.sleep(5)
 
+    async def _cover_torn_record(self, probe: Probe) -> None:
+        """A log may end in part of a record, as when its disk filled, and promotion drops that part.
+
+        A standby that has the part asks for the log from its end, and is refused until the log is that long.
+        """
+        reading, vote = self.reading, self._vote
+        if reading and reading.primary and vote and reading.lsn <= vote.position.lsn:
+            await probe.pad_log(vote.position.lsn - reading.lsn)
+
     async def _prove(self) -> None:
         """Whatever this node acknowledged before it restarted, the primary has by now."""
         if self._target is None and (primary := self.working_primary()) is not None:
@@ -214,6 +223,11 @@ class Member:
         elif ours and target and ours.timeline == target.timeline and ours.lsn >= target.lsn:
             self._proven = True
             log.info("caught up")
+
+    @property
+    def _poll_s(self) -> float:
+        """Each step of an election waits for a poll, so they come faster just after the term changes."""
+        return POLL_S / 4 if time.monotonic() - self._term_began_at < _HURRY_S else POLL_S
 
     def _note_primary(self) -> None:
         if self._leads():

@@ -13,7 +13,7 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from enbanc.replica import revocations
+from enbanc.replica import buffers, revocations
 from enbanc.replica.config import NODES, Port, StoreConfig
 from enbanc.replica.disk import Disk
 from enbanc.replica.etcd import Etcd, EtcdError
@@ -120,6 +120,7 @@ class Node:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
             tasks.create_task(keeper.run())
+            tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))
             tasks.create_task(revocations.enforce(self._config.node, credentials, self._disk))
             while etcd.poll() is None:
                 tickets = {peer.ticket for peer in self._peers.current().values()}

@@ -6,13 +6,22 @@ import sys
 
 from enbanc.replica.config import Port, StoreConfig, endpoint
 from enbanc.replica.disk import Disk
-from enbanc.replica.programs import Process, Programs
-from enbanc.replica.settings import SHARED
+from enbanc.replica.programs import Process
+from enbanc.replica.settings import SCOPE, SHARED
 from enbanc.wire.certificates import Root
 
-KEYS = "/enbanc/store"
+_NAMESPACE = "/enbanc"
+KEYS = f"{_NAMESPACE}/{SCOPE}"
 RECESS = "recess"
 """The member that holds the leader key between primaries."""
+_SETTINGS = "patroni.yaml"
+_LAUNCH = """
+import os, sys, time
+import patroni.__main__, patroni.api, patroni.config, patroni.dcs.etcd3, patroni.ha, patroni.validator
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.01)
+patroni.__main__.main()
+"""
 
 SHARED_SETTINGS = {
     "loop_wait": 1,
@@ -36,7 +45,13 @@ def recess_member(recess: str) -> dict[str, object]:
     return {"conn_url": "postgres://recess", "conn_kwargs": {"host": recess_socket(recess), "port": 1}}
 
 
-def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Process:
+def load(disk: Disk) -> Process:
+    """Starts Patroni's imports, which take most of a second. It does nothing else until `release`."""
+    (disk.run / _SETTINGS).unlink(missing_ok=True)
+    return disk.programs.start(sys.executable, "-c", _LAUNCH, disk.run / _SETTINGS)
+
+
+def release(config: StoreConfig, bind: str, disk: Disk) -> None:
     authority, certificate, key = (str(disk.identity / name) for name in ("ca.pem", "cert.pem", "key.pem"))
     login = {
         "username": "postgres",
@@ -46,8 +61,8 @@ def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Pro
         "sslkey": key,
     }
     settings = {
-        "namespace": KEYS.rpartition("/")[0],
-        "scope": KEYS.rpartition("/")[2],
+        "namespace": _NAMESPACE,
+        "scope": SCOPE,
         "name": config.name,
         "log": {"level": "WARNING", "traceback_level": "DEBUG"},
         "tags": {"nofailover": True},
@@ -74,12 +89,13 @@ def start(config: StoreConfig, bind: str, programs: Programs, disk: Disk) -> Pro
             "connect_address": config.node,
             "data_dir": str(disk.data),
             "config_dir": str(disk.settings),
-            "bin_dir": str(programs.postgres),
+            "bin_dir": str(disk.programs.postgres),
             "bin_name": {"pg_rewind": str(disk.careful_rewind)},
             "pgpass": str(disk.scratch / "pgpass"),
             "authentication": {"superuser": login, "replication": login},
             "pre_promote": shlex.join(["rm", str(disk.permit)]),
         },
     }
-    file = disk.write("patroni.yaml", json.dumps(settings, indent=2, ensure_ascii=False))
-    return programs.start(sys.executable, "-m", "patroni", file)
+    disk.write("patroni.new", json.dumps(settings, indent=2, ensure_ascii=False)).replace(
+        disk.run / _SETTINGS
+    )

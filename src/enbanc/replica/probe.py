@@ -15,10 +15,8 @@ from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glan
 _REPLAY_RETRY_S = 0.15
 """Longer than `wal_retrieve_retry_interval`."""
 _SETTING_S = 10.0
-_NUDGE = (
-    "SET synchronous_commit = local",
-    "SELECT pg_logical_emit_message(true, 'enbanc', '') WHERE NOT pg_is_in_recovery()",
-)
+_UNCONFIRMED = "SET synchronous_commit = local"
+_NUDGE = "SELECT pg_logical_emit_message(true, 'enbanc', '') WHERE NOT pg_is_in_recovery()"
 """Commits that are already waiting go on only at a standby's next reply, which a write brings at once."""
 _CALLERS = """
     SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
@@ -40,7 +38,8 @@ _QUESTION = f"""
         EXISTS (SELECT FROM pg_stat_activity
                 WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'),
         ARRAY(SELECT DISTINCT role FROM callers),
-        ARRAY(SELECT DISTINCT role FROM callers WHERE standby AND stays)
+        ARRAY(SELECT DISTINCT role FROM callers WHERE standby AND stays),
+        (SELECT pid FROM pg_stat_wal_receiver WHERE status = 'streaming')
     FROM pg_is_in_recovery() AS standby
 """
 
@@ -58,6 +57,8 @@ class Reading(NamedTuple):
     """Whether replay is waiting for a source to come back."""
     callers: list[str]
     seekers: list[str]
+    receiver: int | None
+    """The process that takes the log from the primary."""
 
     @property
     def position(self) -> Position:
@@ -106,17 +107,20 @@ class Probe:
 
     async def accept_witnesses(self, names: Iterable[str]) -> None:
         """Sets which standbys may confirm commits. A later reading shows whether it worked."""
-        if not await self.read():
-            return
-        with contextlib.suppress(*LOST):
-            setting = f"ALTER SYSTEM SET synchronous_standby_names = '{any_one_of(names)}'"
-            for statement in setting, "SELECT pg_reload_conf(), pg_sleep(0.02)", *_NUDGE:
-                await glance(self._connection, statement, _SETTING_S)
+        setting = f"ALTER SYSTEM SET synchronous_standby_names = '{any_one_of(names)}'"
+        await self._tell(setting, "SELECT pg_reload_conf(), pg_sleep(0.02)", _UNCONFIRMED, _NUDGE)
+
+    async def pad_log(self, size: int) -> None:
+        await self._tell(_UNCONFIRMED, f"SELECT pg_logical_emit_message(true, 'enbanc', repeat('x', {size}))")
 
     async def reload(self) -> None:
+        await self._tell("SELECT pg_reload_conf()")
+
+    async def _tell(self, *statements: str) -> None:
         if await self.read():
             with contextlib.suppress(*LOST):
-                await glance(self._connection, "SELECT pg_reload_conf()", self._timeout_s)
+                for statement in statements:
+                    await glance(self._connection, statement, _SETTING_S)
 
     def close(self) -> None:
         if self._connection:

@@ -14,6 +14,8 @@ from typing import Literal
 DiskState = Literal["sound", "full", "stuck"]
 
 _PERIOD_S = 0.25
+_REMEMBERED = 32
+"""Flushes: 8 s of them on a disk that is well."""
 _LEAST_FREE = 32 << 20
 """Two files of PostgreSQL's log."""
 
@@ -28,6 +30,7 @@ class Pulse:
         self._lapsed_at = -math.inf
         self._full = False
         self._took_s = deque([0.0], maxlen=5)
+        self._medians_s = deque([0.0], maxlen=_REMEMBERED)
 
     @property
     def state(self) -> DiskState:
@@ -37,7 +40,8 @@ class Pulse:
 
     @property
     def flush_s(self) -> float:
-        return statistics.median_low(self._took_s)
+        """The highest recent median. A slow disk seems fast once its primary is lost and the log stops."""
+        return max(self._medians_s.copy())  # another thread appends
 
     @property
     def prompt(self) -> bool:
@@ -53,7 +57,7 @@ class Pulse:
                         self._lapsed_at = now
                     self._flushed_at = now
             # A slow disk needs its time for the log.
-            await asyncio.sleep(min(max(_PERIOD_S, 3 * self.flush_s), self._patience_s / 3))
+            await asyncio.sleep(min(max(_PERIOD_S, 3 * self._medians_s[-1]), self._patience_s / 3))
 
     def _flush(self) -> bool:
         """Rewrites one byte in place, which costs the file system's journal nothing. False if full."""
@@ -65,4 +69,5 @@ class Pulse:
         finally:
             os.close(file)
         self._took_s.append(time.monotonic() - began)
+        self._medians_s.append(statistics.median_low(self._took_s))
         return not self._full

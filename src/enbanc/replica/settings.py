@@ -9,6 +9,8 @@ from enbanc.wire import address
 
 SHARED = {"max_connections": 400, "max_wal_senders": 10, "wal_keep_size": "1GB"}
 """Patroni insists on setting these. A standby needs the first two at least as high as its primary."""
+SCOPE = "store"
+"""Patroni's name for the three nodes."""
 
 Duty = Literal["primary", "standby", "slow standby"]
 _Values = Mapping[str, object]
@@ -26,7 +28,11 @@ _CHECKPOINTS: Mapping[Duty, _Values] = {
     # After a loss of power a node replays the log since its last checkpoint, so they are frequent.
     "primary": {"checkpoint_timeout": "30s"},
     # Brief, so that a disk that turns slow is seldom in the middle of one.
-    "standby": {"checkpoint_timeout": "30s", "checkpoint_completion_target": 0.1},
+    "standby": {
+        "checkpoint_timeout": "30s",
+        "checkpoint_completion_target": 0.1,
+        "checkpoint_flush_after": 0,
+    },
     # Commits may be waiting for this disk to flush the log, so tables wait until `max_wal_size` is reached.
     "slow standby": {"checkpoint_timeout": "1h", "checkpoint_flush_after": 0, "bgwriter_lru_maxpages": 0},
 }
@@ -44,7 +50,10 @@ class Settings:
         self._fixed = SHARED | {
             "listen_addresses": bind,
             "port": address.split(config.node)[1],
+            "cluster_name": SCOPE,
             "wal_log_hints": "on",
+            "wal_compression": "on",
+            "max_standby_streaming_delay": "500ms",  # a node cannot vote until it has replayed its log
             "synchronous_standby_names": any_one_of([]),
             "wal_receiver_status_interval": "1s",
             "wal_retrieve_retry_interval": "100ms",

@@ -71,6 +71,7 @@ class Peers:
 
     def __init__(self, client: aiohttp.ClientSession, nodes: dict[int, str], stale_after_s: float) -> None:
         self.nodes = nodes
+        self.every_s = POLL_S
         self._client = client
         self._stale_after_s = stale_after_s
         self._heard: dict[int, tuple[float, Status]] = {}
@@ -84,16 +85,16 @@ class Peers:
         at, status = self._heard.get(index, (0.0, None))
         return at if status and status.leads == term else 0.0
 
-    async def poll(self, every_s: float = POLL_S) -> None:
-        await asyncio.gather(*(self._poll(index, every_s) for index in self.nodes))
+    async def poll(self) -> None:
+        await asyncio.gather(*map(self._poll, self.nodes))
 
-    async def _poll(self, index: int, every_s: float) -> None:
+    async def _poll(self, index: int) -> None:
         while True:
             if status := await _ask(self._client, self.nodes[index]):
                 self._heard[index] = time.monotonic(), status
             else:
                 self._heard.pop(index, None)
-            await asyncio.sleep(every_s)
+            await asyncio.sleep(self.every_s)
 
 
 @contextlib.asynccontextmanager

@@ -29,7 +29,8 @@ class StoreWatch:
         addresses, identity = parse_address(self._address)
         async with https(identity, _STALE_S) as client:
             nodes = Peers(client, dict(enumerate(addresses)), _STALE_S)
-            await asyncio.gather(nodes.poll(_POLL_S), self._log_changes(nodes))
+            nodes.every_s = _POLL_S
+            await asyncio.gather(nodes.poll(), self._log_changes(nodes))
 
     async def _log_changes(self, nodes: Peers) -> NoReturn:
         known: list[str] = []
