@@ -221,6 +221,7 @@ class Coordinator:
             rosters=dict(Counter(held.panel.id for held in self._sessions.held.values())),
             draining=self._membership.draining,
             fit=self._membership.fit,
+            stranded=self._audience.stranded,
             expires_at=self._credentials.identity.expires_at,
         )
 

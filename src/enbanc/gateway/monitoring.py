@@ -21,8 +21,8 @@ class Health(msgspec.Struct):
 @routes.get("/health")
 async def health(request: web.Request) -> web.Response:
     """Answers from memory, so that it tells of this process alone. `ready` tells of the rest."""
-    able = request.app[GATEWAY].coordinators.able
-    return reply(Health(able > 0, able))
+    coordinators = request.app[GATEWAY].coordinators
+    return reply(Health(coordinators.able > 0 and not coordinators.isolated, coordinators.able))
 
 
 @routes.get("/ready")

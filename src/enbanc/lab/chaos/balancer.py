@@ -21,6 +21,8 @@ class Gateway:
         self.number = number
         self.http = connect(url)
         self.well = False
+        self.ready = False
+        """Whether it says that it could start a session."""
         self._url = url
         self._uses: set[asyncio.Timeout] = set()
 
@@ -37,7 +39,7 @@ class Gateway:
     async def probe(self) -> None:
         try:
             async with asyncio.timeout(PATIENCE_S), self.http.get("/health") as response:
-                await response.read()
+                self.ready = (await response.json()).get("ready", False)
                 self.well = response.ok
         except BROKEN:
             was_well, self.well = self.well, False
@@ -68,7 +70,8 @@ class Balancer:
     async def choose(self) -> Gateway:
         while not (well := [gateway for gateway in self._gateways if gateway.well]):  # noqa: ASYNC110
             await asyncio.sleep(PROBE_S / 2)
-        return well[next(self._turns) % len(well)]
+        best = [gateway for gateway in well if gateway.ready] or well
+        return best[next(self._turns) % len(best)]
 
     @staticmethod
     async def _watch(gateway: Gateway) -> NoReturn:
