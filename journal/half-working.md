@@ -1,0 +1,94 @@
+# Machines that half work
+
+**Problem.** The store replaced a primary that was silent or whose disk had stopped. Seven faults that are neither cost clients
+from 10 s to everything. In several, `enbanc status` said that all was well, or waited 30 s for the store that it should have diagnosed.
+
+All figures are the longest wait for a token at 400 sessions on 12 virtual machines, one figure a trial. The tunnels between those machines
+make them slower than a real network. [The current figures](../docs/chaos.md#machines-that-half-work) are in the manual.
+
+## The rule that did not change
+
+Who *may* win an election is still `election.winners`, untouched. Everything here decides only when to call one, and lets an ailing node
+hold back its vote or its claim for 3 s. To the others that is a slow network, which the rule already survives.
+
+One shortcut was refused. When both standbys lose power, the primary could carry on with whichever returns first, and save about 2 s. But
+it cannot know that they held no election while it was cut off, and the one that returns may have an old disk. So all three vote.
+
+## A primary that only clients have lost
+
+| Option | Why not, or why |
+| --- | --- |
+| Clients complain to the standbys | A new message, and one gateway with a bad cable could depose a good primary. |
+| The primary resigns when nobody calls | An idle store would hold elections for ever. |
+| Compare who is calling | Chosen. A client with an overdue statement already polls every node, so `pg_stat_activity` on the standbys shows who is searching. If a whole role searches and the primary hears none of it, the primary is shut out. |
+
+A pause as long as the fault became 4.1 s (f15d472).
+
+## A primary that loses packets
+
+Late status polls were the obvious signal, but a busy process looks the same, and needless elections had been a problem before. The kernel's
+count of resent segments does not depend on the process. The status connections alone carry about ten segments a second, which by my
+arithmetic would have caused an election an hour at 1% loss. So each node reads the counts of all its connections to each peer, through `sock_diag`.
+A node is lossy if both its links are, in two spans running, and the third link is clean. 9.8 s became 3.9, 3.8 and 4.3.
+
+## A full disk, and two standbys without power
+
+etcd's files are never read after a restart, yet a full disk killed it, and with it the majority. They are now in `/dev/shm`, with the settings that Patroni
+rewrites in each election. Commits then resumed 4.1 s after space was freed. In that trial PostgreSQL only refused statements.
+
+So I forced the other case on one machine: the log's next file cannot be made, and PostgreSQL crashes. Commits resumed 25 and 33 s after space was freed. The log
+ended in part of a record, at the end of a file. Promotion drops that part, but the standby had it, asked for the log from the next file on, and was refused, since
+a primary that cannot commit writes nothing. After 20 s it copied the whole database. A new primary now pads its log to the position that it voted with: 2.9 and 4.6 s.
+
+| Both standbys return | Seconds after their return |
+| --- | --- |
+| 34a7c3e: the survivor waits 10 s before it gives up on its etcd | 19.1 |
+| It starts afresh as soon as both others hold new tickets, and checkpoints come every 30 s | 6.8 |
+| PostgreSQL recovers while etcd starts, and Patroni adopts it (f15d472) | 6.2 |
+| Polls come four times as often just after a term changes | 6.2: no gain that one trial shows |
+| Patroni's imports also overlap the recovery | 5.3, 6.9, 6.3 |
+
+## One slow standby, and no other
+
+This took many guesses, and the goal of 5 s is missed. The fault is a standby at 20 operations a second for 10 s, and then 20 s without the other.
+
+| Change, each on top of the last | Longest wait, s | What it showed |
+| --- | --- | --- |
+| 34a7c3e | 16.4 | I had expected etcd to stall and the primary to step down. Neither happened. |
+| Reads share a wait for the standby; checkpoints every 30 s | 27.9 | Worse. The standby was now always inside a checkpoint, which took the disk from the log. |
+| A slow standby puts off checkpoints, and writes share the wait too (f15d472) | 22.8 | The standby had fallen 11 MB behind *before* the other was lost. |
+| A larger receive buffer for the log | 25.2, 25.4 | No gain by itself. The receiver was mostly outside any flush. |
+| No larger buffer, but the coming files of log are read into the cache | 11.4, 9.7 | That was the main cause. |
+| Both, and compressed page images | 8.2, 7.4 | Streams now waited 3.5 s at most. The rest were first tokens. |
+| Look-ups overlap, and statements gather for a moment in place of queueing | 5.1, 12.6, 22.1, 22.7 | The first was a fluke. In the last, sampled, the disk was reading again: these kernels drop pages that lie unused, with 7 GB free. |
+| The coming files are read over and over | 10.9 | One trial, whose cause I had no time to trace. |
+
+The log arrives in pieces that end in mid-page. In a reused file that has left the cache, the kernel must read that page before it
+writes, so the disk spent half its operations on reads. A young store hides this, since it fills new files with zeros. That is why the
+first trials looked so different from the later ones. The buffer and the compression were not measured apart. The buffer stayed
+because in one trial a standby took only 100 to 300 kB for each flush, which is what the default buffer holds. I did not confirm that cause.
+
+Sharing the wait probably mattered by itself too. With only reads sharing it and both standbys slow, a client waited up to 44 s while the disks stalled for far less, which I put down to the ten writing
+connections. A first token needs six store calls in a row, so anything that doubles a call doubles the wait.
+
+**Left open.** Such a standby still takes the log a little more slowly than 400 sessions write it. The longer it is slow before it is needed, the longer the
+pause. Slowing the primary to its pace would cure that, but would let one bad disk slow everybody, so I left it. A checkpoint that is under way when the disk
+turns slow also competes until it ends.
+
+## The slow node must not win
+
+The two standbys' logs nearly always end at the same place, and then the first to claim had won. The slow one now yields: 4.8 and 5.6 s.
+In a third trial it won all the same (8.3 s), and was not called slow until afterwards. Once the primary is gone the log stops, and an idle capped disk can flush
+at once. A node now reports its worst median of the last 32 flushes, which gave 3.4 s. If its log is strictly longer it must still win.
+
+## A gateway without the store
+
+It cannot tell "cut off" from "the store is slow or changing its primary" by a time-out, and if every gateway guessed wrong, all would turn their
+clients away. So it needs two facts for 1.75 s: the primary has answered none of its statements, and a coordinator says that its own heartbeats are accepted.
+Requests that were waiting for the store are ended too, and a write is told that its outcome is unknown.
+
+With the test's balancer blind to readiness the longest wait was 3.5 s, in mid-fault: a client drew the bad gateway many times running. The balancer now prefers
+a gateway that says it is ready, as a real one would, which gave 2.7, 3.3 and 2.7 s.
+
+`enbanc status` needs the store to check its key. After 1.5 s it now gets a 503 that names the cause, to any caller. Remembering admin keys
+would have failed exactly the operator who had not asked lately.
