@@ -38,6 +38,8 @@ def main(
             for kind in ("F32", "BF16", "Q8_0"):
                 convert(folder, Path(scratch, kind), kind)
                 engines[f"llama.cpp, {kind}"] = LlamaCpp(llama_cpp, Path(scratch, kind), threads)
+        for engine in engines.values():  # a first call compiles and pages in
+            engine(cases(16)[0])
         for size in prompt:
             Console(width=130).print(_measure(engines, size, repeats))
 
