@@ -3,7 +3,7 @@
 ## The problem
 
 On four threads SmolLM2-135M read 463 tokens/s, wrote 32 for one session and 153 for sixteen. Transformers and llama.cpp
-were two to three times faster, and a worker kept 1.2 cores busy. Every small operation went through Python and a
+were two to four times faster, and a worker kept 1.2 cores busy. Every small operation went through Python and a
 `TorchFunctionMode`, attention ran on one thread, and bfloat16 weights were read as float32.
 
 All figures here are from a 32-vCPU AMD EPYC (Zen 5) that others kept at a load of 15 to 55. Its vCPUs move between chiplets:
@@ -67,7 +67,7 @@ mostly traffic between cores: every stage's output is read by all of them.
 
 ## A peer that flattered us
 
-conda-forge's llama.cpp (build 9222) has no AVX instruction in its CPU library, and wrote 7 tokens/s in bfloat16 on one thread. Against
-it we led 16 sessions by more than seven times. Built natively it is the best peer in most columns, and at 88f2332 it was ahead of us on 16 sessions
+conda-forge's llama.cpp (build 9222) has no AVX instruction in its CPU library, and wrote 7 tokens/s in bfloat16 on one thread. With
+it, Transformers seemed the peer to beat. Built natively it is the best peer in most columns, and at 88f2332 it was ahead of us on 16 sessions
 (721 against 683) and on trees (1,383 against 1,266). That is what found the last three rows above.
 docs/models.md has the final comparison.
