@@ -79,10 +79,10 @@ class Puppet:
         while self.channels:
             self.channels.pop().close("crashed")
 
-    def report(self, silent: list[str]) -> None:
+    def report(self, silent: list[str], **more: Any) -> None:
         self.silent = silent
         lacking = {self.roster.id: silent}
-        self.broadcast(Status(self.name, 0, lacking, lacking, {}, self.servers, {"tokens": 7}))
+        self.broadcast(Status(self.name, 0, lacking, lacking, {}, self.servers, {"tokens": 7}, **more))
 
     def offer(self, models: dict[str, list[str]], **traits: Any) -> None:
         """Report one connected server for each of these firms."""

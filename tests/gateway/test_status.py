@@ -8,7 +8,7 @@ from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
-from enbanc.wire.feed import ServerStatus, Status
+from enbanc.wire.feed import Queued, ServerStatus, Status
 from tests.gateway.rig import Client, Rig, until
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
@@ -52,6 +52,16 @@ def test_figures_come_from_the_growth_of_totals() -> None:
     assert point.skew == pytest.approx(0.02)
     assert (a.share, a.latency_ms, a.stalls, a.bytes_per_s, b.latency_ms) == (0.25, 50, 4, 3600, None)
     assert found.problems == []
+
+
+async def test_the_queue_is_shown_to_the_operator_and_her_place_to_a_lawyer(rig: Rig) -> None:
+    session = await rig.user.create()
+    queue = {"bulk": Queued(True, 1, 9000), "earlier": Queued(False, 2, 500), session: Queued(False, 3, 20)}
+    rig.puppet.report([], queue=queue | {"later": Queued(False, 4, 1)})
+    while not (place := (await rig.user.get(f"/v1/sessions/{session}"))["place"]):
+        pass
+    recent = (await rig.admin.get("/v1/admin/status"))["recent"]
+    assert (place, recent["queued"], recent["held_back"], recent["queued_tokens"]) == (2, 4, 1, 9521)
 
 
 def test_a_restart_makes_no_negative_rate() -> None:

@@ -22,6 +22,9 @@ _COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red", "unseated
 _FIGURES = {
     "sessions": ("Open sessions", "{:,}"),
     "paused": ("Paused", "{:,}"),
+    "queued": ("Queued", "{:,}"),
+    "held_back": ("  over their user's share", "{:,}"),
+    "queued_tokens": ("Queued prompt tokens", "{:,}"),
     "tokens_per_s": ("Tokens a second", "{:,.0f}"),
     "acceptance": ("Draft acceptance", "{:.1%}"),
     "bytes_per_token": ("Bytes a token", "{:,.0f}"),

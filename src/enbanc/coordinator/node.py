@@ -216,6 +216,7 @@ class Coordinator:
             absent={roster: absent for roster, (absent, _) in calls.items()},
             silent={roster: silent for roster, (_, silent) in calls.items()},
             paused=self._sessions.paused,
+            queue=self._sessions.queue(),
             servers=[server.status() for server in self._links.servers.values()],
             counters=dict(counters),
             rosters=dict(Counter(held.panel.id for held in self._sessions.held.values())),

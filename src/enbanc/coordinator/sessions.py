@@ -18,7 +18,7 @@ from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULE
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
-from enbanc.wire.feed import Commit
+from enbanc.wire.feed import Commit, Queued
 
 RETRY_S = 5.0
 """How long a session rests after a firm contradicted itself."""
@@ -68,6 +68,13 @@ class Sessions:
     @property
     def paused(self) -> dict[str, list[str]]:
         return {session: [firm] for session, (_, firm) in self._resting.items()}
+
+    def queue(self) -> dict[str, Queued]:
+        return {
+            name: Queued(held_back, draft.session.created_at, draft.size)
+            for name, draft in self.held.items()
+            if (held_back := name in draft.panel.engine.held_back) or not draft.tokens
+        }
 
     def epochs(self) -> dict[str, int]:
         return {name: draft.session.epoch for name, draft in self.held.items()}
@@ -169,6 +176,8 @@ class Sessions:
             cached_tokens = self.kinship.cached_tokens(name) if start == 0 and draft.tokens else 0
             self.counters["prompt_tokens"] += len(draft.session.prompt) if start == 0 and draft.tokens else 0
             self.counters["cached_tokens"] += cached_tokens
+            if cached_tokens:
+                draft.panel.engine.refund(hash(draft.session.user), cached_tokens)
             appends.append(
                 Append(
                     session=name,
@@ -212,7 +221,7 @@ class Sessions:
     def _open(self, draft: _Draft) -> None:
         draft.parked = False
         session, tokens = draft.session, draft.tokens
-        if not self._spaces[draft.panel.id].enter(session.id, draft.size):
+        if not self._spaces[draft.panel.id].enter(session.id, draft.size, session.user):
             self.counters["space_waits"] += 1
             return
         self.kinship.opened(session, draft.panel, tokens)

@@ -15,6 +15,12 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     at: float
     sessions: int
     paused: int
+    queued: int
+    """The sessions whose prompts the firms have yet to read."""
+    queued_tokens: int
+    """The tokens of those prompts."""
+    held_back: int
+    """Those of the sessions that wait because their users are over their shares."""
     tokens_per_s: float
     acceptance: float | None
     """The share of draft tokens that were right."""

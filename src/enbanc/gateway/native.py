@@ -118,7 +118,8 @@ async def me(request: web.Request) -> web.Response:
 async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:
     waiting_for = gateway.coordinators.waiting_for(transcript.session)
     text = await gateway.sessions.text(transcript)
-    return views.session_view(transcript.session, waiting_for, transcript.tokens, text)
+    place = gateway.coordinators.place(transcript.session)
+    return views.session_view(transcript.session, waiting_for, place, transcript.tokens, text)
 
 
 def _frame(event: Event) -> bytes:

@@ -45,6 +45,8 @@ class Overview(msgspec.Struct, kw_only=True):
 class SessionView(Overview, kw_only=True):
     """A session with its committed output and every setting that it uses."""
 
+    place: int | None
+    """In the queue of sessions whose prompts the firms have yet to read, from 1. Otherwise null."""
     prompt: str
     messages: tuple[Turn, ...]
     masking: Masking | None
@@ -116,9 +118,12 @@ class Provenance(msgspec.Struct):
     spans: list[SpanView]
 
 
-def session_view(session: Session, waiting_for: list[str], tokens: list[int], text: str) -> SessionView:
+def session_view(
+    session: Session, waiting_for: list[str], place: int | None, tokens: list[int], text: str
+) -> SessionView:
     return SessionView(
         **_overview(session, waiting_for),
+        place=place,
         prompt=session.prompt_text,
         messages=session.messages,
         masking=session.masking,

@@ -58,6 +58,15 @@ class ServerStatus(msgspec.Struct):
     """The most tokens that it discloses for one session and position."""
 
 
+class Queued(msgspec.Struct, array_like=True, order=True, gc=False):
+    """A session whose text the firms have yet to read. These sort into the order of the queue."""
+
+    held_back: bool
+    """Whether it waits because its user is over her share."""
+    created_at: float
+    tokens: int
+
+
 class Status(msgspec.Struct, tag=2):
     """Sent on connecting, four times a second, and at once when a firm comes or goes."""
 
@@ -81,6 +90,7 @@ class Status(msgspec.Struct, tag=2):
     """How many of its sessions each roster has."""
     stranded: list[str] = []
     """The gateways that say they cannot reach the store."""
+    queue: dict[str, Queued] = {}
 
 
 class Nudge(msgspec.Struct, tag=3):

@@ -87,6 +87,13 @@ class Feeds:
         busy = [status for status in known if status.sessions] or known
         return min((status.silent[roster] for status in busy), key=len, default=[])
 
+    def place(self, session: str) -> int | None:
+        """Counted from 1 over all coordinators, or None if the session is in no queue."""
+        queues = [status.queue for status in self.live.values()]
+        if (own := next((queue[session] for queue in queues if session in queue), None)) is None:
+            return None
+        return 1 + sum(other < own for queue in queues for other in queue.values())
+
     def choose(self, roster: str) -> str | None:
         """The coordinator that should own a new session: the least busy of those best able to serve it."""
         feed = self._best(roster)

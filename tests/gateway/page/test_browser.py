@@ -9,6 +9,7 @@ from playwright.async_api import Page, expect
 from enbanc.client import Client
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm
+from enbanc.wire.feed import Queued
 from tests.client.line import line_to
 from tests.gateway.page.browser import NEEDS_BROWSER, SELECT, button, clause_is, press, sign_in, start
 from tests.gateway.rig import Rig
@@ -37,6 +38,17 @@ async def test_signing_in_and_out(page: Page, rig: Rig) -> None:
     await rig.admin.call("PUT", "/v1/admin/retention", json={"days": 30})
     await sign_in(page, rig.url, rig.user.key)
     await expect(page.locator("#disclosure")).to_contain_text("for 30 days")
+
+
+async def test_a_waiting_lawyer_sees_her_place_until_the_first_word(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    session = await start(page, "The Licensee ")
+    rig.puppet.report([], queue={"earlier": Queued(False, 1, 500), session: Queued(False, 2, 4)})
+    await expect(page.locator("#draft-notice")).to_contain_text("number 2 in the queue")
+    await expect(page.locator("#draft-state")).to_have_text("Queued")
+    await rig.puppet.commit(session, rig.spell("shall"))
+    await expect(page.locator("#draft-state")).to_have_text("Writing")
+    await expect(page.locator("#draft-notice")).not_to_contain_text("queue")
 
 
 async def test_a_draft_from_precedent_to_word(page: Page, rig: Rig) -> None:

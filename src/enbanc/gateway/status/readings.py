@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from enbanc.domain.health import Point
 from enbanc.gateway.metrics import paused
@@ -11,14 +12,34 @@ from enbanc.wire.feed import Status
 _SERVER_TOTALS = "bytes_in", "answers", "waited_s", "stalls"
 
 
+class Gauges(NamedTuple):
+    """The fields of a `Point` that describe one moment."""
+
+    sessions: int = 0
+    paused: int = 0
+    queued: int = 0
+    queued_tokens: int = 0
+    held_back: int = 0
+
+    @classmethod
+    def of(cls, statuses: Sequence[Status]) -> "Gauges":
+        queue = [queued for status in statuses for queued in status.queue.values()]
+        return cls(
+            sessions=sum(status.sessions for status in statuses),
+            paused=paused(statuses),
+            queued=len(queue),
+            queued_tokens=sum(queued.tokens for queued in queue),
+            held_back=sum(queued.held_back for queued in queue),
+        )
+
+
 @dataclass
 class Interval:
     """What was counted in the `seconds` up to `at`, and the sessions open at its end."""
 
     at: float
     seconds: float
-    sessions: int = 0
-    paused: int = 0
+    gauges: Gauges = field(default_factory=Gauges)
     counts: Counter[str] = field(default_factory=Counter)
     firms: defaultdict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
 
@@ -26,8 +47,7 @@ class Interval:
         tokens = self.counts["committed"]
         return Point(
             at=self.at,
-            sessions=self.sessions,
-            paused=self.paused,
+            **self.gauges._asdict(),
             tokens_per_s=self.per_second(tokens),
             acceptance=_ratio(self.counts["accepted"], self.counts["drafted"]),
             bytes_per_token=_ratio(sum(firm["bytes_in"] for firm in self.firms.values()), tokens),
@@ -51,7 +71,7 @@ class Readings:
         self._totals: dict[tuple[object, ...], Mapping[str, int]] = {}
 
     def take(self, statuses: Sequence[Status], at: float, seconds: float) -> None:
-        interval = Interval(at, seconds, sum(status.sessions for status in statuses), paused(statuses))
+        interval = Interval(at, seconds, Gauges.of(statuses))
         before, self._totals = self._totals, {}
 
         def count(into: Counter[str], totals: Mapping[str, int], *source: object) -> None:
@@ -75,7 +95,7 @@ def merge(intervals: Iterable[Interval]) -> Interval:
     """Consecutive intervals as one."""
     whole = Interval(0, 0)
     for interval in intervals:
-        whole.at, whole.sessions, whole.paused = interval.at, interval.sessions, interval.paused
+        whole.at, whole.gauges = interval.at, interval.gauges
         whole.seconds += interval.seconds
         whole.counts.update(interval.counts)
         for firm, counts in interval.firms.items():

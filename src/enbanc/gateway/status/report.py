@@ -6,8 +6,7 @@ import msgspec
 
 from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
-from enbanc.gateway.metrics import paused
-from enbanc.gateway.status.readings import Interval, merge
+from enbanc.gateway.status.readings import Gauges, Interval, merge
 from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
 
@@ -40,12 +39,11 @@ def report(
         )
         for status in sorted(statuses, key=lambda status: status.coordinator)
     ]
-    sessions = sum(status.sessions for status in statuses)
     return Report(
         roster=roster.id if roster else None,
         problems=list(_problems(roster, statuses, firms, now)),
         window_s=recent.seconds,
-        recent=msgspec.structs.replace(recent.point(), at=now, sessions=sessions, paused=paused(statuses)),
+        recent=msgspec.structs.replace(recent.point(), at=now, **Gauges.of(statuses)._asdict()),
         history=[interval.point() for interval in intervals],
         firms=firms,
         coordinators=coordinators,

@@ -1,11 +1,13 @@
 // Loading, following and stopping a session, for any view that shows one.
 
-import { persist, sessionPath } from "./api.js";
+import { persist, sessionPath, sleep } from "./api.js";
 import { listed, say } from "./dom.js";
 import { announceDeleted } from "./kept.js";
 import { retrying } from "./refusals.js";
 import { follow } from "./stream.js";
 
+/** A draft that has had no word for this long may be in the queue. */
+const QUIET_MS = 1500;
 const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
 const NOTHING_ADDED =
   "The models added nothing: they take the clause to be complete. " +
@@ -35,19 +37,36 @@ export async function watch(api, session, signal, onChange) {
     Object.assign(session, { lost: false, text: session.text + text }, changes);
     onChange(text);
   };
-  change({});
+  change({ place: null });
   if (session.finish_reason) return;
   const running = () => change({ state: "running", waiting_for: [] });
+  const ended = new AbortController();
+  watchPlace(api, session, AbortSignal.any([signal, ended.signal]), change);
   const { text, finish_reason, error } = await follow(api, session.id, session.count, signal, {
     connected: running,
     resumed: running,
     paused: ({ waiting_for }) => change({ state: "paused", waiting_for }),
     lost: () => change({ lost: true }),
-    commit: ({ start, tokens, text }) => change({ count: start + tokens.length }, text),
-  });
+    commit: ({ start, tokens, text }) => change({ count: start + tokens.length, place: null }, text),
+  }).finally(() => ended.abort());
   // Deleting a session ends its stream just as stopping it does.
   if (finish_reason === "cancelled") await persist(() => api.read(sessionPath(session.id), { signal }), signal);
-  change({ finish_reason, error, waiting_for: [] }, text);
+  change({ finish_reason, error, waiting_for: [], place: null }, text);
+}
+
+/** While no words come, ask for the session's place in the queue. Any trouble is for the stream to report. */
+async function watchPlace(api, session, signal, change) {
+  while (!signal.aborted) {
+    const { count } = session;
+    try {
+      await sleep(QUIET_MS);
+      if (session.count !== count || session.lost || session.waiting_for.length) continue;
+      const { place } = await api.read(sessionPath(session.id), { signal });
+      if (!signal.aborted && session.count === count && place !== session.place) change({ place });
+    } catch {
+      continue;
+    }
+  }
 }
 
 /** Keeps trying until `signal` aborts, and says in `box` that the draft goes on meanwhile. */
@@ -59,12 +78,13 @@ export async function stop(api, session, signal, box) {
 }
 
 /** The message and tone that explain the session's state, if it needs any. */
-export function notice({ lost, waiting_for, finish_reason, error, text }) {
+export function notice({ lost, waiting_for, place, finish_reason, error, text }) {
   if (lost) return [RECONNECTING, "wait"];
   if (waiting_for.length) {
     const why = "Every word needs every firm's model. Drafting will resume by itself.";
     return [`Paused: waiting for ${listed(waiting_for)}. ${why}`, "wait"];
   }
+  if (place) return [`The service is busy. This draft is number ${place} in the queue, and will go on by itself.`, "wait"];
   if (finish_reason === "stop" && !text.trim()) return [NOTHING_ADDED, "wait"];
   const [message, tone] = ENDINGS[finish_reason] ?? [];
   return [error ? `${message} The reason: ${error}` : message, tone];

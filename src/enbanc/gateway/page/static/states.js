@@ -12,7 +12,7 @@ const LABELS = {
 };
 
 /** Show the session's state in `badge`, and return the badge. */
-export function markState(badge, { state, finish_reason }) {
-  [badge.textContent, badge.dataset.tone] = LABELS[finish_reason ?? state];
+export function markState(badge, { state, place, finish_reason }) {
+  [badge.textContent, badge.dataset.tone] = LABELS[finish_reason ?? (place && state === "running" ? "queued" : state)];
   return badge;
 }

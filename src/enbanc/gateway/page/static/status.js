@@ -12,6 +12,8 @@ const TONES = { serving: "good", degraded: "wait", draining: "wait", unseated: "
 const FIGURES = [
   ["sessions", "Open sessions", number],
   ["paused", "Paused sessions", number],
+  ["queued", "Queued sessions", number],
+  ["queued_tokens", "Queued prompt tokens", number],
   ["tokens_per_s", "Tokens a second", number],
   ["acceptance", "Draft acceptance", percent],
   ["bytes_per_token", "Bytes a token", number],
