@@ -63,6 +63,8 @@ class Tuning:
     """A burst is what all users together spend in this time."""
     least_burst: float = 4000
     """In tokens."""
+    least_unread: float = 24_000
+    """The prompt tokens that one user may always have waiting at the firms, for one coordinator."""
     least_earnings: float = 250
     """Tokens a second. A debt is paid at least this fast, however little the others spend."""
 

@@ -72,7 +72,7 @@ def test_a_cancelled_prompt_is_charged_and_a_cached_one_is_not(cached):
     submit(rig, "a", LONG, max_tokens=40)
     play(rig, 1)
     rig.engine.close("a")
-    rig.engine.refund(HEAVY, len(LONG) * cached)
+    rig.engine.fairness.refund(HEAVY, len(LONG) * cached)
     play(rig, 10)
     submit(rig, "b", SHORT, max_tokens=40)
     play(rig, 1)
@@ -92,17 +92,18 @@ def test_a_job_that_began_alone_gives_way_and_still_writes_the_same_text(reconst
     assert [rig.written[name] for name in names] == [rig.expected(SHORT, request)] * len(names)
 
 
-def test_long_lists_cost_more_than_short_ones():
-    def parked(k):
+@pytest.mark.parametrize("dear", [{"k": 56}, {"k": 8, "top_p": 0.999}])
+def test_a_long_list_or_a_wide_nucleus_costs_more(dear):
+    def parked(**settings):
         rig = court(lawyers=())
-        submit(rig, "abc", SHORT, max_tokens=390, k=k, reconstruction=Reconstruction.UNIFORM)
+        submit(rig, "abc", SHORT, max_tokens=390, reconstruction=Reconstruction.UNIFORM, **settings)
         play(rig, 1)
         for user in LAWYERS:
             rig.engine.open(f"lawyer {user}", SHORT, 0, Settings(seed=user, max_tokens=390), 0, user=user)
         play(rig, 100)
         return rig.engine.counters["parked"]
 
-    assert parked(8) == 0 < parked(56)
+    assert parked(k=8, top_p=0.9) == 0 < parked(**dear)
 
 
 @pytest.mark.parametrize("reconstruction", list(Reconstruction))

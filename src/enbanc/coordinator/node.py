@@ -29,7 +29,7 @@ from enbanc.store import Store, Unavailable
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.credentials import Credentials
-from enbanc.wire.feed import Audit, Cancel, Commits, Gone, Nudge, Status, ToCoordinator
+from enbanc.wire.feed import Audit, Cancel, Commits, Gone, Nudge, Spenders, Status, ToCoordinator
 
 _TICK_S = 0.25
 _REVIEW_S = 0.5
@@ -196,6 +196,9 @@ class Coordinator:
                 self._work.set()
             case Gone(name):
                 self._membership.gone(name)
+            case Spenders():
+                for panel in self._links.panels.values():
+                    panel.engine.fairness.overhear(message, time.monotonic())
             case Audit(session):
                 self._start(self._audit(gateway, session))
 
@@ -210,6 +213,7 @@ class Coordinator:
         calls = {roster: panel.roll_call(now) for roster, panel in panels.items()}
         counters = Counter(self._sessions.counters)
         counters.update(self._links.counters())
+        spending = sum((panel.engine.fairness.spending(now) for panel in panels.values()), Counter[int]())
         return Status(
             coordinator=self._name,
             sessions=len(self._sessions.held),
@@ -217,6 +221,7 @@ class Coordinator:
             silent={roster: silent for roster, (_, silent) in calls.items()},
             paused=self._sessions.paused,
             queue=self._sessions.queue(),
+            spending=spending,
             servers=[server.status() for server in self._links.servers.values()],
             counters=dict(counters),
             rosters=dict(Counter(held.panel.id for held in self._sessions.held.values())),

@@ -19,6 +19,7 @@ from enbanc.domain.settings import RULE
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
 from enbanc.wire.feed import Commit, Queued
+from enbanc.wire.reuse import handle_of
 
 RETRY_S = 5.0
 """How long a session rests after a firm contradicted itself."""
@@ -177,7 +178,7 @@ class Sessions:
             self.counters["prompt_tokens"] += len(draft.session.prompt) if start == 0 and draft.tokens else 0
             self.counters["cached_tokens"] += cached_tokens
             if cached_tokens:
-                draft.panel.engine.refund(hash(draft.session.user), cached_tokens)
+                draft.panel.engine.fairness.refund(handle_of(draft.session.user), cached_tokens)
             appends.append(
                 Append(
                     session=name,
@@ -226,7 +227,7 @@ class Sessions:
             return
         self.kinship.opened(session, draft.panel, tokens)
         engine = draft.panel.engine
-        prefix, user = session.prompt + tokens, hash(session.user)
+        prefix, user = session.prompt + tokens, handle_of(session.user)
         engine.open(session.id, prefix, len(tokens), session.settings, draft.started, user=user)
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:

@@ -94,6 +94,7 @@ class Coordinators:
         while True:
             await asyncio.sleep(BEAT_S)
             self.isolation.beat()
+            self.feeds.tell_spenders()
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):

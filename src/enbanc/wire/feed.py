@@ -1,5 +1,7 @@
 """What coordinators and gateways tell each other. It only saves time: the store is the truth."""
 
+from collections import Counter
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 import msgspec
@@ -12,6 +14,7 @@ SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
 MAX_REQUEST = 1 << 15
 """The bytes in one message to a coordinator."""
+_MOST_SPENDERS = 8
 
 
 class Commit(msgspec.Struct, array_like=True, gc=False):
@@ -91,6 +94,8 @@ class Status(msgspec.Struct, tag=2):
     stranded: list[str] = []
     """The gateways that say they cannot reach the store."""
     queue: dict[str, Queued] = {}
+    spending: dict[int, int] = {}
+    """What each active user's sessions here have lately cost the firms, in tokens."""
 
 
 class Nudge(msgspec.Struct, tag=3):
@@ -142,5 +147,19 @@ class Stranded(msgspec.Struct, tag=8):
     gateway: str
 
 
+class Spenders(msgspec.Struct, tag=9):
+    """Every coordinator's `spending` together. A user who is alone at one may still hinder others."""
+
+    users: int
+    shares: dict[int, float]
+    """Of the few who spend most."""
+
+    @classmethod
+    def of(cls, spendings: Iterable[Mapping[int, int]]) -> "Spenders":
+        spent = sum(map(Counter, spendings), Counter[int]())
+        total = spent.total()
+        return cls(len(spent), {user: tokens / total for user, tokens in spent.most_common(_MOST_SPENDERS)})
+
+
 ToGateway = Commits | Status | Finding | Revocations
-ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded
+ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Spenders

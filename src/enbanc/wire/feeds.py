@@ -21,6 +21,7 @@ from enbanc.wire.feed import (
     Finding,
     Gone,
     Nudge,
+    Spenders,
     Status,
     ToGateway,
 )
@@ -117,6 +118,11 @@ class Feeds:
         """Tell whoever owns a session that it was closed in the store."""
         for feed in self.live:
             feed.send(Cancel(session, deleted))
+
+    def tell_spenders(self) -> None:
+        frames = encode(Spenders.of(status.spending for status in self.live.values()))
+        for feed in self.live:
+            feed.write(frames)
 
     async def audit(self, session: str, roster: str) -> Finding:
         """Replay a session through the live firms. It takes a round trip for each token."""

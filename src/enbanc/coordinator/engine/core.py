@@ -67,8 +67,8 @@ class Engine:
         units = roster.units()
         shares, sources = [unit / sum(units) for unit in units], self._sources.values()
         tuning = tuning or Tuning()
-        self._fairness = Fairness(self._editor, tuning)
-        setting = Setting(self._editor, shares, sources, self.counters, draft_tokens, tuning, self._fairness)
+        self.fairness = Fairness(self._editor, tuning)
+        setting = Setting(self._editor, shares, sources, self.counters, draft_tokens, tuning, self.fairness)
         self._policy = POLICIES[policy](setting, None)
         self.use_drafter(drafter)
         self._askers: dict[str, _Asker] = {}
@@ -111,8 +111,7 @@ class Engine:
 
     def close(self, session: str) -> None:
         if asker := self._askers.pop(session, None):
-            self._fairness.leave(asker.user, self._slots.get(session))
-            self._policy.wanted |= bool(self.held_back)
+            self.fairness.leave(asker.user, self._slots.get(session))
         self._arrivals.pop(session, None)
         self.held_back.discard(session)
         if (slot := self._slots.pop(session, None)) is not None:
@@ -121,10 +120,6 @@ class Engine:
             if self._editor.forest.slots[slot]["size"]:
                 self._editor.close(slot)
             self._policy.wanted = True
-
-    def refund(self, user: int, tokens: int) -> None:
-        """The firms had that much of one of her prompts in their caches."""
-        self._fairness.charge(user, -tokens)
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
         self._sources[link] = Source(firm, server, (max_entries, max_entries if audits else 0))
@@ -148,7 +143,7 @@ class Engine:
         if (taken := self._answers.take(source, payload, self._sources.values())) is None:
             return
         self._policy.hear(source, taken, now)
-        self._fairness.hear(taken)
+        self.fairness.hear(taken)
         source.serial, source.warm = taken.head.serial, taken.head.warm
         if source.heard_at is not None:
             source.heard_at = now
@@ -160,10 +155,13 @@ class Engine:
         """Act on all that has happened. A new mirror gets its snapshot without waiting for the policy."""
         self._editor.set_time(now)
         decided = self._verify(now) if self._unverified else []
+        self._policy.wanted |= bool(self.held_back) and now >= self.fairness.review_at
         sends, send_at = [], self._policy.send_at(now)
         if now >= send_at or any(source.heard_at is None for source in self._sources.values()):
             sends, self._policy.wanted = self._send(now), False
             send_at = self._policy.send_at(now)
+        if self.held_back and not self._policy.wanted:
+            send_at = min(send_at, self.fairness.review_at)
         halted, self._halted = self._halted, []
         return Step(sends, decided, halted, send_at if send_at < math.inf else None)
 
@@ -177,7 +175,7 @@ class Engine:
 
     def _queue(self, session: str, arrival: Arrival, asker: _Asker) -> None:
         self._arrivals[session], self._askers[session], self._policy.wanted = arrival, asker, True
-        self._fairness.enter(asker.user)
+        self.fairness.enter(asker.user)
 
     def _requeue(self, slot: int, arrival: Arrival) -> None:
         session = self._names[slot]
@@ -202,14 +200,14 @@ class Engine:
         return decided
 
     def _admit(self, now: float) -> None:
-        for slot in self._fairness.review(now, self._policy.load):
+        for slot in self.fairness.review(now, self._policy.load):
             self._requeue(slot, as_it_stands(self._editor, slot))
             self.counters["parked"] += 1
         slots, indebted = self._editor.forest.slots, set()
         long_lists = int(slots["k"][(slots["size"] > 0) & (slots["k"] > LONG_LIST)].sum())
         for session, arrival in list(self._arrivals.items()):
             started, user = self._askers[session]
-            if user in indebted or self._fairness.must_wait(user):
+            if user in indebted or self.fairness.must_wait(user):
                 indebted.add(user)
                 self.held_back.add(session)
                 continue
@@ -219,7 +217,7 @@ class Engine:
                 long_lists += arrival.terms.k
             slot = self._editor.open(*self._arrivals.pop(session))
             self._slots[session], self._names[slot] = slot, session
-            self._fairness.seat(slot, user, arrival)
+            self.fairness.seat(slot, user, arrival)
             # A wait that she brought on herself does not make the session urgent.
             self._policy.admit(slot, now if session in self.held_back else started, now)
             self.held_back.discard(session)

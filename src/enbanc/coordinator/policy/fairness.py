@@ -1,6 +1,6 @@
 """Shares the firms' time between users by what their sessions cost. The servers see none of it.
 
-Cost is counted in tokens: one for each that is read or scored, and more for a long list. Every user earns
+Cost is counted in tokens: one for each that is read or scored, and more for a dear list. Every user earns
 the same share of all that is spent, and what she spends beyond that is her *debt*. One number, the *level*,
 holds the earnings, so a user's account is only the level at which she will owe nothing.
 
@@ -22,19 +22,26 @@ from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.terms import Arrival
 from enbanc.decoding.arrays import I64, Records
+from enbanc.decoding.codes import UNIT
 from enbanc.jit import kernel
 from enbanc.tuning import Tuning
 from enbanc.wire.arena import grown
+from enbanc.wire.feed import Spenders
 
 _SHRINK, _WAIT, _PARK = 1.0, 1.5, 2.0
+_UNREAD = 2.0
+"""The bursts of prompts, beyond `least_unread`, that a user may have waiting at the firms."""
 _LEAST_NEED = 1e-3
 _YIELDING = 6
 """Beyond a burst, urgency falls with this power of the debt. A wait raises it with only the third."""
 _REVIEW_S = 0.25
+_STALE_S = 2.0
+"""After this long, neither a review nor a gateway's word says what is being spent."""
 _MEMORY_S = 8.0
 """About how long the rate of spending is remembered."""
 _ENTRIES_A_TOKEN = 16
-"""A list of this many entries costs as much again as scoring its node."""
+"""A list of this many entries costs as much as scoring its node."""
+_MOST_EFFORT = 16
 _OPENING = 150
 """What a session costs the coordinator and the store, however short it is."""
 _EQUAL_SHARES = 1.5
@@ -43,7 +50,9 @@ _EQUAL_SHARES = 1.5
 _SEAT = np.dtype(
     [
         ("user", np.int64),
+        ("prompt", np.int64),
         ("began_with", np.int64),  # the size of the trunk when the session got its slot
+        ("effort", np.float64),  # the least that one of its nodes costs
         ("spent", np.float64),  # on lists, since the last review
     ]
 )
@@ -59,6 +68,8 @@ class _Account:
     clear_at: float = 0.0
     lists_clear_at: float = 0.0
     """The same, counting only lists. So one long prompt does not shrink the trees that follow it."""
+    recent: float = 0.0
+    """What she has spent, fading with time."""
 
 
 @kernel
@@ -68,8 +79,13 @@ def _charge(
     """A list counts even if its node has been dropped, unless the node's number is in use again."""
     for index, number in enumerate(numbers):
         if marks[number]["born"] <= serial and 0 <= nodes[number]["slot"] < len(seats):
-            entries = ends[index + 1] - ends[index]
-            seats[nodes[number]["slot"]]["spent"] += part * max(entries / _ENTRIES_A_TOKEN, 1)
+            seat, entries = seats[nodes[number]["slot"]], ends[index + 1] - ends[index]
+            seat["spent"] += part * max(entries / _ENTRIES_A_TOKEN, seat["effort"])
+
+
+def _effort(top_p: int) -> float:
+    """A firm sorts more of its row the less `top_p` leaves out: 0.99 costs 3 times as much, and 0.999 15."""
+    return 1 if top_p >= UNIT else min(1 + _MOST_EFFORT * UNIT / 1000 / (UNIT - top_p), _MOST_EFFORT)
 
 
 class Fairness:
@@ -81,6 +97,9 @@ class Fairness:
         """Each user's sessions, running or waiting."""
         self._level, self._share = 0.0, 1.0
         self._reviewed_at, self._reviewed_level, self._recent = -math.inf, 0.0, 0.0
+        self._spenders, self._overheard_at = Spenders(0, {}), -math.inf
+        self._hogs: set[int] = set()
+        """The users who are over their share of the whole cluster."""
         self.standing: Records = np.zeros(0, STANDING)
         """A row for each slot."""
 
@@ -97,23 +116,40 @@ class Fairness:
             self._seats[slot]["spent"] = 0
 
     def must_wait(self, user: int) -> bool:
-        """The user who owes least never waits. So one who is alone has the firms to herself."""
-        if self._debt(user) > _WAIT * self._burst:
-            self._level += min(map(self._debt, self._present))
-        return self._debt(user) > _WAIT * self._burst
+        """A prompt cannot be taken back, so even a user who is alone has only so much waiting to be read."""
+        seats, burst = self._seats, self._burst
+        if self._debt(user) > _WAIT * burst:
+            self._forgive()
+            if self._debt(user) > _WAIT * burst:
+                return True
+        unread = (seats["user"] == user) & (
+            seats["prompt"] == self._editor.forest.slots["size"][: len(seats)]
+        )
+        return bool(seats["prompt"] @ unread > self._tuning.least_unread + _UNREAD * burst)
 
     def seat(self, slot: int, user: int, arrival: Arrival) -> None:
         """Charge for reading the session's text. `k` is a deposit, so few long lists start at once."""
         self._seats, self.standing = (grown(each, slot + 1) for each in (self._seats, self.standing))
-        self._seats[slot], self.standing[slot] = (user, len(arrival.prefix), 0), self._standing(user)
-        self.charge(user, len(arrival.prefix) + arrival.terms.k + _OPENING)
+        self._seats[slot] = user, arrival.plan["prompt"], len(arrival.prefix), _effort(arrival.terms.top_p), 0
+        self.standing[slot] = self._standing(user)
+        self._spend(user, len(arrival.prefix) + arrival.terms.k + _OPENING)
 
-    def charge(self, user: int, tokens: float) -> None:
-        """A negative number gives back the price of tokens that no firm had to read after all."""
+    def refund(self, user: int, tokens: int) -> None:
+        """The firms had that much of one of her prompts in their caches."""
         account = self._accounts[user]
-        account.clear_at = max(account.clear_at, self._level) + tokens
-        self._level += self._share * max(tokens, 0)
-        self._recent += max(tokens, 0)
+        account.clear_at, account.recent = account.clear_at - tokens, max(account.recent - tokens, 0)
+
+    def spending(self, now: float) -> Counter[int]:
+        """What each user who is present has lately spent. Nobody counts while the sessions are stuck."""
+        users = self._present if now < self._reviewed_at + _STALE_S else ()
+        return Counter({user: round(self._accounts[user].recent) for user in users})
+
+    def overhear(self, spenders: Spenders, now: float) -> None:
+        self._spenders, self._overheard_at = spenders, now
+
+    @property
+    def review_at(self) -> float:
+        return self._reviewed_at + _REVIEW_S
 
     def hear(self, taken: Taken) -> None:
         editor, scores = self._editor, taken.scores
@@ -126,16 +162,15 @@ class Fairness:
         `load` is the share of a round that grows with the work. The lighter it is, the less a user's
         share of the work holds the others up, so the more she may have.
         """
-        if (passed_s := now - self._reviewed_at) < _REVIEW_S:
+        if now < self.review_at:
             return []
-        tuning, seats = self._tuning, self._seats
-        self._recent *= math.exp(-passed_s / _MEMORY_S)
-        self._share = max(tuning.user_share / max(load, tuning.user_share), self._equal_share)
+        seats, passed_s = self._seats, now - self._reviewed_at
+        self._set_share(load, self._spenders if now < self._overheard_at + _STALE_S else Spenders(0, {}))
         live = np.flatnonzero(self._editor.forest.slots["size"])
         users, places = np.unique(seats["user"][live], return_inverse=True)
         spent = dict(zip(users.tolist(), np.bincount(places, seats["spent"][live]).tolist(), strict=True))
         seats["spent"] = 0
-        self._settle(spent, min(passed_s, _MEMORY_S))
+        self._settle(spent, passed_s)
         earned = self._level - self._reviewed_level
         self._reviewed_at, self._reviewed_level = now, self._level
         self.standing[live] = np.array([self._standing(user) for user in spent], STANDING)[places]
@@ -150,9 +185,24 @@ class Fairness:
     def _burst(self) -> float:
         return max(self._tuning.burst_s * self._recent / _MEMORY_S, self._tuning.least_burst)
 
-    @property
-    def _equal_share(self) -> float:
-        return _EQUAL_SHARES / max(len(self._present), _EQUAL_SHARES)
+    def _set_share(self, load: float, everywhere: Spenders) -> None:
+        def among(users: int) -> float:
+            return max(usual / max(load, usual), _EQUAL_SHARES / max(users, _EQUAL_SHARES))
+
+        usual = self._tuning.user_share
+        self._hogs = {user for user, share in everywhere.shares.items() if share > among(everywhere.users)}
+        self._share = among(max(len(self._present), everywhere.users if self._hogs else 0))
+
+    def _forgive(self) -> None:
+        """Whoever owes least here owes nothing, unless she is in the way of other coordinators' users."""
+        self._level += min(map(self._debt, self._present.keys() - self._hogs), default=0)
+
+    def _spend(self, user: int, tokens: float) -> None:
+        account = self._accounts[user]
+        account.clear_at = max(account.clear_at, self._level) + tokens
+        account.recent += tokens
+        self._level += self._share * tokens
+        self._recent += tokens
 
     def _debt(self, user: int) -> float:
         return max(self._accounts[user].clear_at - self._level, 0)
@@ -170,15 +220,22 @@ class Fairness:
     def _pay_for_lists(self, user: int, tokens: float) -> None:
         account = self._accounts[user]
         account.lists_clear_at = max(account.lists_clear_at, self._level) + tokens
-        self.charge(user, tokens)
+        self._spend(user, tokens)
 
     def _settle(self, spent: Mapping[int, float], passed_s: float) -> None:
+        fading = math.exp(-passed_s / _MEMORY_S)
+        self._recent *= fading
+        for account in self._accounts.values():
+            account.recent *= fading
         for user, tokens in spent.items():
             self._pay_for_lists(user, tokens)
-        self._level += min(map(self._debt, self._present), default=0)
-        self._level = max(self._level, self._reviewed_level + self._tuning.least_earnings * passed_s)
-        for user in [user for user in self._accounts if not self._debt(user)]:
-            del self._accounts[user]
+        self._forgive()
+        self._level = max(
+            self._level, self._reviewed_level + self._tuning.least_earnings * min(passed_s, _MEMORY_S)
+        )
+        for user in self._accounts.keys() - self._present.keys():
+            if not self._debt(user):
+                del self._accounts[user]
 
     def _longest_served(self, slots: I64, part: float) -> Iterable[int]:
         """That part of the slots. None goes without having written, so every session ends some time."""

@@ -27,9 +27,11 @@ from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
 from enbanc.tuning import Tuning
+from enbanc.wire.feed import Spenders
 from enbanc.wire.reuse import Tagged, handle_of
 
 _POLL_S = 0.5
+_STATUS_S = 0.25
 
 
 @dataclass(frozen=True)
@@ -89,6 +91,7 @@ class World:
         self._playing: dict[str, _Playing] = {}
         self._records: list[Record] = []
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
+        self._tell_spenders()
 
     def play(self, workload: Workload) -> tuple[list[Record], defaultdict[str, float]]:
         """Returns the sessions that count, and what was used inside the window."""
@@ -108,6 +111,13 @@ class World:
         for playing in self._playing.values():
             playing.record.ended = time.now
         return list(filter(timing.counts, self._records)), used
+
+    def _tell_spenders(self) -> None:
+        accounts, now = [coordinator.engine.fairness for coordinator in self.coordinators], self.time.now
+        spenders = Spenders.of(each.spending(now) for each in accounts)
+        for each in accounts:
+            self.time.at(now + _STATUS_S, each.overhear, spenders, now + _STATUS_S)
+        self.time.at(now + _STATUS_S, self._tell_spenders)
 
     def _totals(self) -> defaultdict[str, float]:
         totals = defaultdict[str, float](
