@@ -4,6 +4,7 @@ import pytest
 
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.tuning import Tuning
+from enbanc.wire.feed import Spenders
 from tests.engine.rig import Rig
 
 SHORT, LONG = [1, 7, 9], [1, *[7] * 350]
@@ -39,6 +40,32 @@ def test_a_user_who_is_alone_starts_everything_at_once():
     submit(rig, map(str, range(30)), LONG, max_tokens=1)
     rig.step()
     assert rig.engine.counters["nodes"] == 30
+
+
+def test_even_alone_she_has_only_so_much_waiting_to_be_read():
+    rig = court(lawyers=(), tuning=Tuning(least_burst=100, least_unread=1000))
+    submit(rig, map(str, range(30)), LONG, max_tokens=1)
+    rig.step()
+    assert rig.engine.counters["nodes"] == 4
+    play(rig, 10)
+    assert not rig.engine.sessions
+
+
+def test_alone_at_one_coordinator_she_waits_while_a_gateway_says_that_she_is_in_others_way():
+    rig, elsewhere = court(lawyers=()), dict.fromkeys(LAWYERS, 100)
+    submit(rig, "a", LONG, max_tokens=390)
+    play(rig, 1)
+    spenders = Spenders.of([rig.engine.fairness.spending(rig.now), elsewhere])
+    assert (spenders.users, max(spenders.shares, key=spenders.shares.get)) == (7, HEAVY)
+    rig.engine.fairness.overhear(spenders, rig.now)
+    play(rig, 10)
+    rig.engine.close("a")
+    submit(rig, "bcd", LONG, max_tokens=1)
+    play(rig, 10)
+    assert rig.engine.held_back == set("cd")
+    assert rig.engine.step(rig.now).wake_at is not None
+    play(rig, 30)  # the gateway has gone quiet
+    assert not rig.engine.sessions
 
 
 def test_long_prompts_wait_their_turn_while_a_newcomer_starts_at_once():

@@ -8,7 +8,7 @@ from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
-from enbanc.wire.feed import Queued, ServerStatus, Status
+from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status
 from tests.gateway.rig import Client, Rig, until
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
@@ -62,6 +62,11 @@ async def test_the_queue_is_shown_to_the_operator_and_her_place_to_a_lawyer(rig:
         pass
     recent = (await rig.admin.get("/v1/admin/status"))["recent"]
     assert (place, recent["queued"], recent["held_back"], recent["queued_tokens"]) == (2, 4, 1, 9521)
+
+
+async def test_coordinators_are_told_who_spends_most(rig: Rig) -> None:
+    rig.puppet.report([], spending={-5: 300, 7: 100, 9: 0})
+    await until(lambda: Spenders(2, {-5: 0.75, 7: 0.25}) in rig.puppet.heard)
 
 
 def test_a_restart_makes_no_negative_rate() -> None:

@@ -120,9 +120,9 @@ class Feeds:
             feed.send(Cancel(session, deleted))
 
     def tell_spenders(self) -> None:
-        frames = encode(Spenders.of(status.spending for status in self.live.values()))
-        for feed in self.live:
-            feed.write(frames)
+        spenders = Spenders.of(status.spending for status in self.live.values())
+        for feed in self.live if spenders.users else ():
+            feed.send(spenders)
 
     async def audit(self, session: str, roster: str) -> Finding:
         """Replay a session through the live firms. It takes a round trip for each token."""
