@@ -11,6 +11,7 @@ holds the earnings, so a user's account is only the level at which she will owe 
 | For lists, above 2, and still growing | Some of her sessions go back to the queue |
 """
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
@@ -73,14 +74,12 @@ class _Account:
 
 
 @kernel
-def _charge(
-    nodes: Records, marks: Records, seats: Records, numbers: I64, ends: I64, serial: int, part: float
-) -> None:
+def _charge(nodes: Records, marks: Records, seats: Records, numbers: I64, ends: I64, serial: int) -> None:
     """A list counts even if its node has been dropped, unless the node's number is in use again."""
     for index, number in enumerate(numbers):
         if marks[number]["born"] <= serial and 0 <= nodes[number]["slot"] < len(seats):
             seat, entries = seats[nodes[number]["slot"]], ends[index + 1] - ends[index]
-            seat["spent"] += part * max(entries / _ENTRIES_A_TOKEN, seat["effort"])
+            seat["spent"] += max(entries / _ENTRIES_A_TOKEN, seat["effort"])
 
 
 def _effort(top_p: int) -> float:
@@ -95,6 +94,7 @@ class Fairness:
         self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
         self._present: Counter[int] = Counter()
         """Each user's sessions, running or waiting."""
+        self._answers = itertools.count()
         self._level, self._share = 0.0, 1.0
         self._reviewed_at, self._reviewed_level, self._recent = -math.inf, 0.0, 0.0
         self._spenders, self._overheard_at = Spenders(0, {}), -math.inf
@@ -122,9 +122,8 @@ class Fairness:
             self._forgive()
             if self._debt(user) > _WAIT * burst:
                 return True
-        unread = (seats["user"] == user) & (
-            seats["prompt"] == self._editor.forest.slots["size"][: len(seats)]
-        )
+        sizes = self._editor.forest.slots["size"][: len(seats)]
+        unread = (seats["user"] == user) & (seats["prompt"] == sizes)
         return bool(seats["prompt"] @ unread > self._tuning.least_unread + _UNREAD * burst)
 
     def seat(self, slot: int, user: int, arrival: Arrival) -> None:
@@ -152,9 +151,11 @@ class Fairness:
         return self._reviewed_at + _REVIEW_S
 
     def hear(self, taken: Taken) -> None:
+        """Every firm is asked the same, so of as many answers as there are firms, one is charged."""
         editor, scores = self._editor, taken.scores
-        columns = editor.forest.nodes, editor.marks, self._seats, scores.nodes, scores.lists.ends
-        _charge(*columns, taken.head.serial, 1 / editor.cells.shape[1])
+        if next(self._answers) % editor.cells.shape[1] == 0:
+            columns = editor.forest.nodes, editor.marks, self._seats, scores.nodes, scores.lists.ends
+            _charge(*columns, taken.head.serial)
 
     def review(self, now: float, load: float) -> list[int]:
         """Settle the accounts, a few times a second. Returns the slots whose sessions must now wait.
@@ -230,9 +231,8 @@ class Fairness:
         for user, tokens in spent.items():
             self._pay_for_lists(user, tokens)
         self._forgive()
-        self._level = max(
-            self._level, self._reviewed_level + self._tuning.least_earnings * min(passed_s, _MEMORY_S)
-        )
+        least = self._tuning.least_earnings * min(passed_s, _MEMORY_S)
+        self._level = max(self._level, self._reviewed_level + least)
         for user in self._accounts.keys() - self._present.keys():
             if not self._debt(user):
                 del self._accounts[user]
