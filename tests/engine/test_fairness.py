@@ -46,14 +46,14 @@ def test_even_alone_she_has_only_so_much_waiting_to_be_read():
     rig = court(lawyers=(), tuning=Tuning(least_burst=100, least_unread=1000))
     submit(rig, map(str, range(30)), LONG, max_tokens=1)
     rig.step()
-    assert rig.engine.counters["nodes"] == 4
+    assert rig.engine.counters["nodes"] == 5  # 1,000 tokens, two bursts, and the prompt that passes them
     play(rig, 10)
     assert not rig.engine.sessions
 
 
 def test_alone_at_one_coordinator_she_waits_while_a_gateway_says_that_she_is_in_others_way():
     rig, elsewhere = court(lawyers=()), dict.fromkeys(LAWYERS, 100)
-    submit(rig, "a", LONG, max_tokens=390)
+    submit(rig, "a", LONG, max_tokens=40)
     play(rig, 1)
     spenders = Spenders.of([rig.engine.fairness.spending(rig.now), elsewhere])
     assert (spenders.users, max(spenders.shares, key=spenders.shares.get)) == (7, HEAVY)
