@@ -1,0 +1,78 @@
+# Sharing the firms' time by cost
+
+## The problem
+
+The first release shared by counting sessions: a user with over 16% of them got smaller trees. But a session can cost anything.
+Four lanes of 14,500-token prompts with `max_tokens` 1 are 4% of the sessions, have no trees to shrink, and left 100 other lawyers
+15 of their 37 tokens/s. The simulator showed the same (13.6 of 47.1), so the design was worked out there and then checked on a cluster.
+
+The simulator's figures below are single runs of 30 s, with 8 firms under the reference conditions and 6 coordinators.
+Runs that differ only by chance are 2 or 3% apart. "Off" is `least_burst` 1e12 and `user_share` 1.
+
+## Options
+
+| Option | Built | Why not, or why |
+| --- | --- | --- |
+| A fixed number of tokens a second for each user | No | It describes hardware, and slows a user who is alone |
+| Fair queueing in the servers | No | They would have to learn which sessions are one user's |
+| Lower urgency alone | No | It orders a pass but does not shorten it, and a pass reads for 110 ms whenever prompts wait |
+| A debt for each user, paid off by a share of what all spend | `dbc15ee` | It needs no figure for capacity, and a rush pays for itself as it arrives |
+
+The debt acts in three steps, mildest first: smaller trees, waiting to start, and taking turns. Trees and turns answer only to the debt
+for lists. Otherwise one long precedent would cost its owner her drafts, and a session could be sent back just after it had been read.
+
+| Her load | The others' tokens/s, off | On | Their first token p99, off | On |
+| --- | --- | --- | --- | --- |
+| Nothing | 47.1 | 47.0 | 1.01 s | 0.98 s |
+| 4 lanes of 14,500 tokens, `max_tokens` 1 | 13.6 | 42.2 | 1.18 | 1.02 |
+| 340 such lanes | 1.2 | 42.1 | 29 | 1.04 |
+| 32 that cancel after 0.5 s | 9.8 | 44.4 | 1.26 | 1.00 |
+| 340 of 1,500 tokens, `max_tokens` 1 | 4.5 | 42.1 | 29 | 0.97 |
+| 340 of 5 tokens, `max_tokens` 1 | 25.1 | 43.4 | 0.93 | 1.00 |
+| 340 of 300 tokens that write 300 | 28.5 | 39.3 | 1.39 | 1.05 |
+| 2,000 that write 2,000, begun with the others | not run | 42.8 | not run | 0.95 |
+
+The others' slowest 1% loses more than their mean: it falls from 37 to between 29 and 35.
+
+## What the first version missed
+
+| Finding | Change | Before | After |
+| --- | --- | --- | --- |
+| 340 one-word sessions cost little, but they set the mean against which need is judged, so everybody else seemed early | A user's sessions count in the means only up to her share | 33.7 tokens/s | 41.4 |
+| Urgency grows with the cube of a wait, so after a second her long prompt outranked a fresh short one | Beyond a burst, urgency falls with the sixth power of the debt | First token p99 1.60 s | 1.15 |
+| `top_p` 0.999 takes a stand-in 159 µs a node against 10, and its list is no longer. Only the cluster showed this | A node's least charge grows as `top_p` nears 1 | 28.2 tokens/s beside 41.8 | 55.6 and 55.3 beside 51.1 and 61.4 |
+| With few lawyers she was alone at some coordinators, was forgiven there, and sent every prompt at once | A bound on her unread prompts, and gateways tell coordinators who spends most over all | 10 lawyers: 10.9 of 80. One: 3.9 of 120 | 62 of 76, and 61 of 121 |
+
+I had taken each coordinator for a fair sample of the cluster. That holds for 100 lawyers and fails for 10. The goal of 80% is still missed for one
+lawyer, since two users are each allowed three quarters. Allowing 62% did not help her (50 and 67 tokens/s in two cases, against 69 and 58),
+and shrank the trees of 4.6% of ten ordinary lawyers' sessions instead of 1.4%.
+
+The charge for `top_p` is a formula fitted to the stand-ins, not a measurement, because a pass scores all sessions in one call.
+It overcharges on large models, which matters only to a user who is near her share.
+
+## What it costs ordinary users
+
+| 400 lanes | Off | On | Sessions ever held back |
+| --- | --- | --- | --- |
+| `peak`, slowest 1%, four seeds | 26.1, 31.2, 25.6, 27.5 | 25.4, 31.1, 24.7, 27.0 | 0 of 5,624 |
+| `peak`, the busiest user's median | 31.8, 37.7, 33.1, 34.6 | 31.6, 37.7, 31.5, 33.2 | |
+| `workday`, slowest 1% | 15.6 | 15.8 | 0 of 1,573 |
+| `long-precedents`, slowest 1% | 6.9 | 7.0 | 6 of 765 |
+
+`peak` is 2% lower on average, which four seeds cannot tell from chance. A user who is alone with 340 long prompts is read at 68,000 tokens/s instead of
+81,000, since the firms no longer see the whole pile and so keep their passes short. Doubling her allowance changed nothing.
+
+Charging every answer took 10 µs of its 380, so one in as many as there are firms is charged. All the accounting is then under 2% of the engine's time.
+
+## The rush
+
+`rush` is at half of the most that 34a7c3e serves: 9,300 tokens/s, or 16 visits a second, with 1,600 lanes of `workday` on four firms. I first took its
+rate at 400 lanes, 10.4, for its capacity. On a busy machine, with four firms and three coordinators:
+
+| | First token p50 | p99 | Slowest 1% | Median |
+| --- | --- | --- | --- | --- |
+| 34a7c3e, seeds 1 and 2 | 0.27, 0.25 s | 1.11, 1.12 s | 10.4, 11.0 | 14.9, 17.8 |
+| With this work, seed 1 | 0.34 s | 1.36 s | 19.2 | 39.7 |
+
+The goal of halving the p99 is missed. A first token needs every firm, and stalls last up to 0.8 s, so the p99 is 0.8 to 1.0 s with no rush at all.
+The shares play no part: the simulator gives 0.97 s with them and 1.01 s without.
