@@ -1,5 +1,7 @@
 # The odds of a guess
 
+This describes the first scheduler. [planner.md](planner.md), [overlap.md](overlap.md) and [learnt-odds.md](learnt-odds.md) tell what replaced it.
+
 ## The problem
 
 The scheduler spends the firms' time by each node's probability ([run-ahead.md](run-ahead.md)), so badly judged chances waste it twice: on nodes that lose, and on

@@ -1,5 +1,7 @@
 # The price of a node, and who gets the trees in overload
 
+This describes the first scheduler. [planner.md](planner.md), [overlap.md](overlap.md) and [learnt-odds.md](learnt-odds.md) tell what replaced it.
+
 Real runs here are single, on one 32-vCPU machine with six coordinators, and with windows of 20 to 35 s unless they say otherwise. They differ by about 3% in total
 tokens/s. Speeds are tokens/s.
 

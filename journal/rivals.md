@@ -1,5 +1,7 @@
 # The rival designs, built and measured
 
+This describes the first scheduler. [planner.md](planner.md), [overlap.md](overlap.md) and [learnt-odds.md](learnt-odds.md) tell what replaced it.
+
 ## The problem
 
 [run-ahead.md](run-ahead.md) and [rounds.md](rounds.md) chose between designs in a simulation, and the split and the hedge were only modelled. A simulation can be wrong

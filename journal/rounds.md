@@ -1,5 +1,7 @@
 # Clocked rounds, free-running passes and second servers
 
+This describes the first scheduler. [planner.md](planner.md), [overlap.md](overlap.md) and [learnt-odds.md](learnt-odds.md) tell what replaced it.
+
 Figures are simulated as in [run-ahead.md](run-ahead.md) unless they say otherwise; each is the slowest 1% in tokens/s.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Running ahead, and the shape of drafts
 
+This describes the first scheduler. [planner.md](planner.md), [overlap.md](overlap.md) and [learnt-odds.md](learnt-odds.md) tell what replaced it.
+
 ## The problem
 
 `exact` cut the bytes from 8,000 to 2,000 a token and hardly moved the headline: in lockstep with 5-token drafts the slowest 1% had 8.0 tokens/s

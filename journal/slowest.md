@@ -1,5 +1,7 @@
 # The slowest 1% at the peak
 
+This describes the first scheduler. [planner.md](planner.md), [overlap.md](overlap.md) and [learnt-odds.md](learnt-odds.md) tell what replaced it.
+
 Speeds are tokens/s, with one server a firm.
 
 ## The problem
