@@ -32,6 +32,9 @@ class Tuning:
     # Who needs speed most: policy/need.py
     aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""
+    caution: float = 0.7
+    """The aim is lower by this many standard deviations of each forecast, where lengths are uncertain.
+    An aim that most sessions cannot reach would spread the help over all of them."""
     margin_s: float = 1.25
     """Kept in hand for the last commit, which waits for every firm although one may be stalled."""
     steepness: float = 4.2

@@ -36,7 +36,10 @@ def needs(progress: Progress, lengths: F64, chances: F64, speed: float, tuning: 
     speed *= 1 + tuning.rush * queued
     left_s = np.maximum(lengths - progress.front[:, None], 0) / speed + tuning.margin_s
     total_s = progress.age_s[:, None] + left_s
-    aim = tuning.aim * np.exp((chances * np.log(lengths / total_s)).sum(axis=1) @ weights)
+    logs = np.log(lengths / total_s)
+    means = (chances * logs).sum(axis=1)
+    spreads = np.sqrt((chances * (logs - means[:, None]) ** 2).sum(axis=1))
+    aim = tuning.aim * np.exp((means - tuning.caution * spreads) @ weights)
     lateness = np.clip((total_s - lengths / aim) / left_s, -tuning.most_early, tuning.most_late)
     need = (chances * np.exp(tuning.steepness * lateness)).sum(axis=1)
     return np.asarray(need / (need @ weights))
