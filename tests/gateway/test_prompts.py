@@ -30,8 +30,9 @@ ENDINGS = [" ", "   ", "\t", "\xa0", "\u200b", "\xad", " \u200e", "\ufeff\u2009\
         ("  §\xa04\tمی\u200cشود 👩\u200d⚖️", "  §\xa04\tمی\u200cشود 👩\u200d⚖️"),
         ("a" + "\u0301\u0316" * 200_000, "a" + "\u0301\u0316" * 200_000),
         ("One\ufffc\nTwo\x9d\u206a\nThree \u3164\u2800", "One\nTwo\nThree "),
+        ("1\ufe0f\u20e3 葛\U000e0100 a\ufe0f shall \U000e0041", "1\ufe0f\u20e3 葛\U000e0100 a shall "),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_tidying_changes_nothing_that_a_reader_sees(untidy: str, expected: str) -> None:
     assert tidy(untidy) == expected

@@ -78,6 +78,7 @@ def word_file(path, body, *swaps):
         (paragraph(field(field("", run("secret")), run("Clause 4"))), "Clause 4"),
         (
             f"<w:tbl>{row(paragraph(run('A'), mark='<w:del/>'))}"
+            + row(paragraph(run("unseen")), "<w:hidden/>")
             + f"{row(paragraph(run('B')), '<w:del/>')}</w:tbl>"
             + paragraph(run("C")),
             "A\n\nC",

@@ -6,6 +6,8 @@ import unicodedata
 _LINE_END = re.compile("\r\n|[\r\n\v\f\x85\u2028\u2029]")
 _MEANINGLESS = re.compile("[\x1f\xad\u180e\u200b\u2060-\u2064\ufeff]")
 """Soft hyphens (Word's own is U+001F), zero-width spaces and word joiners."""
+_STRAY_SELECTORS = re.compile("(?<![^\0-\x7f])[\ufe00-\ufe0f\U000e0000-\U000e01ef]++(?!\u20e3)")
+"""Variation selectors and tags after ASCII, where they select nothing unless they make a keycap."""
 _SPACES = " \t\xa0\u1680\u202f\u205f\u3000" + "".join(map(chr, range(0x2000, 0x200B)))
 _MARKS = "\u034f\u061c\u200c\u200d\u200e\u200f\u202a\u202b\u202c\u202d\u202e\u2066\u2067\u2068\u2069"
 """Joiners and direction marks. They shape the text that follows them, so they stay inside a line."""
@@ -23,7 +25,7 @@ def tidy(text: str) -> str:
     A line break at the end stays, and blanks after the last word become one space if they held any.
     Tidy text is left unchanged. Text that is all blanks becomes one space, never an empty prompt.
     """
-    lines = _LINE_END.split(_MEANINGLESS.sub("", text))
+    lines = _LINE_END.split(_STRAY_SELECTORS.sub("", _MEANINGLESS.sub("", text)))
     kept = [line.rstrip(_BLANKS) for line in lines]
     if kept[-1] and not set(lines[-1][len(kept[-1]) :]).isdisjoint(_SPACES):
         kept[-1] += " "

@@ -67,10 +67,11 @@ def _find(element: Element | None, path: str) -> Element | None:
 
 
 def _is_gone(element: Element) -> bool:
-    """A deleted row or cell, or a cell that is covered by the one with which it is merged."""
+    """A deleted or hidden row, or a cell that is deleted or covered by the one with which it is merged."""
     merge = _find(element, "tcPr/vMerge")
     covered = merge is not None and _attribute(merge) != "restart"
-    return covered or any(_find(element, path) is not None for path in ("trPr/del", "tcPr/cellDel"))
+    hidden = (mark := _find(element, "trPr/hidden")) is not None and _attribute(mark) not in _OFF
+    return covered or hidden or any(_find(element, path) is not None for path in ("trPr/del", "tcPr/cellDel"))
 
 
 def _is_default_for_paragraphs(style: Element) -> bool:
