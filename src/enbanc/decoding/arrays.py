@@ -1,5 +1,6 @@
 """The columns that carry a whole pass, so that no token is ever a Python object."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -52,6 +53,17 @@ class Lists(NamedTuple):
     """Each is `token << 16 | code`."""
     cutoffs: F64
     """For each list, a bound on the score of every token left out. Without a reach, their best score."""
+
+
+def joined(parts: Sequence[Lists]) -> Lists:
+    """The lists of all the parts, in order. A part may be a slice of larger arrays."""
+    return Lists(
+        np.concatenate([[0], *(np.diff(part.ends) for part in parts)]).cumsum(),
+        np.concatenate(
+            [np.zeros(0, np.int64), *(part.entries[part.ends[0] : part.ends[-1]] for part in parts)]
+        ),
+        np.concatenate([np.zeros(0), *(part.cutoffs for part in parts)]),
+    )
 
 
 def aligned(size: int) -> I32:

@@ -3,12 +3,12 @@
 The coordinator would send the same prefix again after a restart, so a crash would stop everybody for good.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 import structlog
 
-from enbanc.decoding.arrays import I32, Batch, Lists
+from enbanc.decoding.arrays import I32, Batch, Lists, joined
 from enbanc.decoding.proof import well_formed
 from enbanc.models.base import Model
 from enbanc.models.probe import probe
@@ -38,15 +38,6 @@ def score(model: Model, batch: Batch) -> tuple[Lists, list[int]]:
     if failed:
         probe(model)
     return lists, failed
-
-
-def joined(parts: Sequence[Lists]) -> Lists:
-    """The lists of all the parts, in order. A part may be a slice of larger arrays."""
-    return Lists(
-        np.concatenate([[0], *(np.diff(part.ends) for part in parts)]).cumsum(),
-        np.concatenate([part.entries[part.ends[0] : part.ends[-1]] for part in parts]),
-        np.concatenate([part.cutoffs for part in parts]),
-    )
 
 
 def _score_part(model: Model, batch: Batch, start: int, end: int, failed: list[int]) -> Lists:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64, Batch, Lists, Records
+from enbanc.decoding.arrays import F64, I64, Batch, Lists, Records, joined
 from enbanc.decoding.blend import EXACT, UNIFORM, missing_mass, rebuilding, rebuilt_mass
 from enbanc.decoding.noise import boost, mix
 from enbanc.jit import kernel
@@ -189,4 +189,4 @@ def _replaced(lists: Lists, changed: dict[int, Lists]) -> Lists:
     for place in sorted(changed):
         parts += [_part(lists, start, place), changed[place]]
         start = place + 1
-    return containment.joined([*parts, _part(lists, start, len(lists.cutoffs))])
+    return joined([*parts, _part(lists, start, len(lists.cutoffs))])

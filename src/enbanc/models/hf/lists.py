@@ -43,11 +43,3 @@ class Lister:
         for helper in running:
             helper.result()
         return parts
-
-
-def joined(parts: Sequence[Lists]) -> Lists:
-    return Lists(
-        np.concatenate([[0], *(np.diff(part.ends) for part in parts)]).cumsum(),
-        np.concatenate([np.zeros(0, np.int64), *(part.entries[: part.ends[-1]] for part in parts)]),
-        np.concatenate([np.zeros(0), *(part.cutoffs for part in parts)]),
-    )

@@ -10,12 +10,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, Batch, Lists
+from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
 from enbanc.models.base import Model, States
 from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
 from enbanc.models.hf.attention import PAGE, ROW
 from enbanc.models.hf.cache import Cache, Shape
-from enbanc.models.hf.lists import Lister, joined
+from enbanc.models.hf.lists import Lister
 from enbanc.models.hf.machine import ROWS, Machine
 from enbanc.models.hf.native import FLOAT
 from enbanc.models.hf.network import load_network
