@@ -98,7 +98,8 @@ class Scorer:
 
     def _read(self, work: Pass, mirror: Mirror, reads: I64) -> None:
         forest = mirror.forest
-        for slot in np.flatnonzero(reads).tolist():
+        # The longest first, so that of sessions with one prompt the others can borrow all that is read.
+        for slot in sorted(np.flatnonzero(reads).tolist(), key=lambda slot: -reads[slot]):
             self.caches.lend(mirror, slot)
             row = forest.slots[slot]
             unread = int(row["size"] - 1 - row["read"])
