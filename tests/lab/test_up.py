@@ -106,7 +106,7 @@ def test_bench_reports_every_figure_and_fails_on_a_wrong_token(tmp_path: Path) -
     assert json.loads(report.read_text())["cpu_cores"].keys() >= {"gateway", "coordinator", "worker", "link"}
 
     with Cluster(home, reference(3)):
-        for path in (home / "rosters").iterdir():
+        for path in (home / "rosters").glob("*.json"):
             roster = json.loads(path.read_text())
             roster["members"][0]["weight"] = 50
             write_json(path, roster)
