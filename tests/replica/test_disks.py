@@ -18,6 +18,7 @@ async def copy_primarys_disk(trio: Trio, load: Load) -> tuple[int, ...]:
     while True:
         trio.snapshot(copied := (await trio.healthy())[0])
         await load.advance()
+        await asyncio.sleep(1)  # An election that began during the copy shows in the roles only now.
         if (roles := await trio.healthy())[0] == copied:
             return roles
 
