@@ -57,7 +57,7 @@ We first reserved half of every pass for them. That would also have halved what 
 | Trigram | 23.3 | 23.0 | 20.6 | |
 
 We had tuned 1.22 mostly on the distilled drafter, and it cost the trigram a tenth. A shorter wait scores more (2.6 nodes a token at 1.0, against 1.75), so it is no free choice either.
-The wait now grows with the tokens that a round yields, since those are what a wrong guess throws away (bb468fe and its parent). No quorum of the weight remains.
+The wait now grows with the tokens that a round yields, since those are what a wrong guess throws away. No quorum of the weight remains.
 
 ## Second servers
 
@@ -69,8 +69,8 @@ The wait now grows with the tokens that a round yields, since those are what a w
 | One batch in flight | 41.8 | 0.78 |
 | **The first, with first tokens more urgent** (6e3d0f6) | **51.9** | **0.75 to 0.80** |
 
-A trace of a real run (41fd66d) showed 9 of 48 servers late at each batch, where stalls explain about 3. We take the rest to be far firms, both of whose servers answered just after the batch settled. Each then did all the work, and fell further behind.
-Twins that are equally late now go on sharing (bb468fe).
+A trace of a real run (41fd66d) showed 9 of 48 servers late at each batch, where stalls explain about 3. We took the rest to be far firms, both of whose servers answered just after the batch settled, and each then did all the work.
+So we let twins that are equally late go on sharing (bb468fe). **It lost:** 48.8 against 50.9 in the simulator, and 38.0 against 40.3 to 41.7 on separate machines. A real stall at a far firm is then noticed a batch later. We took it out.
 
 ## What lost
 

@@ -49,7 +49,7 @@ def test_the_wait_grows_until_slow_firms_are_no_longer_late():
     for serial in range(1, 20):
         clock.start(serial, 2.0 * serial)
         clock.settle(2.0 * serial + 1.99)
-        late.append(clock.missed(source))
+        late.append(clock.is_late(source))
         clock.hear(source, serial, 1, 2.0 * serial + 2)
         source.serial = serial
         clock.settle(2.0 * serial + 2)
@@ -59,9 +59,9 @@ def test_the_wait_grows_until_slow_firms_are_no_longer_late():
 
 def test_a_server_is_late_only_once_a_batch_that_it_has_not_answered_has_settled():
     clock, silent = heard([0.5, 0.5], {0: 0.1}), Source(1, 0, (1, 1))
-    assert not clock.missed(silent)
+    assert not clock.is_late(silent)
     clock.settle(1)
-    assert clock.missed(silent) == 1
+    assert clock.is_late(silent)
 
 
 def test_a_second_batch_keeps_its_distance_from_one_in_flight():

@@ -4,8 +4,7 @@ from collections import Counter
 
 import pytest
 
-from enbanc.coordinator.policy.base import Source
-from enbanc.coordinator.policy.duties import FEWEST_SESSIONS, deal
+from enbanc.coordinator.policy.duties import FEWEST_SESSIONS
 from enbanc.domain.settings import Settings
 from enbanc.wire.work import Work
 from enbanc.worker.budget import Budget
@@ -172,13 +171,3 @@ def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothi
     assert rig.engine.sessions == FEWEST_SESSIONS
     wake_at = rig.engine.step(rig.now).wake_at
     assert Work.decode(dict(rig.engine.step(wake_at).sends)[1]).duty.shares == 1
-
-
-@pytest.mark.parametrize(
-    ("missed", "shares"),
-    [((0, 0), [2, 2]), ((0, 1), [1, 2]), ((1, 1), [2, 2]), ((1, 2), [1, 2]), ((2, 2), [1, 1])],
-)
-def test_twins_that_are_equally_far_go_on_sharing(missed, shares):
-    twins = [Source(0, server, (1, 1), warm=True) for server in range(2)]
-    deal(twins, FEWEST_SESSIONS, lambda source: missed[source.server])
-    assert [twin.duty.shares for twin in twins] == shares

@@ -42,8 +42,8 @@ def test_nor_does_any_when_servers_share_the_sessions(monkeypatch: pytest.Monkey
     monkeypatch.setattr(duties, "FEWEST_SESSIONS", 1)
     deal, shared = duties.deal, []
 
-    def counted(sources: Collection[Source], sessions: int, missed: Callable[[Source], int]) -> None:
-        deal(sources, sessions, missed)
+    def counted(sources: Collection[Source], sessions: int, is_late: Callable[[Source], bool]) -> None:
+        deal(sources, sessions, is_late)
         shared.append(any(source.duty.shares > 1 for source in sources))
 
     monkeypatch.setattr(duties, "deal", counted)

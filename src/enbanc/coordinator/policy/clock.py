@@ -35,8 +35,7 @@ class Clock:
     def __init__(self, shares: list[float], tuning: Tuning) -> None:
         self._shares, self._tuning = shares, tuning
         self._in_flight: deque[_Batch] = deque()
-        self._settled: deque[int] = deque(maxlen=2)
-        """The serials of the last batches to settle."""
+        self._settled = 0
         self.sent_at = -math.inf
         """Of the last batch."""
         self.latency_s = 0.0
@@ -47,9 +46,8 @@ class Clock:
         """The longest that a batch waits for half of the firms. It grows for models whose passes are slow."""
         return min(max(self._tuning.timeout_s, 2 * self.latency_s), _LONGEST_S)
 
-    def missed(self, source: Source) -> int:
-        """How late a server is: how many of the last two settled batches it has not answered."""
-        return sum(source.serial < serial for serial in self._settled)
+    def is_late(self, source: Source) -> bool:
+        return source.serial < self._settled
 
     def start(self, serial: int, now: float) -> None:
         self._in_flight.append(_Batch(serial, now, now + self.timeout_s, [0.0] * len(self._shares)))
@@ -74,12 +72,12 @@ class Clock:
 
     def settle(self, now: float) -> bool:
         """Returns whether any batch has settled since the last call."""
-        before = len(self._in_flight)
+        before = self._settled
         while self._in_flight and now >= self._in_flight[0].settles_at:
             batch = self._in_flight.popleft()
-            self._settled.append(batch.serial)
-            self.latency_s += _SMOOTHING * (batch.settles_at - batch.sent_at - self.latency_s)
-        return len(self._in_flight) < before
+            latency_s, self._settled = batch.settles_at - batch.sent_at, batch.serial
+            self.latency_s += _SMOOTHING * (latency_s - self.latency_s)
+        return self._settled != before
 
     def next_at(self, wanted: bool) -> float:
         """When a batch may go if one is `wanted` now. Otherwise one is wanted when the next settles."""

@@ -14,16 +14,14 @@ FEWEST_SESSIONS = 16
 """With fewer, sharing would save less time than it takes to notice a stall."""
 
 
-def deal(sources: Collection[Source], sessions: int, missed: Callable[[Source], int]) -> None:
+def deal(sources: Collection[Source], sessions: int, is_late: Callable[[Source], bool]) -> None:
     firms = defaultdict(list)
     for source in sorted(sources, key=lambda source: source.server):
         firms[source.firm].append(source)
     for servers in firms.values():
         # Where servers disclose different amounts, only the most generous can settle a close token.
         may_share = sessions >= FEWEST_SESSIONS and all(each.caps == servers[0].caps for each in servers)
-        # Twins that have all missed just one batch are probably only far away, so they go on sharing.
-        allowed = min(1, *map(missed, servers))
-        fit = [server for server in servers if may_share and server.warm and missed(server) <= allowed]
+        fit = [server for server in servers if may_share and server.warm and not is_late(server)]
         for server in servers:
             # One that is not fit keeps its usual share, so that it catches up soon.
             among = fit if server in fit else servers if fit else [server]

@@ -108,7 +108,7 @@ class Planner(Policy):
     def plan(self, now: float) -> bytes:
         slots, tuning = self.setting.editor.forest.slots, self.setting.tuning
         live = np.flatnonzero(slots["size"])
-        duties.deal(self.setting.sources, 0 if now >= self._quiet_at else len(live), self._clock.missed)
+        duties.deal(self.setting.sources, 0 if now >= self._quiet_at else len(live), self._clock.is_late)
         passed_s, self._planned_at = now - self._planned_at, now
         if not len(live):
             return b""
