@@ -75,6 +75,7 @@ BREACHES = {
     "without a firm": (checker.every_firm_is_heard, change(3, at=25)),
     "credited while down": (checker.every_firm_is_heard, credited_while_down),
     "server error": (checker.sessions_carry_on, change(2, status=500)),
+    "read of unknown outcome": (checker.sessions_carry_on, change(2, status=504)),
     "failed": (checker.sessions_carry_on, change(4, finish_reason="failed")),
     "cancelled by nobody": (checker.sessions_carry_on, change(4, finish_reason="cancelled")),
     "stuck": (checker.sessions_carry_on, given_up_while_stuck),
@@ -87,6 +88,12 @@ def test_each_breach_is_caught(breach: str) -> None:
     assert not list(check(record))
     commit_breach(record)
     assert list(check(record))
+
+
+def test_a_write_may_be_told_that_its_outcome_is_unknown() -> None:
+    record = sound()
+    change(2, request="POST cancel", status=504)(record)
+    assert not list(checker.sessions_carry_on(record))
 
 
 def test_a_pause_counts_whole_or_from_the_end_of_an_outage() -> None:

@@ -80,7 +80,8 @@ def sessions_carry_on(record: Record) -> Iterator[str]:
                 isinstance(call, Call)
                 and call.status
                 and call.status >= 400
-                and call.status not in (429, 503, 504)
+                and call.status not in (429, 503)
+                and (call.status != 504 or call.request.startswith("GET "))  # a read has no outcome
             ):
                 yield f"{_name(story)}: {call.request} was answered with {call.status} {call.detail}"
         if done is None:
