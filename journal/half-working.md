@@ -87,8 +87,9 @@ It cannot tell "cut off" from "the store is slow or changing its primary" by a t
 clients away. So it needs two facts for 1.75 s: the primary has answered none of its statements, and a coordinator says that its own heartbeats are accepted.
 Requests that were waiting for the store are ended too, and a write is told that its outcome is unknown.
 
-With the test's balancer blind to readiness the longest wait was 3.5 s, in mid-fault: a client drew the bad gateway many times running. The balancer now prefers
-a gateway that says it is ready, as a real one would, which gave 2.7, 3.3 and 2.7 s.
+With the test's balancer blind to readiness the longest wait was 3.5 s, in mid-fault: a client drew the bad gateway many times running. A balancer that preferred
+a gateway that says it is ready (277d309) gave 2.7, 3.3 and 2.7 s. It was taken out again: it spared an unready gateway its requests in every fault, and the
+balancer that [deployment](../docs/deployment.md) describes checks only that `/health` answers. So the figure is 3.5 s, and the goal of 3 s is missed.
 
 `enbanc status` needs the store to check its key. After 1.5 s it now gets a 503 that names the cause, to any caller. Remembering admin keys
 would have failed exactly the operator who had not asked lately.

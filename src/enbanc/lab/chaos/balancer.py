@@ -21,8 +21,6 @@ class Gateway:
         self.number = number
         self.http = connect(url)
         self.well = False
-        self.ready = False
-        """Whether it says that it could start a session."""
         self._url = url
         self._uses: set[asyncio.Timeout] = set()
 
@@ -39,7 +37,7 @@ class Gateway:
     async def probe(self) -> None:
         try:
             async with asyncio.timeout(PATIENCE_S), self.http.get("/health") as response:
-                self.ready = (await response.json()).get("ready", False)
+                await response.read()
                 self.well = response.ok
         except BROKEN:
             was_well, self.well = self.well, False
@@ -70,8 +68,7 @@ class Balancer:
     async def choose(self) -> Gateway:
         while not (well := [gateway for gateway in self._gateways if gateway.well]):  # noqa: ASYNC110
             await asyncio.sleep(PROBE_S / 2)
-        best = [gateway for gateway in well if gateway.ready] or well
-        return best[next(self._turns) % len(best)]
+        return well[next(self._turns) % len(well)]
 
     @staticmethod
     async def _watch(gateway: Gateway) -> NoReturn:
