@@ -189,6 +189,25 @@ def test_a_bulk_job_goes_slower_than_the_other_users():
     assert np.mean(written[:3]) > 1.3 * np.mean(written[3:])
 
 
+def test_with_the_default_burst_a_bulk_job_that_keeps_coming_goes_slower_but_goes_on():
+    rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.04)
+    for link in range(2):
+        rig.engine.expect(link, 0.02)
+    for wave in range(4):
+        users = {f"{wave} {at}": user for at, user in enumerate([1, 2, 3] + [0] * 13)}
+        for at, (name, user) in enumerate(users.items()):
+            rig.engine.open(name, PROMPT, 0, Settings(seed=at, max_tokens=390), rig.now, user=user)
+        for _ in range(24):
+            rig.step()
+            for link in range(2):
+                rig.score(link)
+                rig.deliver(link)
+        for name in users:
+            rig.engine.close(name)
+    written = [len(rig.written[name]) for name in users]
+    assert np.mean(written[:3]) > 1.3 * np.mean(written[3:]) > 0
+
+
 def test_a_second_batch_goes_out_before_the_first_is_answered_and_a_third_waits():
     rig = Rig(drafter=MadeUp(9))
     for session in "abc":
