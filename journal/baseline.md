@@ -40,5 +40,5 @@ bytes a token imply about 3.8. Our prompts come from whole clusters of documents
 
 ## The result
 
-The tag's figures are in [performance](../docs/performance.md#against-the-baseline). With full lists, four sessions
+The tag's figures are in [performance](first-figures.md#against-the-baseline). With full lists, four sessions
 cost 5.8 MB a token and ran at 3.7 tokens/s each, which is the ingress bottleneck seen for real.

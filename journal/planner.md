@@ -9,7 +9,7 @@ and eight meanings of "late", and the simulators that chose them were gone.
 
 ## The shape
 
-`coordinator/policy/` can only add and drop draft nodes, and CI checks that `coordinator/verify/` imports none of it. The 30 tunable constants, fair shares and the pass budget included, are in `tuning.py`, and "late" means one thing: a server has not answered a settled batch.
+`coordinator/policy/` can only add and drop draft nodes, and CI checks that `coordinator/verify/` imports none of it. The 31 tunable constants, fair shares and the pass budget included, are in `tuning.py`, and "late" means one thing: a server has not answered a settled batch.
 Sizes of tables and bounds on memory stay beside their code. A bar is `price ** (need ** 0.57)`.
 
 The plain lockstep policy beside it gives 21.0 in the simulator with chains of 24 and 19.9 with chains of 12, against the planner's 37.7. Both have the distilled drafter.
@@ -57,6 +57,7 @@ The values came from an evolution strategy of about 2,000 runs over six cases at
 - **We expected doubt to be the key to catching up:** score first the sessions whose guesses may fall. It gained nothing once need and waiting were in.
 - **One aim for known and unknown lengths.** On separate machines `workday` gave 15.7, and a log showed young sessions with no more need than any other. The aim was a speed that most 40-token sessions could never reach, so nearly
   everybody was late. Modelled, an aim of 0.92, 0.8 and 0.68 times the mean forecast gives 22.3, 24.3 and 22.8. It now falls with the spread of each forecast, which leaves known lengths alone (da6359c). `workday` then gave 17.4 and 17.6.
+  The real-code simulator shows no such gain (21.3 against 21.7 without), so the evidence is two runs against one.
 
 ## Given up
 

@@ -47,7 +47,7 @@ The last two real rows also have [better pacing](slowest.md), and the rows above
 | Whole, in step | d5e8202 | | | 25.7 | 0.64 | 2,100 |
 | **Shared, in step, as shipped** | 1327b61 and after | 28.0 (five) | 0.59 | 25.7, 25.6, 25.8 | 0.79, 0.60, 0.86 | 2,100 |
 
-[The performance page](../docs/performance.md) has the full-length runs.
+[The first figures](first-figures.md) have the full-length runs.
 
 **We chose the first token over about 2 tokens/s.** Turns are faster, and missed 0.8 s in three runs of four. Among the designs in step, sharing is 6% faster than asking both in the simulation, with 40% fewer bytes.
 
