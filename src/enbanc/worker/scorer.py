@@ -89,7 +89,7 @@ class Scorer:
             part = slice(start, start := start + len(mirror.mine))
             self._read(work, mirror, reads[part])
             chosen = mirror.claim(served[part])
-            if len(chosen) or mirror.owes or unread[part].any():  # An answer shows that the server is alive.
+            if mirror.owes or nodes[part].any() or unread[part].any():  # Even an empty answer shows life.
                 behind = (unread[part] - reads[part])[~new[part]].sum()
                 work.shares.append(self._share(feed, mirror, chosen, warm=behind <= reading / len(mirrors)))
         work.read += self.caches.read_precedents(max(work.tokens, 1))
