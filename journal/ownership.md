@@ -54,6 +54,10 @@ Overload has a sign of its own: the sessions are lost just after they were taken
 rounds of a takeover raises the patience, and it raises it fourfold. The same test then gave at most 1.4 s, but for the case below, and four freezes in turn
 at 400 sessions 2.1 to 2.3 s.
 
+The raised patience still outlived its reason. In an outside check on separate machines, sessions had bounced between three coordinators, and one was frozen 20 s later.
+A healthy one took none of its share, so 97 sessions stood for the whole freeze of 9 s. Its patience, 64 rounds by our reading of the logs, applied to any silence for 26 s.
+It now excuses only a silence that begins within 10 s of the loss. A unit test reproduces the case. Why the sessions bounced, with no fault injected, we did not find.
+
 In that small test, which uses SQLite, two freezes of 24 still paused clients for as long as they lasted, and one log showed no takeover at
 all. The test stops a node's children too, so the likely cause is a writer stopped while it held the database's lock. It did not
 recur while I watched the locks.
@@ -71,7 +75,7 @@ inside the call, so a failover looks like one slow heartbeat. The grace now foll
 ## A coordinator that has the store but not a firm
 
 It heartbeats well and commits nothing. So each heartbeat names the firms that its sender lacks, and another coordinator
-takes the sessions if it has just heard those firms. Working through the cases gave three rules:
+takes the sessions if it has just heard those firms. Working through the cases gave these rules:
 
 - **A firm that stalls does so for everyone, but not at the same instant.** The taker must have heard the firm within 0.6 s,
   while the owner must have lacked it for 1.2 s. That was not enough: with no fault injected, one coordinator once took 267
@@ -80,6 +84,9 @@ takes the sessions if it has just heard those firms. Working through the cases g
 - **A firm that returns reaches one coordinator first**, which would take everything. The taker must have lacked nobody for 2 s.
 - **An owner that has lost its sessions asks nothing, so it seems to lack nobody**, and they would bounce back. It goes on
   reporting the lack for 10 s.
+- **A server that is behind must answer everybody.** The pass budget serves the most urgent sessions first, and a coordinator with none of those got no message at all, while its peers heard the firm well.
+  Two runs on `peak` each had such a takeover, and one with 96 firms had a storm: 85 s of takeovers and a slowest 1% of 0.18. One coordinator machine was also short of CPU in that run.
+  A server now sends an empty answer to every coordinator whose work waits (90f4a4a).
 
 With 2 coordinators, 2 firms and 20 sessions, cutting one firm's path to one coordinator paused clients for 1.89 and
 1.71 s (towards the coordinator), 1.55 s (towards the firm) and 1.83 s (both ways).

@@ -130,3 +130,14 @@ def test_coordinators_that_fail_in_turn_are_replaced_as_quickly_each_time() -> N
         bench.nodes[failed].lost_sessions()
         bench.rounds("ab", 1)
         failed, heir = heir, failed
+
+
+def test_a_coordinator_that_freezes_long_after_sessions_bounced_is_replaced_as_quickly_as_ever() -> None:
+    bench = Bench()
+    for _ in range(2):  # b takes the sessions, and loses them at once
+        bench.owners = dict.fromkeys(bench.owners, None)
+        bench.rounds("b", 1)
+        bench.nodes["b"].lost_sessions()
+    bench.owners = dict.fromkeys(bench.owners, "a")
+    assert bench.rounds("abc", 4 * SETTLE) == {"a": 300}
+    assert bench.rounds("bc", DEAD_ROUNDS + 1).keys() == {"b", "c"}

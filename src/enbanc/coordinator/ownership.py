@@ -99,7 +99,7 @@ class Ownership:
     def store_returned(self) -> None:
         """The others may need longer than we do to find the store again."""
         self._peers = {
-            name: peer._replace(silent=-_GRACE_ROUNDS) if peer.silent < self._patience else peer
+            name: peer if self._dead(peer) else peer._replace(silent=-_GRACE_ROUNDS)
             for name, peer in self._peers.items()
         }
 
@@ -137,7 +137,7 @@ class Ownership:
         peer = self._peers.get(owner) if owner else None
         if peer is None:
             return f"{owner or 'nobody'} (unlisted)"
-        if peer.silent >= self._patience or peer.draining:
+        if self._dead(peer) or peer.draining:
             return f"{owner} ({'draining' if peer.draining else 'silent'})"
         return (
             f"{owner} (lacks {' '.join(sorted({firm for firms in peer.lacking.values() for firm in firms}))})"
@@ -147,17 +147,20 @@ class Ownership:
         """The long dead, with their last heartbeat counts."""
         return [(name, peer.beats) for name, peer in self._peers.items() if peer.silent >= _FORGET_ROUNDS]
 
+    def _dead(self, peer: _Peer) -> bool:
+        """Only a silence that began soon after we lost sessions can be due to their weight."""
+        excused = self._round - peer.silent - self._lost_at < _WARY_ROUNDS
+        return peer.silent >= (self._patience if excused else DEAD_ROUNDS)
+
     def _willing(self) -> dict[str, _Peer]:
-        return {
-            n: peer for n, peer in self._peers.items() if peer.silent < self._patience and not peer.draining
-        }
+        return {name: peer for name, peer in self._peers.items() if not (self._dead(peer) or peer.draining)}
 
     def _rivals(self, owner: str | None, roster: str) -> list[str]:
         """Who shares out this owner's sessions of this roster; nobody, if they should stay."""
         if owner == self._name or roster not in self._reach:
             return []
         peer = self._peers.get(owner) if owner else None
-        if peer is None or peer.silent >= self._patience or peer.draining:
+        if peer is None or self._dead(peer) or peer.draining:
             return self.heirs(roster) or list(self._willing())
         if roster not in peer.lacking:  # it cannot load the roster
             return self.heirs(roster)
