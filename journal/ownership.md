@@ -88,6 +88,10 @@ takes the sessions if it has just heard those firms. Working through the cases g
   Two runs on `peak` each had such a takeover, and one with 96 firms had a storm: 85 s of takeovers and a slowest 1% of 0.18. One coordinator machine was also short of CPU in that run.
   A server now sends an empty answer to every coordinator whose work waits (90f4a4a).
 
+That did not cure the storm. Two more runs with 96 firms gave 7.8 and 4.8, where 0.1 had 18.5 with eight coordinators, not six. Each storm began with one coordinator lacking one firm that the others heard,
+and we do not know why it did. Four firms shared a capped link there, and a server's backlog goes out in a burst, so TCP retransmission is a suspect. The move then feeds itself: the losers are shunned for 10 s,
+so the sessions pile up on the few who remain, until those fall silent too. We would next try moving sessions only for a lack of several seconds, and never to a coordinator that is already the busiest.
+
 With 2 coordinators, 2 firms and 20 sessions, cutting one firm's path to one coordinator paused clients for 1.89 and
 1.71 s (towards the coordinator), 1.55 s (towards the firm) and 1.83 s (both ways).
 
