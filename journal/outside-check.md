@@ -140,3 +140,33 @@ Reading the change found two faults, both fixed in `227acb2`:
 The commits differ only in which first tokens go first after a stall, so both misses count. Neither came at the hand-over: they began 3.7 and 4.8 s
 into the fault. For the second run the workers had one more line, to log each injected stall. Its miss matched three stalls of two firms' remaining
 servers, which overlapped and together lasted 1.48 s. With no twin left, nothing hides those. The first miss was not traced.
+
+## The first release's last run
+
+On `4ec3504`, all fifteen rules held for 9,440 sessions and 3,706,321 tokens, and all fifteen forgeries were caught. Every node that was
+started or reconnected came back into service unaided.
+
+It ran on 13 virtual machines with default settings: three coordinators, two gateways, three store nodes, one machine for the clients,
+and four for 24 firms with two servers each. The firms had the reference pass times and stalls, and were 10 or 40 ms away with no cap.
+There were 400 clients, and 23 faults in 11 minutes:
+
+| Times | Fault |
+| --- | --- |
+| 3 | A coordinator is killed; one is frozen; all are killed |
+| 2 | A firm is frozen; 12 firms are cut off one way |
+| 2 | The primary, a gateway and 12 servers are killed together; they and a coordinator are frozen |
+| 9 | Each store node in turn is cut off, both ways and each way, along with one to four machines of other roles |
+| 2 | The primary returns with an old disk while a standby lags; with an empty one after running on alone |
+| 3 | A store node, a coordinator, 12 servers and, twice, a gateway lose power. They return with empty, old or their own disks |
+| 2 | Every machine loses power. The second time, one store node was cut off beforehand and another returns with an old disk |
+
+In 11 of them, every stream at an unharmed gateway had to carry on before the repair. In the other 12 a firm was away, or a store node was
+still rejoining from the fault before. The roster was reweighed once. Each firm's servers shared its sessions.
+
+Two faults prove little about lost tokens: the primary's return with an old disk, and the power cut that spared its disks. The store was down
+for as long as the firm was kept away, so no session was read back in time.
+
+## With the planner
+
+[Guarantees](../docs/guarantees.md#result) has the three runs. The first held. In the other two, a frozen coordinator's sessions stood still, in 97 and 186 cases.
+[Ownership](ownership.md) has the cause as far as we know it. The single-machine suites never showed it: their coordinators are not busy enough to miss heartbeats.

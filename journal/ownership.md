@@ -56,7 +56,11 @@ at 400 sessions 2.1 to 2.3 s.
 
 The raised patience still outlived its reason. In an outside check on separate machines, sessions had bounced between three coordinators, and one was frozen 20 s later.
 A healthy one took none of its share, so 97 sessions stood for the whole freeze of 9 s. Its patience, 64 rounds by our reading of the logs, applied to any silence for 26 s.
-It now excuses only a silence that begins within 10 s of the loss. A unit test reproduces the case. Why the sessions bounced, with no fault injected, we did not find.
+It now excuses only a silence that begins within 10 s of the loss. A unit test reproduces the case (c90fc53).
+
+That is not the whole cure. In a run with a fault every 15 to 20 s, made before the change, two freezes got no takeover at all, and one of them began within 10 s of a loss.
+The root is that healthy coordinators miss a second of heartbeats, which the first release's runs did not show. We suspect the longer steps of a coordinator that now serves twice the tokens,
+or a store node of two vCPUs near saturation, and did not tell which. We did not lower the cap on patience, since untested it could as well restart the circles above. The next thing to try is a heartbeat that does not share the engine's loop.
 
 In that small test, which uses SQLite, two freezes of 24 still paused clients for as long as they lasted, and one log showed no takeover at
 all. The test stops a node's children too, so the likely cause is a writer stopped while it held the database's lock. It did not
