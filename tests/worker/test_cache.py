@@ -189,6 +189,18 @@ def test_a_shared_start_counts_once_and_the_idlest_session_makes_room(bounds):
     firms.check()
 
 
+def test_expendable_sessions_make_room_before_idler_ones():
+    firms = Firms(Bounds(tokens=450))
+    firms.write("his", text(1, 200), BOB, length=1)
+    for number in range(2, 6):
+        firms.start(name := str(number), text(number, 200), length=1)
+        firms.tell(Tagged(handle_of(name), [ADA], expendable=True))
+        firms.settle()
+    assert firms.write("her last again", text(5, 200), length=1) == 199
+    assert firms.write("his again", text(1, 200), BOB, length=1) == 199
+    firms.check()
+
+
 def test_deleting_a_session_drops_what_no_other_session_has():
     firms = Firms()
     firms.write("a", text(1, 100) + [0] * 100, length=1)

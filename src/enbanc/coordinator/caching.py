@@ -97,6 +97,7 @@ class Caching:
             self._informed.add(server)
 
     async def review_precedents(self) -> None:
+        self._kinship.shares.tick(time.monotonic())
         if not self._kinship.secret:
             self._kinship.secret = await self._store.registry.put_once(_SECRET, secrets.token_bytes(32))
         published = await self._store.precedents.ids()

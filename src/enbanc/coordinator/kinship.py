@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from enbanc.coordinator.cache_shares import CacheShares
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.session import Session
 from enbanc.wire.prefixes import Prefixes
@@ -19,6 +20,8 @@ from enbanc.wire.reuse import IDLE_S, Reused, Tagged, handle_of
 
 LONG_RUN = 128
 """Tokens. Stock openings are shorter, and would otherwise link most of a lawyer's sessions."""
+_PREPAID = 128
+"""Tokens of output that are paid for at a time. It also bounds how many sessions one bucket pays for."""
 
 
 @dataclass(slots=True)
@@ -28,6 +31,8 @@ class _Followed:
     output: list[int]
     needs: int = 0
     """The length that the whole text must reach before it can be tagged."""
+    paid: int = 0
+    """The length up to which the text is published, or paid for from its user's share of the caches."""
     tagged: Tagged | None = None
     reused: dict[str, int] = field(default_factory=dict)
     """By firm, the most tokens that one of its servers did not have to read."""
@@ -36,6 +41,7 @@ class _Followed:
 class Kinship:
     def __init__(self) -> None:
         self.secret = b""
+        self.shares = CacheShares()
         self._common: dict[str, Prefixes[str]] = {}
         self.news: list[tuple[Panel, Tagged]] = []
         """To send before the engines next step, so that tags come ahead of their sessions."""
@@ -48,23 +54,30 @@ class Kinship:
             self.grew(followed.session.id)
 
     def opened(self, session: Session, panel: Panel, output: list[int]) -> None:
-        """`output` is the list that will grow."""
-        self._followed[handle_of(session.id)] = _Followed(session, panel, output)
+        """`output` is the list that will grow. A session that had to wait its turn does not pay again."""
+        before = self._followed.get(handle := handle_of(session.id))
+        self._followed[handle] = _Followed(session, panel, output, paid=before.paid if before else 0)
         self.grew(session.id)
 
     def grew(self, session_id: str) -> None:
         """A short prompt is tagged late, once its output has made the text long enough."""
         followed = self._followed[handle := handle_of(session_id)]
         session, common = followed.session, self._common.get(followed.panel.id)
-        if followed.tagged or common is None or len(session.prompt) + len(followed.output) < followed.needs:
-            return
-        tokens = np.array(session.prompt + followed.output, np.int32)
-        followed.needs = common.longest(tokens)[0] + LONG_RUN
-        if len(tokens) >= followed.needs:
-            period, start = int(session.created_at // IDLE_S), tokens[: followed.needs].tobytes()
-            followed.tagged = Tagged(
-                handle, [self._tag(session, each, start) for each in (period, period - 1)]
-            )
+        size, told = len(session.prompt) + len(followed.output), followed.tagged
+        if not told and common is not None and size >= followed.needs:
+            tokens = np.array(session.prompt + followed.output, np.int32)
+            published = common.longest(tokens)[0]
+            followed.needs, followed.paid = published + LONG_RUN, max(followed.paid, published)
+            if size >= followed.needs:
+                period, start = int(session.created_at // IDLE_S), tokens[: followed.needs].tobytes()
+                tags = [self._tag(session, each, start) for each in (period, period - 1)]
+                followed.tagged = Tagged(handle, tags)
+        if followed.tagged and not followed.tagged.expendable and size > followed.paid:
+            if self.shares.pay(session.user, size + _PREPAID - followed.paid, followed.panel.roster.context):
+                followed.paid = size + _PREPAID
+            else:
+                followed.tagged = Tagged(handle, followed.tagged.tags, expendable=True)
+        if followed.tagged and followed.tagged is not told:
             self.news.append((followed.panel, followed.tagged))
 
     def closed(self, session_id: str) -> None:

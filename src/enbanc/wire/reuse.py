@@ -22,6 +22,8 @@ class Tagged(msgspec.Struct, tag=20):
 
     handle: Int64
     tags: Annotated[list[Int64], Meta(max_length=2)]
+    expendable: bool = False
+    """Once the session has ended, a full cache drops it before the others."""
 
 
 class Erased(msgspec.Struct, tag=21):

@@ -80,7 +80,7 @@ class Caches:
 
     def hear(self, news: Tagged | Erased) -> None:
         if isinstance(news, Tagged):
-            self._tags.assign(news.handle, news.tags, self._now)
+            self._tags.assign(news.handle, news.tags, self._now, news.expendable)
             return
         for handle in news.handles:
             self._tags.erase(handle, self._now)
@@ -194,7 +194,8 @@ class Caches:
     def _end(self, model: Model, handle: int, cached: I32) -> None:
         tags = self._tags.of(handle)
         if tags and model.state_bytes and (length := self._shelf.fitting(model, cached)) >= LEAST_LOAN:
-            self._shelf.keep(Entry(model, handle, cached[:length], tags, self._now))
+            expendable = handle in self._tags.expendable
+            self._shelf.keep(Entry(model, handle, cached[:length], tags, self._now, expendable))
         self._chores.append(partial(model.forget, handle))
 
     def _open_kin(self, model: Model, handle: int, wanted: I32) -> Iterator[tuple[int, int]]:

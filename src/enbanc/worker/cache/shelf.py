@@ -20,6 +20,9 @@ from enbanc.worker.cache.chores import Chore, restore, save
 
 _MOST_SESSIONS = 4096
 """An entry that shares all its states still costs a copy of its tokens."""
+_EXPENDABLE_SHARE = 1 / 8
+"""Expendable sessions go first until they hold only this share of each bound, so a bulk job can still reuse
+its own text when the shelf is full of old sessions."""
 
 
 class Bounds(NamedTuple):
@@ -57,6 +60,8 @@ class Entry:
     tags: frozenset[int] = frozenset()
     """Who may reuse an ended session. A published text has none: it is for all, and is never evicted."""
     used_at: float = 0.0
+    expendable: bool = False
+    """Its user was over her share of the cache."""
     chain: list[_Segment] = field(default_factory=list)
 
     def start(self, length: int) -> list[tuple[_Segment, int]]:
@@ -80,6 +85,10 @@ class Shelf:
         self._published: Counter[Model] = Counter()
         self._sessions: dict[int, Entry] = {}
         """By handle, the least recently used first."""
+        self._expendable: dict[int, Entry] = {}
+        """Those of them that are expendable, in the same order."""
+        self._expendable_tokens = self._expendable_bytes = 0
+        """A shared start counts for each of them, since any may be the last to hold it."""
 
     @property
     def published(self) -> int:
@@ -105,6 +114,8 @@ class Shelf:
         """Give the cache of `handle` the entry's first `length` tokens."""
         if entry.tags:
             entry.used_at, self._sessions[entry.handle] = now, self._sessions.pop(entry.handle)
+        if entry.expendable:
+            self._expendable[entry.handle] = self._expendable.pop(entry.handle)
         self._chores.append(
             partial(_restore, entry.model, handle, entry.tokens[:length], entry.start(length))
         )
@@ -124,8 +135,11 @@ class Shelf:
         if entry.tags:
             self.erase(entry.handle)
             self._sessions[entry.handle] = entry
-        while self._sessions and self._overfull():
-            self.drop(next(iter(self._sessions.values())))
+        if entry.expendable:
+            self._expendable[entry.handle] = entry
+            self._count_expendable(model, len(tokens))
+        while self._sessions and self._exceeds(1, self.tokens, self._bytes, len(self._sessions)):
+            self.drop(self._next_to_go())
         if own.size:
             self._chores.append(partial(own.fill, model, entry.handle, tokens, shared))
 
@@ -151,6 +165,9 @@ class Shelf:
         self._recount_published(entry.model)
         if entry.tags:
             del self._sessions[entry.handle]
+        if entry.expendable:
+            del self._expendable[entry.handle]
+            self._count_expendable(entry.model, -len(entry.tokens))
         for segment in entry.chain:
             del segment.used[entry]
             if (size := max(segment.used.values(), default=0)) < segment.size:
@@ -167,9 +184,21 @@ class Shelf:
         self.tokens += tokens
         self._bytes += tokens * model.state_bytes
 
-    def _overfull(self) -> bool:
-        tokens, state_bytes = self._bounds
-        return self.tokens > tokens or self._bytes > state_bytes or len(self._sessions) > _MOST_SESSIONS
+    def _count_expendable(self, model: Model, tokens: int) -> None:
+        self._expendable_tokens += tokens
+        self._expendable_bytes += tokens * model.state_bytes
+
+    def _next_to_go(self) -> Entry:
+        held = self._expendable_tokens, self._expendable_bytes, len(self._expendable)
+        queue = self._expendable if self._exceeds(_EXPENDABLE_SHARE, *held) else self._sessions
+        return next(iter(queue.values()))
+
+    def _exceeds(self, share: float, tokens: int, state_bytes: int, sessions: int) -> bool:
+        return (
+            tokens > share * self._bounds.tokens
+            or state_bytes > share * self._bounds.state_bytes
+            or sessions > share * _MOST_SESSIONS
+        )
 
 
 def _restore(model: Model, handle: int, prefix: I32, parts: list[tuple[_Segment, int]]) -> None:

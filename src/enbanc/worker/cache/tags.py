@@ -13,6 +13,7 @@ class Tags:
         """By handle. A deleted session has the empty set, and keeps it."""
         self._needed_at: dict[int, float] = {}
         self._handles: defaultdict[int, set[int]] = defaultdict(set)
+        self.expendable: set[int] = set()
 
     def of(self, handle: int) -> frozenset[int]:
         return self._tags.get(handle, frozenset())
@@ -20,13 +21,15 @@ class Tags:
     def kin(self, handle: int) -> set[int]:
         return {other for tag in self.of(handle) for other in self._handles[tag]} - {handle}
 
-    def assign(self, handle: int, tags: Iterable[int], now: float) -> None:
+    def assign(self, handle: int, tags: Iterable[int], now: float, expendable: bool = False) -> None:
         if self._tags.get(handle) == frozenset():
             return
         self._remove(handle)
         self._tags[handle], self._needed_at[handle] = frozenset(tags), now
         for tag in self._tags[handle]:
             self._handles[tag].add(handle)
+        if expendable:
+            self.expendable.add(handle)
 
     def erase(self, handle: int, now: float) -> None:
         """The news of a deletion can overtake the session's tags and its end."""
@@ -41,6 +44,7 @@ class Tags:
 
     def _remove(self, handle: int) -> None:
         self._needed_at.pop(handle, None)
+        self.expendable.discard(handle)
         for tag in self._tags.pop(handle, ()):
             self._handles[tag].remove(handle)
             if not self._handles[tag]:
