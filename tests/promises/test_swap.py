@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from enbanc.lab.cluster import Cluster
-from enbanc.lab.conditions import Conditions, Firm
+from enbanc.lab.conditions import Conditions, Drafter, Firm
 from enbanc.lab.home import Home
 from enbanc.models.drafters import load_drafter
 from enbanc.models.standins import distilled_drafter, trigram_drafter
@@ -37,3 +37,15 @@ async def test_sessions_write_on_through_a_damaged_drafter_and_a_new_one(
         await user.finish()
         await user.assert_right(transcripts)
     assert log.read_text().count("drafter in use") == 2
+
+
+@pytest.mark.heavy
+async def test_the_directorys_drafter_can_be_swapped_after_another_was_chosen_at_the_start(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    home = Home(start_cluster(Conditions((Firm(),) * 2, drafter=Drafter("trigram", 6, 3))).directory)
+    log = home.log("coordinator-0")
+    await until(lambda: load_drafter(trigram_drafter()).fingerprint in log.read_text())
+    home.drafter.rename(home.root / "drafter-1")
+    shutil.copytree(distilled_drafter(), home.root / "drafter-2").rename(home.drafter)
+    await until(lambda: load_drafter(distilled_drafter()).fingerprint in log.read_text())

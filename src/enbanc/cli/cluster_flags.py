@@ -5,9 +5,6 @@ from typing import Annotated
 
 from typer import Option
 
-from enbanc.lab.layout import Drafting
-from enbanc.models.standins import distilled_drafter, public_model, trigram_drafter
-
 Directory = Annotated[Path, Option("--dir", help="Where the cluster keeps its models, keys and data.")]
 Conditions = Annotated[str | None, Option(help="A conditions file, or a built-in name such as `reference`.")]
 Models = Annotated[
@@ -19,12 +16,3 @@ Drafter = Annotated[
     str | None,
     Option(help="A drafter's folder; the stand-ins' `distilled`, `trigram` or `public`; or `none`."),
 ]
-_BUNDLED = {"distilled": distilled_drafter, "trigram": trigram_drafter, "public": public_model}
-
-
-def drafter_folder(drafter: str) -> Path:
-    return _BUNDLED[drafter]() if drafter in _BUNDLED else Path(drafter).absolute()
-
-
-def drafting(tokens: int | None, drafter: str | None) -> Drafting:
-    return Drafting(tokens, drafter if drafter is None or drafter == "none" else str(drafter_folder(drafter)))

@@ -11,6 +11,7 @@ from enbanc.cli import cluster_flags as flags
 from enbanc.cli.console import Bars, messages, orderly
 from enbanc.lab import spread
 from enbanc.lab.conditions import load_conditions
+from enbanc.lab.drafting import Drafting
 from enbanc.lab.topology import load_hosts
 
 app = typer.Typer()
@@ -34,7 +35,7 @@ def prepare(
             directory,
             load_hosts(hosts),
             None if conditions is None else load_conditions(conditions),
-            drafting=flags.drafting(draft_tokens, drafter),
+            drafting=Drafting(draft_tokens, drafter),
             models=models or (),
             first_port=first_port,
             progress=bars,

@@ -8,12 +8,12 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from enbanc.cli.cluster_flags import drafter_folder
 from enbanc.cli.console import Bars, orderly
 from enbanc.coordinator.policy import POLICIES
 from enbanc.lab.bench.builtin import NAMES
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.conditions import load_conditions
+from enbanc.lab.drafting import drafter_folder
 from enbanc.lab.sim import run
 from enbanc.lab.sim.world import Scenario
 from enbanc.lab.study.panel import run_all
@@ -30,7 +30,10 @@ def simulate(
     conditions: Annotated[str, Option(help="A conditions file or a built-in name.")] = "reference",
     blind: Annotated[bool, Option("--blind", help="As for `enbanc bench`.")] = False,
     cache: Annotated[bool, Option(help="Whether a lawyer's sessions share what was read.")] = True,
-    drafter: Annotated[str, Option(help="A folder, or `distilled`, `trigram` or `public`.")] = "distilled",
+    drafter: Annotated[
+        str | None,
+        Option(help="A folder, `distilled`, `trigram` or `public`.", show_default="as in the conditions"),
+    ] = None,
     draft_tokens: Annotated[int, Option(min=0, max=64)] = 64,
     policy: Annotated[str, Option(help=" or ".join(POLICIES))] = "planner",
     changes: Annotated[
@@ -62,7 +65,7 @@ def simulate(
         tuning=_tuning(changes or []),
     )
     with orderly(interrupted=130), contextlib.closing(Bars()) as bars:
-        folder, outcomes = drafter_folder(drafter), []
+        folder, outcomes = drafter_folder(drafter or scenario.conditions.drafter.model or "distilled"), []
         scenarios = [dataclasses.replace(scenario, seed=seed + number) for number in range(runs)]
         trials = [run.Trial(workload, lanes, folder, each) for each in scenarios]
         bars("Runs", 0, runs)

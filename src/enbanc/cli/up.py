@@ -11,6 +11,7 @@ from enbanc.cli import cluster_flags as flags
 from enbanc.cli.console import Bars, messages, orderly
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.lab.conditions import load_conditions
+from enbanc.lab.drafting import Drafting
 from enbanc.lab.home import Home
 from enbanc.lab.spread import running_host
 from enbanc.lab.topology import default_coordinators
@@ -66,7 +67,7 @@ def up(
         servers_per_firm=servers_per_firm,
         store=store,
         models=models or (),
-        drafting=flags.drafting(draft_tokens, drafter),
+        drafting=Drafting(draft_tokens, drafter),
         max_entries=max_entries,
     )
     if host is not None and (conditions or options != Options()):

@@ -33,10 +33,21 @@ class Firm(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
     stall_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0
     stall_ms: tuple[_Amount, _Amount] = (0, 0)
     stalls_per_s: _Amount = 0
+    servers: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
+    """How many it runs, whatever `--servers-per-firm` says."""
 
     def __post_init__(self) -> None:
         if self.stall_ms[0] > self.stall_ms[1]:
             raise ValueError("stall_ms is [shortest, longest]")
+
+
+class Drafter(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Each coordinator's drafter. It runs one pass at a time under a server's rule, and never stalls."""
+
+    model: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    """The default of `--drafter`."""
+    pass_ms: _Amount = 0
+    position_us: _Amount = 0
 
 
 class Conditions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -44,8 +55,13 @@ class Conditions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     ingress_mbit_s: _Positive | None = None
     cache_tokens: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = DEFAULT_CACHE_TOKENS
     """The most tokens that one server may keep for ended sessions and published precedents."""
+    drafter: Drafter = Drafter()
     faults: Any = None
     """A fault schedule may travel in the same file. It is not a condition."""
+
+    def servers(self, usual: int) -> list[int]:
+        """How many each firm runs."""
+        return [firm.servers or usual for firm in self.firms]
 
 
 def firm_name(index: int) -> str:
@@ -64,13 +80,15 @@ def reference(firms: int = 24) -> Conditions:
     return Conditions(tuple(replace(firm, rtt_ms=trip) for trip in trips), ingress_mbit_s=1000)
 
 
-def _varied(change: Callable[[int, Firm], Firm], firms: int = 24) -> Callable[[], Conditions]:
+def _varied(change: Callable[[int, Firm], Firm], **others: Any) -> Callable[[], Conditions]:
     def build() -> Conditions:
-        base = reference(firms)
-        return replace(base, firms=tuple(itertools.starmap(change, enumerate(base.firms))))
+        base = reference()
+        return replace(base, firms=tuple(itertools.starmap(change, enumerate(base.firms))), **others)
 
     return build
 
+
+_SMALL_DRAFTER = Drafter("trigram", pass_ms=6, position_us=3)
 
 NAMED: dict[str, Callable[[], Conditions]] = {
     "plain": plain,
@@ -82,6 +100,9 @@ NAMED: dict[str, Callable[[], Conditions]] = {
     "uneven-weights": _varied(lambda index, firm: replace(firm, weight=1 / (1 + index * 7 % 24))),
     "thin-link": _varied(lambda index, firm: firm if index else replace(firm, rtt_ms=150, link_mbit_s=10)),
     "heavy-staller": _varied(lambda index, firm: firm if index else replace(firm, weight=8, stall_rate=0.05)),
+    "small-drafter": lambda: replace(reference(), drafter=_SMALL_DRAFTER),
+    "full-drafter": lambda: replace(reference(), drafter=Drafter("public", pass_ms=20, position_us=10)),
+    "large-models": _varied(lambda _, firm: replace(firm, position_us=60, servers=4), drafter=_SMALL_DRAFTER),
 }
 
 

@@ -5,13 +5,13 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
 from enbanc.config import DEFAULT_MAX_ENTRIES, Config, CoordinatorConfig, GatewayConfig, WorkerConfig, load
 from enbanc.domain.roster import Roster
 from enbanc.files import write_private
 from enbanc.lab.conditions import Conditions, firm_name
+from enbanc.lab.drafting import Drafting
 from enbanc.lab.home import Home
 from enbanc.lab.links.emulator import HOST, LinksConfig
 from enbanc.lab.manifest import write_json
@@ -37,12 +37,6 @@ class Address(NamedTuple):
 
     def listen(self, offset: int = 0) -> str:
         return f"{HOST if self.host == HOST else '0.0.0.0'}:{self.port + offset}"
-
-
-class Drafting(msgspec.Struct, frozen=True):
-    tokens: int | None = None
-    drafter: str | None = None
-    """An absolute folder, or `none`. By default the directory's own drafter, if it has one."""
 
 
 class Layout:
@@ -118,8 +112,7 @@ class Layout:
         return config if address.host == HOST else replace(config, behind_proxy=True)
 
     def _coordinator(self, name: str) -> Config:
-        address, own = self._addresses[name], self._home.drafter
-        drafter = self._drafting.drafter or (str(own) if own.exists() else "none")
+        address, drafter = self._addresses[name], self._home.drafter
         config = CoordinatorConfig(
             name=name,
             store=self.store(name),
@@ -127,7 +120,7 @@ class Layout:
             listen=address.listen(),
             feed=address.listen(1),
             advertise=address.host,
-            drafter=None if drafter == "none" else drafter,
+            drafter=str(drafter) if drafter.exists() and self._drafting.drafter != "none" else None,
         )
         depth = self._drafting.tokens
         return config if depth is None else replace(config, draft_tokens=depth)

@@ -8,9 +8,10 @@ import msgspec
 
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import Conditions, read_json
+from enbanc.lab.drafting import Drafting, choose, put_back_own
 from enbanc.lab.home import Home, Progress
 from enbanc.lab.keeper import Keeper
-from enbanc.lab.layout import PORTS, Address, Drafting, Layout
+from enbanc.lab.layout import PORTS, Address, Layout
 from enbanc.lab.manifest import Manifest, manifest_path, write_json
 from enbanc.lab.supervisor import Supervisor
 from enbanc.lab.topology import Hosts, of_role, role_of
@@ -44,11 +45,14 @@ def prepare(
     with home.lock():
         conditions = home.settle_firms(conditions, hosts.firms)
         home.settle_store("postgres" if of_role("store", hosts.nodes) else "sqlite")
+        put_back_own(home)
         home.install(hosts.firms, models, progress)
+        drafting = (drafting or Drafting()).under(conditions)
+        choose(home, drafting)
         roster = home.roster([firm.weight for firm in conditions.firms])
         home.write_roster(roster, current=True)
         home.remember(msgspec.structs.replace(home.identity(), roster=roster))
-        spread = Spread(conditions, hosts, drafting or Drafting(), _addresses(hosts, first_port))
+        spread = Spread(conditions, hosts, drafting, _addresses(hosts, first_port))
         layout = Layout(home, conditions, roster, spread.addresses, spread.drafting)
         for name in hosts.nodes:
             layout.identity(name)

@@ -42,11 +42,12 @@ def seat_of(worker: str) -> tuple[int, int]:
 
 
 def node_names(
-    firms: int, *, coordinators: int = 1, gateways: int = 1, servers: int = 1, store: str = "sqlite"
+    servers: Sequence[int], *, coordinators: int = 1, gateways: int = 1, store: str = "sqlite"
 ) -> list[str]:
+    """`servers` is how many each firm runs."""
     counts = {"store": STORE_NODES * (store == "postgres"), "coordinator": coordinators, "gateway": gateways}
     names = [f"{role}-{number}" for role, count in counts.items() for number in range(count)]
-    return names + [f"{firm_name(firm)}/{server}" for firm in range(firms) for server in range(servers)]
+    return names + [f"{firm_name(firm)}/{at}" for firm, count in enumerate(servers) for at in range(count)]
 
 
 def of_role(role: str, nodes: Iterable[str]) -> list[str]:

@@ -16,9 +16,10 @@ from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.domain.roster import Roster
 from enbanc.lab.cluster import ClusterError, fetch
 from enbanc.lab.conditions import Conditions
+from enbanc.lab.drafting import Drafting, choose, put_back_own
 from enbanc.lab.home import Home, Progress
 from enbanc.lab.keeper import Keeper, check_database
-from enbanc.lab.layout import PORTS, Address, Drafting, Layout
+from enbanc.lab.layout import PORTS, Address, Layout
 from enbanc.lab.links.emulator import HOST, LinksConfig, Route
 from enbanc.lab.manifest import Manifest, manifest_path, write_json
 from enbanc.lab.ports import Ports
@@ -83,21 +84,23 @@ def running(
         if is_postgres(address := options.store or home.identity().store or ""):
             check_database(home, address)
         names = node_names(
-            len(conditions.firms),
+            conditions.servers(options.servers_per_firm),
             coordinators=options.coordinators,
             gateways=options.gateways,
-            servers=options.servers_per_firm,
             store=home.settle_store(options.store),
         )
         ports = stack.enter_context(contextlib.closing(Ports()))
         addresses = _addresses(home, names, ports, options)
         links = _links(home, conditions, addresses, ports)
         with warming() as warm_model:
+            put_back_own(home)
             home.install(len(conditions.firms), options.models, progress)
+            drafting = options.drafting.under(conditions)
+            choose(home, drafting)
             warm_model(home.model(0))
             warm_model(home.drafter)
             roster = home.roster([firm.weight for firm in conditions.firms])
-            layout = Layout(home, conditions, roster, addresses, options.drafting, links, options.max_entries)
+            layout = Layout(home, conditions, roster, addresses, drafting, links, options.max_entries)
             supervisor = stack.enter_context(Supervisor(lock, parent))
             stores = of_role("store", names)
             supervisor.start([layout.emulator(), *layout.nodes(stores)])

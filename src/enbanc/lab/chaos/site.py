@@ -41,7 +41,7 @@ class Site:
         self._shims = shims
         firms = [firm_name(firm) for firm in range(len(conditions.firms))]
         self._firms = firms[:EXPOSED_FIRMS]
-        self._nodes = node_names(len(conditions.firms), coordinators=2, gateways=2, store=store)
+        self._nodes = node_names(conditions.servers(1), coordinators=2, gateways=2, store=store)
         self._nodes += [f"{firm}/1" for firm in (firms if spares else self._firms)]
         self._stores = of_role("store", self._nodes)
         self._machines: dict[str, Machine] = {}
