@@ -1,79 +1,165 @@
-"""Three coordinators' rounds, with the registry as a dict."""
+"""Coordinators' rounds, with the registry as a dict and the time as a number."""
 
+import math
 from collections import Counter
 
-from enbanc.coordinator.ownership import DEAD_ROUNDS, Ownership, Reach
+import pytest
+
+from enbanc.coordinator.ownership.diagnosis import CUT_ROUNDS, SLOW_ROUNDS, Diagnosis
+from enbanc.coordinator.ownership.notes import Note
+from enbanc.coordinator.ownership.succession import DEAD_ROUNDS, MOST_CLAIMS, ROUND_S, Succession
+from enbanc.coordinator.ownership.vitals import Vitals
 from enbanc.store import Coordinator, Lease
 
-WELL = Reach([], [])
-CUT = Reach(["firm"], ["firm"])
-SETTLE = 10
+SESSIONS = 60
+LONG = 40
+OVERDUE = 2
+"""Rounds without an echo in which it is not yet late."""
+
+
+class Node:
+    def __init__(self, name: str) -> None:
+        self.vitals = Vitals(0, 0, {}, 0, 0)
+        self.diagnosis, self.succession = Diagnosis(self.vitals), Succession(name)
+        self.echoes = {"north": -math.inf, "south": -math.inf}
+        self.deaf_to: set[str] = set()
+        self.starved = 0.0
+        self.draining = self.after_gap = False
+        self.loaded = True
+
+    def probe(self, now: float) -> None:
+        self.echoes = self.echoes | dict.fromkeys(self.echoes.keys() - self.deaf_to, now)
+        starved_s = self.vitals.starved_s + self.starved * (now - self.vitals.at)
+        self.vitals = Vitals(now, now, {"roster": self.echoes} if self.loaded else {}, starved_s, 0)
 
 
 class Bench:
-    def __init__(self) -> None:
-        self.nodes = {name: Ownership(name) for name in "abc"}
-        self.reach = dict.fromkeys(self.nodes, WELL)
-        self.draining: set[str] = set()
+    def __init__(self, names: str = "abc", sessions: int = SESSIONS) -> None:
+        self.nodes = {name: Node(name) for name in names}
         self.registry: dict[str, Coordinator] = {}
-        self.owners: dict[str, str | None] = {f"s{n}": "a" for n in range(300)}
-        self.rounds("abc", SETTLE)
+        self.owners: dict[str, str | None] = {f"s{n}": "a" for n in range(sessions)}
+        self.moved: Counter[str] = Counter()
+        self.now = 0.0
+        self.rounds(names, LONG)
+
+    def __getitem__(self, name: str) -> Node:
+        return self.nodes[name]
+
+    def deafen(self, names: str, *firms: str) -> None:
+        for name in names:
+            self[name].deaf_to = set(firms)
 
     def rounds(self, names: str, count: int) -> Counter[str | None]:
         """Let these coordinators have rounds, and count the sessions of each owner."""
-        for name in names * count:
-            node, beats = self.nodes[name], self.registry[name].beats + 1 if name in self.registry else 1
-            note = node.note({"roster": self.reach[name]})
-            self.registry[name] = Coordinator(name, "", name in self.draining, beats, note)
-            node.observe(list(self.registry.values()))
-            leases = [Lease(session=s, owner=o, epoch=0, roster="roster") for s, o in self.owners.items()]
-            self.owners |= {lease.session: name for lease in node.claims(leases)}
+        for _ in range(count):
+            self.now += ROUND_S
+            for name in names:
+                self._round(name, self[name])
         return Counter(self.owners.values())
+
+    def _round(self, name: str, node: Node) -> None:
+        node.probe(self.now)
+        beats = self.registry[name].beats + 1 if name in self.registry else 1
+        note = node.diagnosis.note(node.vitals, self.now).encode()
+        self.registry[name] = Coordinator(name, "", node.draining, beats, note)
+        leases = [Lease(session, owner, 0, "roster") for session, owner in self.owners.items()]
+        others = node.succession.observe(list(self.registry.values()), after_gap=node.after_gap)
+        node.after_gap = False
+        node.diagnosis.review(node.vitals, others, {"roster"} if name in self.owners.values() else set())
+        for lease, reason in node.succession.claims(leases):
+            self.owners[lease.session] = name
+            self.moved[reason] += 1
 
 
 def test_a_dead_coordinators_sessions_are_shared_out_but_not_early() -> None:
     bench = Bench()
-    assert bench.rounds("bc", DEAD_ROUNDS - 1) == {"a": 300}
+    assert bench.rounds("bc", DEAD_ROUNDS - 1) == {"a": SESSIONS}
     shares = bench.rounds("bc", 1)
     assert shares.keys() == {"b", "c"}
-    assert min(shares.values()) > 120
+    assert min(shares.values()) > 0.4 * SESSIONS
+    assert bench.moved == {"silent": SESSIONS}
 
 
-def test_the_last_one_alive_takes_everything() -> None:
-    assert Bench().rounds("c", DEAD_ROUNDS + 1) == {"c": 300}
+def test_the_last_one_alive_takes_everything_at_a_bounded_rate_and_the_oldest_first() -> None:
+    bench = Bench(sessions=3 * MOST_CLAIMS)
+    assert bench.rounds("c", DEAD_ROUNDS + 1)["c"] == 2 * MOST_CLAIMS
+    assert list(bench.owners.values()) == ["c"] * 2 * MOST_CLAIMS + ["a"] * MOST_CLAIMS
+    assert bench.rounds("c", 1).keys() == {"c"}
 
 
 def test_the_first_to_find_the_store_again_gives_the_others_time() -> None:
     bench = Bench()
-    bench.nodes["b"].store_returned()
-    assert bench.rounds("b", 2 * DEAD_ROUNDS) == {"a": 300}
-    assert bench.rounds("b", SETTLE) == {"b": 300}
+    bench["b"].after_gap = True
+    assert bench.rounds("b", 2 * DEAD_ROUNDS) == {"a": SESSIONS}
+    assert bench.rounds("b", 10) == {"b": SESSIONS}
+
+
+def test_coordinators_that_freeze_in_turn_are_replaced_as_quickly_each_time() -> None:
+    """The one that has just thawed is an heir, so it must not take its own gap for the store's."""
+    bench = Bench()
+    for frozen in "abcabc":
+        awake = "abc".replace(frozen, "")
+        assert bench.rounds(awake, DEAD_ROUNDS + 1).keys() == set(awake)
+        bench.rounds(awake, 4)
+        bench[frozen].after_gap = True
 
 
 def test_sessions_leave_a_draining_coordinator_at_once_and_skip_one_that_lacks_a_firm() -> None:
     bench = Bench()
-    bench.reach["c"] = CUT
-    bench.draining.add("a")
-    assert bench.rounds("acb", 1) == {"b": 300}
+    bench.deafen("c", "north")
+    bench.rounds("abc", OVERDUE + 2)
+    bench["a"].draining = True
+    assert bench.rounds("acb", 1) == {"b": SESSIONS}
+    assert bench.moved == {"draining": SESSIONS}
+
+
+def test_a_dead_coordinators_sessions_are_taken_even_if_every_heir_ails() -> None:
+    bench = Bench()
+    bench.deafen("b", "north")
+    bench.deafen("c", "south")
+    bench.rounds("abc", LONG)
+    assert "a" not in bench.rounds("bc", DEAD_ROUNDS)
 
 
 def test_sessions_leave_a_coordinator_cut_off_from_a_firm_and_do_not_bounce_back() -> None:
     bench = Bench()
-    bench.reach["a"] = CUT
-    assert "a" not in bench.rounds("abc", 1)
-    bench.nodes["a"].lost_sessions()
-    bench.reach |= {"a": WELL, "b": CUT, "c": CUT}
-    assert "a" not in bench.rounds("abc", 2 * SETTLE)
+    bench.deafen("a", "north")
+    assert "a" not in bench.rounds("abc", OVERDUE + CUT_ROUNDS + 1)
+    bench.deafen("bc", "south")
+    assert "a" not in bench.rounds("abc", LONG)
+    assert bench.moved == {"cut_off": SESSIONS}
 
 
-def test_nothing_moves_when_a_firm_goes_and_returns_for_everyone_at_nearly_the_same_time() -> None:
+def test_a_witness_counts_although_its_heartbeats_fall_now_before_ours_and_now_after() -> None:
+    bench = Bench("ab")
+    bench.deafen("a", "north")
+    for order in ["ab", "ba"] * CUT_ROUNDS:
+        bench.rounds(order, 1)
+    assert bench.moved == {"cut_off": SESSIONS}
+
+
+@pytest.mark.parametrize("head_start", [0, 1, 2])
+@pytest.mark.parametrize("first_back", ["a", "b"])
+def test_nothing_moves_when_a_firm_goes_and_returns_for_everyone_at_nearly_the_same_time(
+    head_start: int, first_back: str
+) -> None:
     bench = Bench()
-    bench.reach = {"a": CUT, "b": Reach([], ["firm"]), "c": Reach([], ["firm"])}
-    assert bench.rounds("abc", 2) == {"a": 300}
-    bench.reach = dict.fromkeys("abc", CUT)
-    assert bench.rounds("abc", 240) == {"a": 300}
-    bench.reach["b"] = WELL
-    assert bench.rounds("abc", 4) == {"a": 300}
+    bench.deafen("a", "north")
+    bench.rounds("abc", head_start)
+    bench.deafen("abc", "north")
+    bench.rounds("abc", 240)
+    bench.deafen(first_back)
+    bench.rounds("abc", 8)
+    bench.deafen("abc")
+    assert bench.rounds("abc", LONG) == {"a": SESSIONS}
+
+
+def test_sessions_leave_a_coordinator_that_a_firm_does_not_return_to() -> None:
+    bench = Bench()
+    bench.deafen("abc", "north")
+    bench.rounds("abc", 240)
+    bench.deafen("bc")
+    assert "a" not in bench.rounds("abc", 16)
 
 
 def test_sessions_of_nobody_or_of_an_unlisted_coordinator_are_taken() -> None:
@@ -85,59 +171,36 @@ def test_sessions_of_nobody_or_of_an_unlisted_coordinator_are_taken() -> None:
 def test_a_gateways_word_saves_the_wait_and_lapses_with_the_next_heartbeat() -> None:
     bench = Bench()
     bench.rounds("a", 1)
-    assert [bench.nodes[name].gone("a") for name in "abcc"] == [False, True, True, False]
+    assert [bench[name].succession.gone("a") for name in "abcc"] == [False, True, True, False]
     assert "a" not in bench.rounds("bc", 1)
     bench.owners = dict.fromkeys(bench.owners, "a")
-    assert bench.rounds("abc", 1) == {"a": 300}
-
-
-def test_a_note_from_the_end_of_a_stall_that_everyone_saw_moves_nothing() -> None:
-    bench = Bench()
-    bench.reach = {"a": CUT, "b": Reach([], ["firm"]), "c": Reach([], ["firm"])}
-    bench.rounds("bca", 1)
-    bench.reach = dict.fromkeys("abc", WELL)
-    assert bench.rounds("bca", SETTLE) == {"a": 300}
+    assert bench.rounds("abc", 1) == {"a": SESSIONS}
 
 
 def test_sessions_leave_a_coordinator_that_cannot_load_their_roster() -> None:
     bench = Bench()
-    bench.registry["a"] = Coordinator("a", "", False, 999, bench.nodes["a"].note({}))
-    assert "a" not in bench.rounds("bc", 1)
+    bench["a"].loaded = False
+    assert "a" not in bench.rounds("abc", 2)
 
 
-def test_overloaded_coordinators_stop_passing_sessions_back_and_forth() -> None:
+def test_a_starved_coordinator_hands_over_and_inherits_nothing_until_it_is_well() -> None:
     bench = Bench()
-    bench.rounds("ab", SETTLE)
-    busy, idle, moves = "a", "b", 0
-    for _ in range(20):  # whoever has just taken the sessions misses 12 heartbeats
-        if bench.rounds(idle, 12) == {busy: 300}:
-            break
-        bench.nodes[busy].lost_sessions()
-        busy, idle, moves = idle, busy, moves + 1
-    assert 1 <= moves <= 3
-    bench.rounds("ab", 80)
-    assert bench.rounds(idle, DEAD_ROUNDS + 1) == {idle: 300}
+    bench["a"].starved = 0.6
+    assert bench.rounds("abc", SLOW_ROUNDS) == {"a": SESSIONS}
+    assert "a" not in bench.rounds("abc", 1)
+    assert bench.moved == {"slow": SESSIONS}
+    assert bench.rounds("ab", DEAD_ROUNDS + 1) == {"b": SESSIONS}
+    bench["a"].starved = 0
+    bench.rounds("ab", LONG)
+    assert not Note.decode(bench.registry["a"].note).slow
 
 
-def test_coordinators_that_fail_in_turn_are_replaced_as_quickly_each_time() -> None:
+def test_nothing_moves_when_all_are_starved_alike_or_one_is_for_a_moment() -> None:
     bench = Bench()
-    failed, heir = "a", "b"
-    bench.rounds("ab", SETTLE)
-    for _ in range(6):
-        assert bench.rounds(heir, DEAD_ROUNDS + 1) == {heir: 300}
-        bench.rounds(heir, SETTLE)
-        bench.rounds(failed, 1)
-        bench.nodes[failed].lost_sessions()
-        bench.rounds("ab", 1)
-        failed, heir = heir, failed
-
-
-def test_a_coordinator_that_freezes_long_after_sessions_bounced_is_replaced_as_quickly_as_ever() -> None:
-    bench = Bench()
-    for _ in range(2):  # b takes the sessions, and loses them at once
-        bench.owners = dict.fromkeys(bench.owners, None)
-        bench.rounds("b", 1)
-        bench.nodes["b"].lost_sessions()
-    bench.owners = dict.fromkeys(bench.owners, "a")
-    assert bench.rounds("abc", 4 * SETTLE) == {"a": 300}
-    assert bench.rounds("bc", DEAD_ROUNDS + 1).keys() == {"b", "c"}
+    for node, starved in zip(bench.nodes.values(), (0.8, 0.6, 0.7), strict=True):
+        node.starved = starved
+    bench.rounds("abc", LONG)
+    for starved in [0.0, 0.0, 1.0] * LONG:
+        bench["a"].starved, bench["b"].starved, bench["c"].starved = starved, 0, 0
+        bench.rounds("abc", 1)
+    assert not bench.moved

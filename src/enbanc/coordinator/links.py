@@ -215,7 +215,7 @@ class Downlink(Channel[FromWorker]):
                 return
             rival.close("it has connected again")
         _log.info("server joined", server=name)
-        self.hello = hello
+        self.hello, self.pings, self.ponged_at = hello, True, self.heard_at
         self._links.servers[hello.firm, hello.server] = self
         self._renew()
         self.review()

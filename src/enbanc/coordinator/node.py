@@ -7,7 +7,7 @@ import socket
 import ssl
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
 import structlog
@@ -19,9 +19,9 @@ from enbanc.coordinator.caching import Caching
 from enbanc.coordinator.drafter_folder import DrafterFolder
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.membership import Membership
 from enbanc.coordinator.notary import Notary
-from enbanc.coordinator.ownership import ROUND_S
+from enbanc.coordinator.ownership import Membership
+from enbanc.coordinator.repeating import repeat
 from enbanc.coordinator.sessions import Sessions
 from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
@@ -64,7 +64,7 @@ class Coordinator:
         self._audits = Audits(store, links, self._work.set)
         self._intake = Intake(name, config, store, links, sessions, self._work.set)
         self._caching = Caching(store, links, sessions.kinship)
-        self._membership = Membership(name, store, links, sessions, self._intake)
+        self._membership = Membership(name, config.store, links, sessions, self._intake)
 
     async def run(self, stop: asyncio.Event) -> None:
         config, credentials = self._config, self._credentials
@@ -74,8 +74,8 @@ class Coordinator:
         feed = await _listen("feed", config.feed, lambda: Follower(self._audience), credentials.for_gateways)
         host, port = feed.sockets[0].getsockname()[:2]
         host = config.advertise or (socket.getfqdn() if host in ("0.0.0.0", "::") else host)
-        self._membership.address = address.join(host, port)
-        _log.info("listening", workers=config.listen, gateways=self._membership.address)
+        advertised = address.join(host, port)
+        _log.info("listening", workers=config.listen, gateways=advertised)
         gc.freeze()
         gc.set_threshold(20_000, 20, 100)  # nearly all garbage here is freed by reference counts
         async with self._group:
@@ -84,11 +84,11 @@ class Coordinator:
             if self._drafters:
                 self._intake.use_drafter(self._drafters.drafter)
                 self._start(self._drafters.watch(self._intake.use_drafter))
-            self._start(_repeat(0, self._intake.adopt))
-            self._start(_repeat(_REVIEW_S, self._review))
-            self._start(_repeat(_REVIEW_S, self._caching.review_deletions))
-            self._start(_repeat(_REVIEW_S, self._caching.review_precedents, self._caching.hurry))
-            self._start(_repeat(ROUND_S, self._membership.round, self._membership.hurry))
+            self._start(repeat(0, self._intake.adopt))
+            self._start(repeat(_REVIEW_S, self._review))
+            self._start(repeat(_REVIEW_S, self._caching.review_deletions))
+            self._start(repeat(_REVIEW_S, self._caching.review_precedents, self._caching.hurry))
+            self._start(self._membership.run(advertised))
             await stop.wait()
             await self._drain()
             firms.close()
@@ -109,7 +109,7 @@ class Coordinator:
     async def _drain(self) -> None:
         """Keep writing until the other coordinators have taken our sessions, if any of them can."""
         _log.info("draining", sessions=len(self._sessions.held))
-        self._membership.draining = True
+        self._membership.drain()
         self._change()
         deadline = time.monotonic() + _DRAIN_S
         while self._membership.awaiting_heirs and time.monotonic() < deadline:  # noqa: ASYNC110
@@ -227,6 +227,8 @@ class Coordinator:
             rosters=dict(Counter(held.panel.id for held in self._sessions.held.values())),
             draining=self._membership.draining,
             fit=self._membership.fit,
+            lag_s=self._membership.lag_s,
+            moved=dict(self._membership.moved),
             stranded=self._audience.stranded,
             expires_at=self._credentials.identity.expires_at,
         )
@@ -242,23 +244,3 @@ async def _listen(
         )
     except OSError as error:
         raise ConfigError(f"{key}: cannot listen on {where} ({error}); choose another address") from None
-
-
-async def _repeat(
-    period_s: float, job: Callable[[], Awaitable[None]], hurry: asyncio.Event | None = None
-) -> NoReturn:
-    """Run `job` over and over, through any outage of the store."""
-    complaint, hurry = "", hurry or asyncio.Event()
-    while True:
-        began = time.monotonic()
-        hurry.clear()
-        try:
-            await job()
-            complaint = ""
-        except Unavailable as error:
-            if str(error) != complaint:
-                _log.warning("the store is unavailable", reason=str(error))
-            complaint = str(error)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(max(0.0, began + period_s - time.monotonic())):
-                await hurry.wait()

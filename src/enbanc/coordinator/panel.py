@@ -1,10 +1,10 @@
 """One roster in use: its engine, the servers that sit for each firm, and who is absent."""
 
+import math
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.ownership import Reach
 from enbanc.coordinator.waits import Waits
 from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
@@ -12,15 +12,13 @@ from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
 from enbanc.wire.link import Hello, Offer
 
-_LATE_S = 0.6
-_LACKING_S = 1.2
-
 
 class Line(Protocol):
     """What a panel needs of a connection."""
 
     heard_at: float
     payload_at: float
+    ponged_at: float
 
     def write(self, frames: bytes) -> None: ...
 
@@ -101,12 +99,12 @@ class Panel:
     def unseated(self) -> set[str]:
         return set(self.firms) - {self.firms[seat.firm] for seat in self.seats.values()}
 
-    def reach(self, now: float) -> Reach:
-        """Which firms are so much later than usual that the fault may be on our side."""
-        usual = {self.firms[seat.firm]: seat.waits.usual_s for seat in self.seats.values()}
-        lags = {firm: lag - usual.get(firm, 0.0) for firm, lag in self._lags(now).items()}
-        lacking = [firm for firm, lag in lags.items() if lag >= _LACKING_S]
-        return Reach(lacking, [firm for firm, lag in lags.items() if lag >= _LATE_S or firm not in usual])
+    def echoes(self) -> dict[str, float]:
+        """When each firm last answered work or a ping, on any link; minus infinity if it has no seat."""
+        latest = [-math.inf] * len(self.firms)
+        for seat in self.seats.values():
+            latest[seat.firm] = max(latest[seat.firm], seat.line.payload_at, seat.line.ponged_at)
+        return dict(zip(self.firms, latest, strict=True))
 
     def _lags(self, now: float) -> dict[str, float]:
         for link, seat in self.seats.items():

@@ -91,6 +91,17 @@ def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
         sessions.add_metric([status.coordinator], status.sessions)
     yield sessions
     yield GaugeMetricFamily("enbanc_sessions_paused", "Sessions that wait for a firm.", paused(statuses))
+    lag = GaugeMetricFamily("enbanc_lag_seconds", "How long work waits for the loop.", labels=["coordinator"])
+    moved = CounterMetricFamily(
+        "enbanc_sessions_moved",
+        "Sessions that the coordinator took over, by what was wrong with their owner.",
+        labels=["coordinator", "reason"],
+    )
+    for status in statuses:
+        lag.add_metric([status.coordinator], status.lag_s)
+        for reason, count in status.moved.items():
+            moved.add_metric([status.coordinator, reason], count)
+    yield from (lag, moved)
     for name in sorted({name for status in statuses for name in status.counters}):
         counter = CounterMetricFamily(
             f"enbanc_engine_{name}", f"The coordinator's count of {name}.", labels=["coordinator"]

@@ -63,14 +63,18 @@ class Ledger:
         rows = await self._database.read("SELECT id, owner, epoch, roster FROM live ORDER BY number")
         return [Lease(*row) for row in rows]
 
-    async def transfer(self, owner: str | None, leases: Sequence[Lease]) -> None:
-        """Hands over those sessions that are still open at the lease's epoch, and fences off its holder."""
-        await self._database.write(
+    async def transfer(self, owner: str | None, leases: Sequence[Lease]) -> list[str]:
+        """Hands over those sessions that are still open at the lease's epoch, and fences off its holder.
+
+        Returns those sessions, unless a failover made it repeat a write that had taken effect.
+        """
+        rows = await self._database.write(
             """UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {batch}
-               WHERE live.id {is_batch_id} AND live.epoch = batch.epoch""",
+               WHERE live.id {is_batch_id} AND live.epoch = batch.epoch RETURNING live.id""",
             owner,
             batch=Batch("id TEXT, epoch INTEGER", [(lease.session, lease.epoch) for lease in leases]),
         )
+        return [session for (session,) in rows]
 
     async def append(self, appends: Sequence[Append]) -> Receipt:
         """Saves at most one append a session, all in one write.

@@ -17,7 +17,7 @@ from enbanc.wire import address
 from enbanc.wire.certificates import Identity, public_pem
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.errors import ProtocolError
-from enbanc.wire.frames import CONTROL, HEARTBEAT, PREAMBLE, Deframer, frame
+from enbanc.wire.frames import CONTROL, HEARTBEAT, PING, PONG, PREAMBLE, Deframer, frame
 from enbanc.wire.link import Revocations
 
 BEAT_S = 0.25
@@ -69,6 +69,9 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self.quiet_s = 0.0
         self.heard_at = self.payload_at = 0.0
         """When any byte, and a byte of a payload, last arrived. They use the monotonic clock."""
+        self.pings = False
+        """Whether to ask for an echo at each beat that has brought no payload."""
+        self.ponged_at = 0.0
         self.ended: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._inbox = inbox
         self._max_queue = max_queue
@@ -171,6 +174,10 @@ class Channel(asyncio.Protocol, Generic[_Message]):
                 if lane != CONTROL:
                     self.payload_at = self.heard_at
                     self.on_payload(lane, body)
+                elif body == PING:
+                    self.write(frame(CONTROL, PONG))
+                elif body == PONG:
+                    self.ponged_at = self.heard_at
                 elif body:
                     self.on_message(self._decode(body))
         except ProtocolError as error:
@@ -207,7 +214,9 @@ class Channel(asyncio.Protocol, Generic[_Message]):
             return
         self.quiet_s += BEAT_S
         self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
-        if not self._spoke:
+        if self.pings and time.monotonic() - self.payload_at > BEAT_S:
+            self.write(frame(CONTROL, PING))
+        elif not self._spoke:
             self.write(HEARTBEAT)
         self._spoke = False
 

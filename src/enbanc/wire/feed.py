@@ -86,7 +86,11 @@ class Status(msgspec.Struct, tag=2):
     """Monotonic since the coordinator started."""
     draining: bool = False
     fit: bool = True
-    """False if it is cut off from the store, or has lately lost sessions for lack of a firm."""
+    """False if it is cut off from the store, or is handing its sessions over."""
+    lag_s: float = 0.0
+    """How long work has lately waited for its event loop."""
+    moved: dict[str, int] = {}
+    """The sessions that it has taken over since it started, by what was wrong with their owners."""
     expires_at: float = 0.0
     """When its certificate does, in Unix time."""
     rosters: dict[str, int] = {}

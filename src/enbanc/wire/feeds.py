@@ -29,6 +29,9 @@ from enbanc.wire.link import Revocations
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
+_HALVING_LAG_S = 0.05
+"""A coordinator that lags by so much gets half as many sessions. A round takes about twice this time, and
+waits twice for the loop. So the load leaves a slower machine without any session being moved."""
 
 
 class Feeds:
@@ -135,10 +138,11 @@ class Feeds:
         return await asyncio.shield(feed.audits[session])
 
     def _best(self, roster: str) -> "_Feed | None":
-        def burden(feed: _Feed) -> tuple[int, bool, int, float]:
+        def burden(feed: _Feed) -> tuple[int, bool, float, float]:
             status = self.live[feed]
             doubtful = feed.quiet_s > _DOUBT_S or status.draining or not status.fit
-            return len(status.absent[roster]), doubtful, status.sessions + feed.chosen, random.random()
+            load = (status.sessions + feed.chosen + 1) * (_HALVING_LAG_S + status.lag_s)
+            return len(status.absent[roster]), doubtful, load, random.random()
 
         able = [feed for feed, status in self.live.items() if roster in status.absent]
         return min(able, key=burden, default=None)

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from enbanc.wire.errors import ProtocolError
 
-VERSION = 2
+VERSION = 3
 _MAGIC = b"enbanc\x00"
 PREAMBLE = _MAGIC + bytes([VERSION])
 
@@ -15,6 +15,8 @@ LANES = range(1, 256)
 
 _HEADER = struct.Struct("<BI")
 HEARTBEAT = _HEADER.pack(CONTROL, 0)
+PING, PONG = b"?", b"!"
+"""Bodies on the lane of messages. A ping is answered at once, which shows that both directions work."""
 
 
 def frame(lane: int, body: bytes) -> bytes:

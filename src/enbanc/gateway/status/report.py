@@ -114,7 +114,7 @@ def _problems(
         if lacking := _lacked(status, roster).difference(silent):
             yield f"{status.coordinator} gets no answer from {', '.join(sorted(lacking))}, though others do."
         elif not status.fit and not silent:
-            yield f"{status.coordinator} takes no sessions: it lost the store, or a firm a moment ago."
+            yield f"{status.coordinator} takes no sessions: it lacks the store, a firm or processor time."
     for earlier in sorted({name for status in statuses for name in status.silent} - {roster and roster.id}):
         if absent := {firm for status in statuses for firm in status.silent.get(earlier, ())}.difference(
             silent

@@ -66,7 +66,10 @@ def _cluster_counters(cluster: Cluster) -> dict[_Series, float]:
             counters |= {("link_up", None): sum(traffic.up), ("link_down", None): sum(traffic.down)}
     with contextlib.suppress(OSError):
         for family in read_metrics(cluster):
-            if family.type == "counter" and family.name.startswith(("enbanc_engine_", "enbanc_server_")):
+            if family.name == "enbanc_sessions_moved":
+                for sample in family.samples:
+                    counters[f"moved_{sample.labels['reason']}", sample.labels["coordinator"]] = sample.value
+            elif family.type == "counter" and family.name.startswith(("enbanc_engine_", "enbanc_server_")):
                 for sample in family.samples:
                     if sample.name.endswith("_total"):
                         labels = tuple(sorted(sample.labels.items()))

@@ -67,6 +67,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The share of prompt tokens that no firm had to read."""
     acceptance: float | None
     repeated_8grams: float | None
+    moved: dict[str, int]
+    """The sessions that changed coordinator in the window, by what was wrong with their owners."""
     cpu_cores: dict[str, float]
     load_generator_cores: float
     compared: int
@@ -126,6 +128,11 @@ def assemble(
         reused=_ratio(totals.get("engine_cached_tokens"), totals.get("engine_prompt_tokens")),
         acceptance=_ratio(totals.get("engine_accepted"), totals.get("engine_drafted")),
         repeated_8grams=_repeated_8grams(played.records),
+        moved={
+            name.removeprefix("moved_"): round(count)
+            for name, count in totals.items()
+            if name.startswith("moved_") and count
+        },
         cpu_cores={
             name.removeprefix("cpu_"): seconds / usage.seconds
             for name, seconds in totals.items()
@@ -159,6 +166,8 @@ def lines(report: Report) -> Iterator[str]:
     yield f"prompt tokens reused: {shown(report.reused, '.1%')}"
     yield f"draft acceptance: {shown(report.acceptance, '.1%')}"
     yield f"repeated 8-grams: {shown(report.repeated_8grams, '.1%')}"
+    reasons = ", ".join(f"{count:,} {reason}" for reason, count in report.moved.items())
+    yield f"sessions moved: {sum(report.moved.values()):,}" + (f" ({reasons})" if reasons else "")
     cores = {**report.cpu_cores, "busiest load generator": report.load_generator_cores}
     yield "CPU cores: " + ", ".join(f"{role} {used:.2f}" for role, used in cores.items())
     yield from (f"WRONG: {line}" for line in report.wrong[:20])

@@ -133,9 +133,10 @@ class PostgresDatabase:
         return rows
 
     async def _barrier(self, connection: Connection) -> None:
-        began = time.monotonic()
+        """Time in which our own loop was computing is not the store's slowness."""
+        began = time.monotonic() - time.thread_time()
         await self._fetch(connection, (_BARRIER, ()))
-        self._barrier_s = time.monotonic() - began
+        self._barrier_s = time.monotonic() - time.thread_time() - began
 
     async def _run(
         self, work: _Work, slots: asyncio.Semaphore, repeatable: bool, patience_s: float | None = None

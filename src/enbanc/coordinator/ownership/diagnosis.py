@@ -1,0 +1,80 @@
+"""Whether this coordinator's sessions would be better off elsewhere. No clock, socket or await.
+
+Trouble counts only against the others' notes. A firm that stalls is late for everybody, and a machine
+that all of them share starves everybody, and then no move would help.
+"""
+
+import math
+import statistics
+from collections.abc import Collection
+
+from enbanc.coordinator.ownership.notes import Hearing, Note, Reach
+from enbanc.coordinator.ownership.vitals import Vitals
+
+_FRESH_S = 0.4
+"""An echo so recent vouches for its firm. A link that carries no answers is asked for one every 0.25 s."""
+_LATE_S = 0.6
+"""An echo so old is overdue. It exceeds `_FRESH_S` so that a stall ends the vouching first."""
+_STARVED = 1 / 3
+"""How much more of its time than the median of the others a slow coordinator loses."""
+CUT_ROUNDS = 4
+SLOW_ROUNDS = 6
+_MEMORY_ROUNDS = 8
+"""The most that a tally holds, for or against, and so the longest that the past can delay a verdict."""
+
+
+class Diagnosis:
+    """A tally gains one in a round with evidence, and loses one in a round without."""
+
+    def __init__(self, vitals: Vitals) -> None:
+        self._vitals = vitals
+        self._missed: dict[tuple[str, str], int] = {}
+        """A tally for each roster and firm that is overdue here. The evidence is a witness. It goes
+        below zero while nobody hears the firm, so one that returns has time to reach everybody."""
+        self._unloaded: set[str] = set()
+        self._starved = 0.0
+        self._starving = 0
+        self._slow = False
+
+    @property
+    def complaints(self) -> list[str]:
+        """Why we want sessions taken, in words."""
+        cut = {f"no link to {firm}" for (_, firm), tally in self._missed.items() if tally >= CUT_ROUNDS}
+        unloaded = {f"roster {roster} is not loaded" for roster in self._unloaded}
+        return sorted(cut | unloaded) + ["this machine is short of processor time"] * self._slow
+
+    def review(self, vitals: Vitals, others: Collection[Note], owned: set[str]) -> None:
+        """One round. `others` are fresh, and we own sessions of the `owned` rosters."""
+        last = self._vitals
+        if vitals.at <= last.at:  # the loop has seen nothing new
+            return
+        self._vitals, self._unloaded = vitals, owned - vitals.echoes.keys()
+        self._tally_links(vitals, others)
+        self._starved = (vitals.starved_s - last.starved_s) / (vitals.at - last.at)
+        usual = statistics.median_low([note.starved for note in others] or [self._starved])
+        self._starving = _tally(self._starving, self._starved - usual >= _STARVED, least=0)
+        self._slow = self._starving >= (1 if self._slow else SLOW_ROUNDS)
+
+    def note(self, vitals: Vitals, now: float) -> Note:
+        rosters = dict.fromkeys(self._unloaded, Hearing(Reach.CUT, None))
+        for roster, echoes in vitals.echoes.items():
+            unheard = frozenset(firm for firm, echoed_at in echoes.items() if now - echoed_at > _FRESH_S)
+            worst = max((self._missed.get((roster, firm), 0) for firm in unheard), default=0)
+            doubtful = worst > 0 or -math.inf in echoes.values()
+            reach = Reach.CUT if worst >= CUT_ROUNDS else Reach.DOUBTFUL if doubtful else Reach.WHOLE
+            rosters[roster] = Hearing(reach, unheard)
+        return Note(rosters, self._starved, self._slow)
+
+    def _tally_links(self, vitals: Vitals, others: Collection[Note]) -> None:
+        missed = {}
+        for roster, echoes in vitals.echoes.items():
+            witnesses = [note.rosters[roster] for note in others if roster in note.rosters]
+            for firm, echoed_at in echoes.items():
+                if vitals.polled_at - echoed_at >= _LATE_S:
+                    heard = any(witness.hears(firm) for witness in witnesses)
+                    missed[roster, firm] = _tally(self._missed.get((roster, firm), 0), heard)
+        self._missed = missed
+
+
+def _tally(count: int, evidence: bool, least: int = -_MEMORY_ROUNDS) -> int:
+    return min(count + 1, _MEMORY_ROUNDS) if evidence else max(count - 1, least)

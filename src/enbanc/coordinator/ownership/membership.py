@@ -1,0 +1,91 @@
+"""Ownership as the engine's loop sees it: it starts the pulse, and acts on what each round finds."""
+
+import asyncio
+import concurrent.futures
+import time
+from collections import Counter
+from typing import get_args
+
+from enbanc.coordinator.intake import Intake
+from enbanc.coordinator.links import Links
+from enbanc.coordinator.ownership.notes import Reach
+from enbanc.coordinator.ownership.pulse import SILENCE_S, Pulse, Round
+from enbanc.coordinator.ownership.succession import Reason
+from enbanc.coordinator.ownership.vitals import Probe
+from enbanc.coordinator.sessions import Sessions
+
+
+class Membership:
+    def __init__(self, name: str, store: str, links: Links, sessions: Sessions, intake: Intake) -> None:
+        self.moved = Counter[str](dict.fromkeys(get_args(Reason), 0))
+        """The sessions that we have taken over, by what was wrong with their owners."""
+        self._name = name
+        self._links = links
+        self._sessions = sessions
+        self._intake = intake
+        self._loop = asyncio.get_running_loop()
+        self._probe = Probe(
+            lambda: {roster: panel.echoes() for roster, panel in links.panels.items()},
+            lambda: self._pulse.note.slow and not sessions.held,
+        )
+        self._pulse: Pulse = Pulse(name, store, self._probe, self._report)
+        self._held: dict[str, int] = {}
+        """The epochs of the sessions that we held before the next round reads the leases."""
+        self._inherited: set[str] = set()
+
+    @property
+    def fit(self) -> bool:
+        """Whether new sessions should come here."""
+        note, current = self._pulse.note, self._links.current
+        cut = current in note.rosters and note.rosters[current].reach == Reach.CUT
+        return time.monotonic() - self._pulse.beat_at < SILENCE_S and not (cut or note.slow)
+
+    @property
+    def lag_s(self) -> float:
+        return self._probe.latest.lag_s
+
+    @property
+    def draining(self) -> bool:
+        return self._pulse.draining
+
+    @property
+    def awaiting_heirs(self) -> bool:
+        """Whether we hold sessions that another coordinator could take."""
+        return not self._inherited.isdisjoint(self._sessions.rosters())
+
+    def drain(self) -> None:
+        self._pulse.draining = True
+        self._pulse.hurry()
+
+    def gone(self, name: str) -> None:
+        self._pulse.gone(name)
+
+    async def run(self, address: str) -> None:
+        """Until it is cancelled, after which no heartbeat begins. Gateways reach us at `address`."""
+        self._pulse.address = address
+        with concurrent.futures.ThreadPoolExecutor(1, "pulse") as thread:
+            pulsing = self._loop.run_in_executor(thread, self._pulse.run)
+            try:
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(self._probe.run())
+                    await asyncio.shield(pulsing)
+            finally:
+                self._pulse.stop()
+                await asyncio.wait([pulsing])
+
+    async def _report(self, found: Round) -> None:
+        """Runs on the pulse's thread."""
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(self._reconcile(found), self._loop))
+
+    async def _reconcile(self, found: Round) -> None:
+        """Catch up with what no nudge told us. Only what we held before the reading can be judged lost."""
+        before, now = self._held, self._sessions.epochs()
+        mine = {lease.session: lease.epoch for lease in found.leases if lease.owner == self._name}
+        if lost := {s for s, epoch in before.items() if s not in mine and now.get(s) == epoch}:
+            moved = lost.intersection(lease.session for lease in found.leases)
+            self._sessions.drop(lost - moved)
+            self._sessions.surrender(moved)
+        self._intake.want(found.claimed)
+        self._intake.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))
+        self.moved.update(found.reasons)
+        self._held, self._inherited = self._sessions.epochs(), found.inherited

@@ -1,0 +1,145 @@
+"""A coordinator's heartbeats and claims, on a thread with its own event loop and connections to the store.
+
+On the engine's loop each of a round's trips to the store would wait behind the firms' answers, and a
+busy coordinator would pass for dead.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import structlog
+
+from enbanc.coordinator.ownership.diagnosis import Diagnosis
+from enbanc.coordinator.ownership.notes import Note
+from enbanc.coordinator.ownership.succession import DEAD_ROUNDS, ROUND_S, Succession
+from enbanc.coordinator.ownership.vitals import Probe
+from enbanc.coordinator.repeating import repeat
+from enbanc.store import Coordinator, Lease, Store
+from enbanc.store.opening import connect
+
+SILENCE_S = DEAD_ROUNDS * ROUND_S
+"""The others take a longer gap between heartbeats for death."""
+STUCK_S = 1.5
+"""Heartbeats stop while the engine's loop has not turned for so long."""
+_log = structlog.get_logger()
+
+
+class Round(NamedTuple):
+    """What the engine's loop must learn from a round."""
+
+    leases: list[Lease]
+    claimed: list[str]
+    """The sessions that have become ours since `leases` was read."""
+    reasons: Counter[str]
+    inherited: set[str]
+    """The rosters whose sessions another coordinator would take if we drained."""
+
+
+class Pulse:
+    """`run` belongs to the new thread. The rest is for the engine's, and shares only whole values with it."""
+
+    def __init__(
+        self, name: str, store: str, probe: Probe, report: Callable[[Round], Awaitable[None]]
+    ) -> None:
+        self.address = ""
+        self.draining = False
+        self.note = Note()
+        self.beat_at = -math.inf
+        """When the store last accepted a heartbeat."""
+        self._name = name
+        self._store = Store(connect(store))
+        self._probe = probe
+        self._report = report
+        self._diagnosis = Diagnosis(probe.latest)
+        self._succession = Succession(name)
+        self._loop = asyncio.SelectorEventLoop()  # two of uvloop's cannot start children at the same time
+        self._stop, self._hurry, self._beaten = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._late = self._gap = False
+        self._namesake = ""
+
+    def run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._serve())
+
+    def stop(self) -> None:
+        self._soon(self._stop.set)
+
+    def hurry(self) -> None:
+        self._soon(self._hurry.set)
+
+    def gone(self, name: str) -> None:
+        def hear() -> None:
+            if self._succession.gone(name):
+                self._hurry.set()
+
+        self._soon(hear)
+
+    def _soon(self, call: Callable[[], object]) -> None:
+        with contextlib.suppress(RuntimeError):  # the thread has ended
+            self._loop.call_soon_threadsafe(call)
+
+    async def _serve(self) -> None:
+        async with self._store, asyncio.TaskGroup() as group:
+            jobs = repeat(ROUND_S, self._beat, self._hurry), repeat(0, self._watch)
+            tasks = [group.create_task(job) for job in jobs]
+            await self._stop.wait()
+            for task in tasks:
+                task.cancel()
+
+    async def _beat(self) -> None:
+        """One write, which waits for nothing else."""
+        if time.monotonic() - self._probe.latest.at > STUCK_S:
+            return
+        self.note = self._diagnosis.note(self._probe.latest, time.monotonic())
+        note = self.note.encode()
+        await self._store.registry.heartbeat(self._name, self.address, draining=self.draining, note=note)
+        now = time.monotonic()
+        late, self.beat_at = now - self.beat_at > SILENCE_S, now
+        self._gap |= (
+            late and not self._late
+        )  # only once, or a store that is always slow would shield the dead
+        self._late = late
+        self._beaten.set()
+
+    async def _watch(self) -> None:
+        """After a heartbeat: see how everybody is, take our share, and wait until the engine's loop knows."""
+        await self._beaten.wait()
+        self._beaten.clear()
+        store, succession = self._store, self._succession
+        leases = await store.ledger.leases()
+        listed = await store.registry.coordinators()
+        others, self._gap = succession.observe(listed, after_gap=self._gap), False
+        self._diagnose(others, {lease.roster for lease in leases if lease.owner == self._name})
+        self._check_name(listed)
+        claimed, reasons = [], Counter[str]()
+        if claims := succession.claims(leases):
+            claimed = await store.ledger.transfer(self._name, [claim.lease for claim in claims])
+            won = Counter((lease.owner, why) for lease, why in claims if lease.session in claimed)
+            for (owner, reason), count in won.items():
+                _log.info("taking over", sessions=count, owner=owner, reason=reason)
+                reasons[reason] += count
+        inherited = {r for r in self.note.rosters if set(succession.heirs(r, "draining")) - {self._name}}
+        await self._report(Round(leases, claimed, reasons, inherited))
+        for name, beats in succession.forgotten():
+            await store.registry.remove(name, beats=beats)
+
+    def _diagnose(self, others: list[Note], owned: set[str]) -> None:
+        before = self._diagnosis.complaints
+        self._diagnosis.review(self._probe.latest, others, owned)
+        if (complaints := self._diagnosis.complaints) != before:
+            if complaints:
+                _log.warning("handing sessions over", because=", ".join(complaints))
+            else:
+                _log.info("taking sessions again")
+            self._hurry.set()
+
+    def _check_name(self, listed: list[Coordinator]) -> None:
+        for peer in listed:
+            if peer.name == self._name and peer.address not in (self.address, self._namesake):
+                self._namesake = peer.address
+                _log.error("another coordinator has this name; give each its own", other=peer.address)

@@ -1,0 +1,128 @@
+"""Whose sessions need a new owner, and which of them are ours to take. No clock, socket or await.
+
+Time is counted in rounds: a round is one of our own heartbeats that the store has accepted. So a
+coordinator that is frozen or cut off accuses nobody, and neither does anyone while the store is down.
+Each of us is judged by the note in the store, even by itself. So whoever is counted as an heir will claim.
+"""
+
+import hashlib
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+from enbanc.coordinator.ownership.notes import Note, Reach
+from enbanc.store import Coordinator, Lease
+
+ROUND_S = 0.25
+DEAD_ROUNDS = 4
+"""A coordinator whose heartbeat count has stood still for this many rounds is taken for dead."""
+MOST_CLAIMS = 64
+"""In a round. Opening a session costs its new owner's loop, and every firm, the whole prefix."""
+_GRACE_ROUNDS = 12
+_FORGET_ROUNDS = 240
+
+Reason = Literal["silent", "draining", "slow", "cut_off"]
+
+
+class Claim(NamedTuple):
+    lease: Lease
+    reason: Reason
+
+
+class _Peer(NamedTuple):
+    beats: int
+    silent: int
+    """Rounds since `beats` changed."""
+    allowed: int
+    """The silent rounds that mean death: none once a gateway finds it gone, and more after an outage."""
+    draining: bool
+    note: Note
+
+    @property
+    def dead(self) -> bool:
+        return self.silent >= self.allowed
+
+    def trouble(self, roster: str) -> Reason | None:
+        """Why its sessions of this roster should move."""
+        if self.dead:
+            return "silent"
+        if self.draining:
+            return "draining"
+        if roster in self.note.rosters and self.note.rosters[roster].reach == Reach.CUT:
+            return "cut_off"
+        return "slow" if self.note.slow else None
+
+
+class Succession:
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._peers: dict[str, _Peer] = {}
+        self._gone: set[str] = set()
+
+    def observe(self, listed: Sequence[Coordinator], *, after_gap: bool = False) -> list[Note]:
+        """Take in the registry, and return the notes that the others have written in the last two rounds.
+
+        `after_gap` says that our own heartbeats were held up. If nobody else's went on meanwhile, the
+        store was away, and the others may need longer than we did to find it again.
+        """
+        before, gone = self._peers, self._gone
+        gained = {peer.name: peer.beats - before[peer.name].beats for peer in listed if peer.name in before}
+        rounds = max(gained.pop(self._name, 0), 0)
+        outage = after_gap and max(gained.values(), default=0) < DEAD_ROUNDS
+        self._peers, self._gone = {}, set()
+        for row in listed:
+            peer = _Peer(row.beats, 0, DEAD_ROUNDS, row.draining, Note.decode(row.note))
+            if gained.get(row.name) == 0:
+                peer = before[row.name]._replace(silent=before[row.name].silent + rounds)
+            if row.name in gone:
+                peer = peer._replace(allowed=0)
+            elif outage and not (row.name in before and before[row.name].dead):
+                peer = peer._replace(allowed=peer.silent + _GRACE_ROUNDS)
+            self._peers[row.name] = peer
+        others = (peer for name, peer in self._peers.items() if name != self._name)
+        return [peer.note for peer in others if peer.silent <= 1 and not peer.dead]
+
+    def gone(self, name: str) -> bool:
+        """Take a gateway's word for a death, until that coordinator beats again. True if it is news."""
+        peer = self._peers.get(name)
+        news = name != self._name and name not in self._gone and peer is not None and not peer.dead
+        if news:
+            self._gone.add(name)
+        return news
+
+    def heirs(self, roster: str, reason: Reason) -> list[str]:
+        """Who shares out the sessions that leave for this reason: the fittest, if they are fit enough.
+
+        Anybody is better than an owner that has gone. One that still works gives way only to a cure.
+        """
+        fitness = {}
+        for name, peer in self._peers.items():
+            trouble, hearing = peer.trouble(roster), peer.note.rosters.get(roster)
+            if hearing is None or hearing.unheard is None or trouble in ("silent", "draining"):
+                continue
+            if reason in ("silent", "draining") or (hearing.reach == Reach.WHOLE and trouble != reason):
+                fitness[name] = trouble == "cut_off", trouble == "slow", hearing.reach
+        best = min(fitness.values(), default=None)
+        return [name for name, each in fitness.items() if each == best]
+
+    def claims(self, leases: Sequence[Lease]) -> list[Claim]:
+        """Our share of the sessions that should move, oldest first. Read `leases` before the registry."""
+        moving: dict[tuple[str | None, str], tuple[Reason, list[str]]] = {}
+        for owner, roster in {(lease.owner, lease.roster) for lease in leases if lease.owner != self._name}:
+            reason = self._peers[owner].trouble(roster) if owner in self._peers else "silent"
+            if reason and self._name in (heirs := self.heirs(roster, reason)):
+                moving[owner, roster] = reason, heirs
+        claims: list[Claim] = []
+        for lease in leases if moving else ():
+            if len(claims) < MOST_CLAIMS and (case := moving.get((lease.owner, lease.roster))):
+                reason, heirs = case
+                if max(heirs, key=lambda name: _affinity(name, lease.session)) == self._name:
+                    claims.append(Claim(lease, reason))
+        return claims
+
+    def forgotten(self) -> list[tuple[str, int]]:
+        """The long dead, with their last heartbeat counts."""
+        return [(name, peer.beats) for name, peer in self._peers.items() if peer.silent >= _FORGET_ROUNDS]
+
+
+def _affinity(coordinator: str, session: str) -> bytes:
+    return hashlib.blake2s(f"{coordinator}/{session}".encode(), digest_size=8).digest()
