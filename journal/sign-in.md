@@ -23,6 +23,24 @@ goes along. The `iss` parameter would, but not every provider sends it. So the f
 If any key could make another, a leaked one would outlive its revocation, and a lawyer who had left could renew hers for ever.
 So a key that she made makes none.
 
+## The next person at the computer
+
+5b9b6e0 asked for a fresh login only while nobody was signed in. So Jo signed out, Bob signed in with a key, and a new tab opened Jo's
+drafts. The fact that matters is about the provider's cookie, not about the page, so the browser now keeps it apart: which firm may
+skip the login, and when that last ended.
+
+| How to tell that a login was fresh | Verdict |
+| --- | --- |
+| Trust `prompt=login` | Google is reported to ignore it |
+| `auth_time` is after the page left for the provider | Locks out a lawyer who does as she is told, and logs in at such a provider first |
+| `auth_time` differs from the last sign-in's | Jo may have logged in again for another application before she left |
+| `iat - auth_time` is within the time since the sign-out | Chosen. Each difference is taken on one clock |
+
+Refusing every token with no `auth_time` would be safest, and would lock that browser out for good. She gets a warning and a second try.
+
+To revoke after an offline sign-out, the browser could keep the key, which is what signing out must erase. It keeps the key's id
+instead, and a route with no key revokes a sign-in by its id. That also reaches the keys of tabs that were closed.
+
 ## Left open
 
 Nothing tells the gateway that a provider has closed an account, so keys work until they expire or the operator revokes them.

@@ -108,8 +108,7 @@ async def revoke_key(request: web.Request) -> web.Response:
 @routes.post("/v1/sign-out")
 async def sign_out(request: web.Request) -> web.Response:
     current, _ = await _own(request)
-    accounts = request.app[GATEWAY].store.accounts
-    return reply(Revoked(await accounts.revoke(current.id) if current.origin == "sign_in" else 0))
+    return reply(Revoked(await request.app[GATEWAY].store.accounts.end_sign_in(current.id)))
 
 
 async def _own(request: web.Request) -> tuple[Key, list[Key]]:

@@ -137,6 +137,17 @@ class Accounts:
         )
         return len(rows)
 
+    async def end_sign_in(self, key: str) -> int:
+        """Revokes the key with this id if it is a valid sign-in's. Anybody may ask, so a guess only reads."""
+        if await self._holders.get(key) is None:
+            return 0
+        rows = await self._database.write(
+            """UPDATE keys SET revoked_at = coalesce(revoked_at, $2)
+               WHERE id = $1 AND origin = 'sign_in' RETURNING 1""",
+            *(key, time.time()),
+        )
+        return len(rows)
+
 
 def _user_id(*traits: object) -> str:
     return hashlib.sha256(msgspec.msgpack.encode(traits)).hexdigest()[:20]

@@ -80,3 +80,22 @@ async def test_an_unsent_edit_goes_with_its_draft_wherever_that_is_deleted(page:
     await rig.user.call("DELETE", f"/v1/sessions/{elsewhere}")
     await page.reload()
     await until(forgotten)
+
+
+async def test_a_404_in_another_accounts_tab_leaves_her_edit(page: Page, rig: Rig) -> None:
+    hers, deleted = await rig.user.create(), await rig.user.create()
+    await sign_in(page, f"{rig.url}/#/edit/{hers}", rig.user.key)
+    await expect(page.get_by_label("The clause so far")).to_have_value("The Licensee")
+    await page.get_by_label("The clause so far").fill("Unsent words")
+    await page.evaluate("heard = []; addEventListener('draft-deleted', ({ detail }) => heard.push(detail))")
+    await rig.user.call("DELETE", f"/v1/sessions/{deleted}")
+    for session, key in (hers, (await rig.client("Grace")).key), (deleted, rig.user.key):
+        tab = await page.context.new_page()
+        await sign_in(tab, f"{rig.url}/#/draft/{session}", key)
+        await expect(tab.locator("#page-problem")).to_be_visible()
+
+    async def told_by_her_own_tab() -> bool:
+        return deleted in await page.evaluate("heard")
+
+    await until(told_by_her_own_tab)
+    assert "Unsent words" in await stored(page)

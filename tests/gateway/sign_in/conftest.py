@@ -12,9 +12,15 @@ from enbanc.gateway.node import serving
 from enbanc.lab.ports import Ports
 from tests.gateway.page.conftest import page  # noqa: F401
 from tests.gateway.rig import Rig
+from tests.gateway.sign_in.careless import Careless
 
 PROVIDER = Path(__file__).parent / "provider"
 SECRET = "a secret: 100% +odd"
+
+
+@pytest.fixture
+async def careless(rig: Rig, tmp_path: Path) -> Careless:
+    return await Careless(rig).start(tmp_path)
 
 
 @pytest.fixture

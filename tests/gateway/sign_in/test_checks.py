@@ -4,6 +4,7 @@ import time
 from pathlib import Path
 
 import pytest
+import structlog.testing
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from joserfc import jwt
@@ -13,6 +14,7 @@ from enbanc.errors import ConfigError
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sign_in import oidc, providers
 from tests.gateway.rig import Client, Rig
+from tests.gateway.sign_in.careless import Careless
 
 PROVIDER = providers.Provider("https://id.firm.test", "enbanc")
 KEY, OTHER_KEY, SHARED = ECKey.generate_key(), ECKey.generate_key(), OctKey.generate_key()
@@ -81,3 +83,48 @@ def test_an_unsafe_or_mistyped_file_stops_the_gateway(
     (tmp_path / "p.toml").write_text(f'url = "{url}"\n[firms.a]\nclient_id = "c"\n{firm}')
     with pytest.raises(ConfigError, match=cause):
         providers.load(str(tmp_path / "p.toml"))
+
+
+async def test_a_sign_in_lasts_twelve_hours(
+    rig: Rig, careless: Careless, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    jo, now = Client(rig.http, rig.url, (await careless.finish(201))["key"]), time.time()
+    for hours, status in (11.9, 200), (12.1, 401):
+        monkeypatch.setattr(time, "time", lambda hours=hours: now + hours * 3600)
+        await jo.get("/v1/me", status)
+
+
+async def test_user_info_about_somebody_else_admits_nobody(careless: Careless) -> None:
+    careless.claims = {}
+    for subject, status in ({"sub": "bob"}, 403), ({}, 403), ({"sub": "jo"}, 201):
+        careless.user_info = {"groups": "lawyers", **subject}
+        await careless.finish(status)
+
+
+async def test_a_login_from_before_the_sign_out_is_refused(careless: Careless) -> None:
+    assert (await careless.finish(401, max_age=60))["error"]["code"] == "login_unconfirmed"
+    careless.claims["auth_time"] = int(time.time()) - 3600
+    assert (await careless.finish(401, max_age=3500))["error"]["code"] == "still_signed_in"
+    await careless.finish(201, max_age=3700)
+
+
+async def test_a_keys_id_ends_a_sign_in_and_nothing_else(rig: Rig, careless: Careless) -> None:
+    issued, nobody = await careless.finish(201), Client(rig.http, rig.url, "")
+    jo = Client(rig.http, rig.url, issued["key"])
+    own = await jo.call("POST", "/v1/keys", 201, json={})
+    for name, revoked in (own["key_id"], 0), (issued["id"], 0), (issued["key_id"], 1):
+        assert await nobody.call("POST", f"/v1/sign-out/{name}") == {"keys": revoked}
+    await jo.get("/v1/me", 401)
+    await Client(rig.http, rig.url, own["key"]).get("/v1/me")
+
+
+async def test_the_providers_own_error_is_logged(rig: Rig, careless: Careless) -> None:
+    careless.refusal = {"error": "invalid_client", "error_description": "The secret\nhas expired"}
+    with structlog.testing.capture_logs() as logs:
+        await careless.finish(502)
+        denied = {"error": "invalid_scope", "error_description": "No such scope"}
+        (await rig.http.get(f"{careless.site}/sign-in/a", params=denied)).release()
+    assert [(line["error"], line["error_description"]) for line in logs if "issuer" in line] == [
+        ("invalid_client", "The secret has expired"),
+        ("invalid_scope", "No such scope"),
+    ]

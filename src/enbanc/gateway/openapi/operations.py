@@ -151,6 +151,7 @@ GROUPS: dict[str, list[Operation]] = {
             public=True,
         ),
         Operation("POST /v1/sign-out", "Revoke this key, if a sign-in made it.", keys.Revoked),
+        Operation("POST /v1/sign-out/{id}", "Revoke a sign-in's key by its id.", keys.Revoked, public=True),
     ],
     "Administration": [
         Operation("POST /v1/admin/users", "Create a user, with a key.", keys.Issued, admin.NewUser, 201),

@@ -4,12 +4,15 @@ The gateway keeps nothing between the two steps, so any gateway can finish a sig
 holds a secret verifier. Both the code challenge and the nonce are hashes of it.
 """
 
+import contextlib
 import time
+from collections.abc import Mapping
 from typing import Any, TypeVar
 from urllib.parse import quote_plus
 
 import aiohttp
 import msgspec
+import structlog
 from authlib.oauth2.rfc7636 import create_s256_code_challenge
 from authlib.oidc.core import CodeIDToken
 from joserfc import jwt
@@ -25,6 +28,8 @@ _Answer = TypeVar("_Answer")
 
 _ALGORITHMS = [f"{family}{bits}" for family in ("RS", "PS", "ES") for bits in (256, 384, 512)]
 _CLOCK_SKEW_S = 120
+_ROUNDING_S = 2
+"""A token's times are whole seconds, and it is issued a moment after the page asks."""
 _DISCOVER_EVERY_S = 600
 _MOST_BYTES = 1 << 20
 
@@ -66,12 +71,17 @@ class RelyingParty:
         )
         return str(url)
 
-    async def redeem(self, code: str, verifier: str) -> Claims:
-        """The claims of the person who was given this code, if she may enter."""
+    async def redeem(self, code: str, verifier: str, max_age: float | None = None) -> Claims:
+        """The claims of the person who was given this code, if she may enter.
+
+        With `max_age`, she must have logged in at the provider within that many seconds.
+        """
         provider, metadata = self.provider, await self._discover()
         tokens = await self._exchange(metadata, code, verifier)
         keys = await self._ask(metadata.jwks_uri, Claims)  # Never cached, so a rotation needs no handling.
         claims = verified(tokens.id_token, keys, provider, verifier)
+        if max_age is not None:
+            _require_login(claims, max_age)
         if metadata.userinfo_endpoint and not claims.keys() >= {"name", *provider.claims}:
             bearer = {"Authorization": f"Bearer {tokens.access_token}"}
             more = await self._ask(metadata.userinfo_endpoint, Claims, headers=bearer)
@@ -116,13 +126,21 @@ class RelyingParty:
             async with self._http.request(method, url, allow_redirects=False, **request) as response:
                 while len(body) <= _MOST_BYTES and (chunk := await response.content.readany()):
                     body += chunk
+            if response.status != 200:
+                self.log_refusal(_stated(body), url=url[:200], status=response.status)
             if response.status == 400 and b"invalid_grant" in body:
                 raise _failed("the code has expired or was used")
             if response.status != 200:
                 raise _unusable(f"{url[:200]} answered {response.status}")
             return msgspec.json.decode(body, type=kind)
         except (aiohttp.ClientError, TimeoutError, ValueError, RecursionError) as error:
+            self.log_refusal({"error": type(error).__name__, "error_description": str(error)}, url=url[:200])
             raise _unusable(f"{url[:200]} gave no valid answer ({type(error).__name__})") from None
+
+    def log_refusal(self, answer: Mapping[str, object], **where: object) -> None:
+        """Only the operator can mend a wrong secret or scope, and only the provider's words name it."""
+        said = {name: one_line(answer.get(name), 500) for name in ("error", "error_description")}
+        structlog.get_logger().warning("a sign-in failed", issuer=self.provider.issuer, **where, **said)
 
     def _trusts(self, url: str) -> bool:
         try:
@@ -148,6 +166,32 @@ def verified(id_token: str, keys: Any, provider: Provider, verifier: str) -> Cla
     if not (isinstance(claims["sub"], str) and claims["sub"].isprintable() and claims["sub"]):
         raise _failed("the provider's token names nobody")
     return dict(claims)
+
+
+def one_line(value: object, most: int) -> str:
+    """A provider's text, made safe for a label or a log. Anything but text gives nothing."""
+    text = value[:most] if isinstance(value, str) else ""
+    return "".join(character if character.isprintable() else " " for character in text)
+
+
+def _require_login(claims: Claims, max_age: float) -> None:
+    """Some providers ignore `prompt=login`. Both times are the provider's, so no clocks need agree."""
+    if not isinstance(logged_in_at := claims.get("auth_time"), int | float):
+        message = "your firm's sign-in service does not say whether it asked who you are"
+        raise ApiError(401, "login_unconfirmed", message)
+    if claims["iat"] - logged_in_at > max_age + _ROUNDING_S:
+        message = (
+            "the last person here is still signed in at your firm's sign-in service, which did not ask "
+            "who you are; sign out there, and then try again"
+        )
+        raise ApiError(401, "still_signed_in", message)
+
+
+def _stated(body: bytearray) -> Claims:
+    """The fields of a refusal, which need not be JSON."""
+    with contextlib.suppress(ValueError, RecursionError):
+        return msgspec.json.decode(body, type=Claims)
+    return {}
 
 
 def _failed(reason: str) -> ApiError:

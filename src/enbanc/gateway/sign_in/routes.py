@@ -1,4 +1,4 @@
-"""The routes that need no key, because they are how a lawyer gets one."""
+"""The routes that need no key, because they are how a lawyer gets one, or ends one that she has erased."""
 
 import secrets
 import time
@@ -13,10 +13,10 @@ import structlog
 from aiohttp import web
 
 from enbanc.gateway import keys
-from enbanc.gateway.context import GATEWAY, body
+from enbanc.gateway.context import GATEWAY, ID, body
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, reply
-from enbanc.gateway.sign_in.oidc import Claims, RelyingParty
+from enbanc.gateway.sign_in.oidc import Claims, RelyingParty, one_line
 from enbanc.gateway.sign_in.providers import Providers
 
 routes = web.RouteTableDef()
@@ -43,6 +43,8 @@ class Departure(msgspec.Struct):
 class Arrival(msgspec.Struct, forbid_unknown_fields=True):
     code: str
     verifier: Annotated[str, msgspec.Meta(pattern=r"^[0-9A-Za-z_-]{43,128}$")]
+    max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """The seconds since somebody signed out of this browser. An older login is refused."""
 
 
 def mount(app: web.Application, providers: Providers) -> None:
@@ -76,6 +78,8 @@ async def begin(request: web.Request) -> web.Response:
 @routes.get("/sign-in/{firm}")
 async def come_back(request: web.Request) -> web.Response:
     """The provider sends the browser here. The page gets the answer in a fragment, which no log records."""
+    if "error" in request.query and (party := request.app[_PARTIES].get(request.match_info["firm"])):
+        party.log_refusal(request.query)
     answer = {name: request.query.get(name, "") for name in ("code", "state", "error")}
     fragment = urlencode({"firm": request.match_info["firm"], **answer}, errors="replace")
     return web.Response(status=303, headers={"Location": f"../#sign-in?{fragment}"})
@@ -85,7 +89,7 @@ async def come_back(request: web.Request) -> web.Response:
 async def finish(request: web.Request) -> web.Response:
     gateway, firm, party = request.app[GATEWAY], request.match_info["firm"], _party(request)
     arrival = await body(request, Arrival, _MAX_BODY)
-    claims = await party.redeem(arrival.code, arrival.verifier)
+    claims = await party.redeem(arrival.code, arrival.verifier, arrival.max_age)
     enrol = partial(
         gateway.store.accounts.sign_in,
         party.provider.issuer,
@@ -101,6 +105,13 @@ async def finish(request: web.Request) -> web.Response:
     return reply(issued, 201)
 
 
+@routes.post(f"/v1/sign-out/{ID}")
+async def end(request: web.Request) -> web.Response:
+    """A browser that signs out offline erases its key, and keeps only the id, which opens nothing."""
+    accounts = request.app[GATEWAY].store.accounts
+    return reply(keys.Revoked(await accounts.end_sign_in(request.match_info["id"])))
+
+
 def _party(request: web.Request) -> RelyingParty:
     if (party := request.app[_PARTIES].get(request.match_info["firm"])) is None:
         raise ApiError(404, "provider_not_found", "this firm has no single sign-on", "firm")
@@ -109,5 +120,4 @@ def _party(request: web.Request) -> RelyingParty:
 
 def _label(claims: Claims, *names: str) -> str:
     """The first of these claims that is text, as one short line."""
-    text = next((claims[name] for name in names if claims.get(name) and isinstance(claims[name], str)), "")
-    return "".join(character if character.isprintable() else " " for character in text[:200])
+    return next(filter(None, (one_line(claims.get(name), 200) for name in names)), "")

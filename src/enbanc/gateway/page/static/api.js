@@ -39,12 +39,13 @@ export class Api {
   }
 
   /** The response, as soon as its headers have come. A listener to `key-refused` can forestall `onRevoked`. */
-  async open(path, { method = "GET", body, headers, signal } = {}) {
+  async open(path, { method = "GET", body, headers, signal, keepalive } = {}) {
     let response;
     try {
       response = await fetch(path, {
         method,
         signal,
+        keepalive,
         body: body instanceof Blob ? body : body && JSON.stringify(body),
         headers: { Authorization: `Bearer ${this.#key}`, "Content-Type": "application/json", ...headers },
       });

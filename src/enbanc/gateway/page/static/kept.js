@@ -30,9 +30,12 @@ export function dropAll({ seal = false } = {}) {
   sealed = seal;
 }
 
-/** Say that a draft no longer exists, to this tab and the others. Each hears a `draft-deleted` event. */
+/**
+ * Say that a draft no longer exists, to this user's tabs. Each hears a `draft-deleted` event.
+ * Other users' tabs must not listen, since their drafts never exist for this one.
+ */
 export function announceDeleted(id) {
-  otherTabs.postMessage(id);
+  otherTabs.postMessage({ id, user: recall("user") });
   dropDraft(id);
 }
 
@@ -50,4 +53,4 @@ export function dropOrphans(api, onScreen = []) {
   }
 }
 
-otherTabs.onmessage = ({ data }) => dropDraft(data);
+otherTabs.onmessage = ({ data }) => data.user === recall("user") && dropDraft(data.id);

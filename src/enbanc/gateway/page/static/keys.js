@@ -5,7 +5,7 @@ import { byId, dateTime, element, say } from "./dom.js";
 const NAMES = { operator: "Issued by the operator", user: "Made by you", sign_in: "A sign-in through your firm" };
 const HINT = "Each key that works opens all your drafts. Revoke any that you do not recognise, and tell your firm.";
 
-export function mountKeys(api) {
+export function mountKeys(api, signOut) {
   const problem = element("p", { className: "notice", role: "alert", hidden: true });
   const made = element("input", { readOnly: true, onfocus: () => made.select() });
   const shownOnce = element("label", { hidden: true }, "Copy your new key now. It is not shown again.", made);
@@ -23,7 +23,7 @@ export function mountKeys(api) {
     say(problem);
     try {
       await action();
-      await refresh();
+      if (dialog.isConnected) await refresh();
     } catch (error) {
       say(problem, error.message);
     }
@@ -33,7 +33,11 @@ export function mountKeys(api) {
     const revoke = element("button", {}, "Revoke");
     revoke.onclick = () => {
       if (key.id === current && !confirm("This page uses this key, so revoking it signs you out. Revoke it?")) return;
-      attempt(() => api.read(`v1/keys/${key.id}/revoke`, { method: "POST" }).then(() => close.focus()));
+      attempt(async () => {
+        await api.read(`v1/keys/${key.id}/revoke`, { method: "POST" });
+        if (key.id === current) signOut();
+        else close.focus();
+      });
     };
     const lapse = key.expires_at && `${key.valid ? "expires" : "expired"} ${dateTime(key.expires_at)}`;
     const end = key.revoked_at ? `revoked ${dateTime(key.revoked_at)}` : lapse;

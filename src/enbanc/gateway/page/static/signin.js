@@ -4,7 +4,7 @@ import { Api, persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
 import { dropAll, keep, recall } from "./kept.js";
 import { mountKeys } from "./keys.js";
-import { endSso, finishSso, offerSso } from "./sso.js";
+import { endSso, finishSso, offerSso, requireLogin, revokeEnded } from "./sso.js";
 
 /** Wait for a key of the right kind, then show the application. Returns `{api, me}`. */
 export async function signIn({ admin }) {
@@ -30,25 +30,34 @@ export async function signIn({ admin }) {
   }
 
   function clearTab(options) {
-    if (!admin) endSso(sessionStorage.getItem(slot));
     for (const name of [slot, mark]) sessionStorage.removeItem(name);
     if (!admin) dropAll(options);
   }
 
-  function leave() {
+  async function leave() {
     clearTab({ seal: true });
     blank("You are signed out.");
+    await revokeEnded(); // Offline, a reload would leave no page to try again.
     location.replace(location.pathname);
   }
 
+  function signOut() {
+    if (!admin) endSso();
+    for (const name of [slot, mark]) localStorage.removeItem(name);
+    leave();
+  }
+
   if (signedOut()) clearTab();
+  revokeEnded();
   addEventListener("storage", () => sessionStorage.getItem(mark) && signedOut() && leave());
   if (!admin) await finishSso(slot).catch(refuse);
   let key = stored();
   let me = null;
   if (key) me = await persist(() => check(key), new AbortController().signal, refuse).catch(refuse);
   if (key !== stored()) me = null; // Another tab signed out while this one waited.
-  if (!me && !admin) offerSso(form, { signedOut: !localStorage.getItem(mark), onProblem: refuse });
+  // A refused key may have been revoked from elsewhere, to shut this computer out.
+  if (!me && !admin && (key || !localStorage.getItem(mark))) requireLogin();
+  if (!me && !admin) offerSso(form, refuse);
   while (!me) {
     for (const storage of [localStorage, sessionStorage]) storage.removeItem(slot);
     form.hidden = false;
@@ -56,6 +65,7 @@ export async function signIn({ admin }) {
     await new Promise((resolve) => form.addEventListener("submit", resolve, { once: true }));
     key = form.elements.key.value.trim();
     me = await check(key).catch(refuse);
+    if (me && !admin) requireLogin();
     if (me) (form.elements.remember?.checked ? localStorage : sessionStorage).setItem(slot, key);
   }
   localStorage.setItem(mark, localStorage.getItem(mark) ?? crypto.getRandomValues(new Uint32Array(2)));
@@ -66,17 +76,13 @@ export async function signIn({ admin }) {
     dropAll();
     keep("user", me.id);
   }
-  byId("sign-out").onclick = () => {
-    if (!admin) endSso(localStorage.getItem(slot));
-    for (const name of [slot, mark]) localStorage.removeItem(name);
-    leave();
-  };
+  byId("sign-out").onclick = signOut;
   form.reset();
   form.hidden = true;
   byId("who").textContent = [me.name, me.firm].filter(Boolean).join(" · ");
   byId("app").hidden = false;
   const api = new Api(key, () => location.reload());
-  if (!admin) mountKeys(api);
+  if (!admin) mountKeys(api, signOut);
   return { me, api };
 }
 
