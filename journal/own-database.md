@@ -30,6 +30,13 @@ a password file. A test found the second.
 database, which the replicated store's never does. Deciding by the presence of `identity=` would have turned a forgotten
 parameter into a failed login in place of the advice that it gets today.
 
+## Settings that the driver passes over
+
+5b9b6e0 corrected the URI and left the environment to asyncpg, so `PGSSLROOTCERT=system` connected with no check at all. Mending
+each variable would have left the service file, and `?port=`, which asyncpg drops when the URI names a host. `libpq.py` now gathers all three
+sources and knows every name, and the driver gets only the result. A name that a later libpq adds is refused in a URI or a service
+file. As a variable it goes unseen, because the environment holds other programs' `PG...` names too.
+
 ## Unknown outcomes (`e66179e`)
 
 A 503 promised that nothing had happened, and a write that was waiting for a standby broke the promise. Tracking

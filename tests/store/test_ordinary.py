@@ -11,6 +11,7 @@ from enbanc.client import Client
 from enbanc.lab.cluster import Cluster, ClusterError
 from enbanc.store import Store, StoreError, Unavailable, backups, open_store
 from enbanc.store.address import is_replicated, shown
+from enbanc.store.postgres import libpq
 from tests.gateway.rig import issue_certificate, until
 from tests.store.samples import ROSTER, append, create, tokens
 from tests.store.server import PASSWORD, Server
@@ -81,6 +82,50 @@ async def test_passwords_and_tls_follow_libpq(
     for name, value in {"PGPASSWORD": PASSWORD, "PGHOST": "127.0.0.1", "PGPORT": str(server.port)}.items():
         monkeypatch.setenv(name, value)
     await (await open_store("postgresql://drafting@/postgres")).close()
+
+
+@heavy
+async def test_a_demand_is_met_or_refused_wherever_it_is_written(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PGSERVICEFILE", str(services := tmp_path / "services"))
+    for name, variable, value, cause in [
+        ("sslrootcert", "PGSSLROOTCERT", "system", "verify failed"),
+        ("channel_binding", "PGCHANNELBINDING", "require", "channel_binding"),
+        ("require_auth", "PGREQUIREAUTH", "gss", "require_auth"),
+        ("gssencmode", "PGGSSENCMODE", "require", "gssencmode"),
+        ("sslcertmode", "PGSSLCERTMODE", "require", "sslcertmode"),
+        ("sslcrldir", "PGSSLCRLDIR", "lists", "sslcrldir"),
+        ("requirepeer", "PGREQUIREPEER", "postgres", "requirepeer"),
+        ("target_session_attrs", "PGTARGETSESSIONATTRS", "standby", "target_session_attrs"),
+        ("options", "PGOPTIONS", "-crole=stranger", "stranger"),
+    ]:
+        services.write_text(f"[db]\n{name}={value}\n")
+        assert cause in await refusal(server.address(query=f"{name}={value}"))
+        assert cause in await refusal(server.address(query="service=db"))
+        for setting in (variable, value), ("PGSERVICE", "db"):
+            with monkeypatch.context() as patch:
+                patch.setenv(*setting)
+                assert cause in await refusal(server.address())
+    assert "service other" in await refusal(server.address(query="service=other"))
+    monkeypatch.setenv("PGSSLROOTCERT", "system")
+    monkeypatch.setenv("SSL_CERT_FILE", str(server.root / "ca.pem"))
+    monkeypatch.setenv("PGCHANNELBINDING", "require")
+    await (await open_store(server.address(query="channel_binding=prefer"))).close()
+
+
+def test_hosts_and_ports_are_read_as_libpq_reads_them(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PGPORT", "7")
+    for rest, hosts in {
+        "a,b/db?port=6": [("a", 6), ("b", 6)],
+        "a:1,[::1]/db": [("a", 1), ("::1", 5432)],
+        "a/db?host=%2Frun": [("/run", 7)],
+        "/db": [(None, 7)],
+    }.items():
+        assert libpq.read(f"postgresql://{rest}").hosts == hosts
+    for broken in "u:sec?ret@a/db", "u:12?secret@a/db?sslmode=require":
+        with pytest.raises(StoreError, match=r"percent-encode the password$"):
+            libpq.read(f"postgresql://{broken}")
 
 
 @heavy
