@@ -22,7 +22,7 @@ def test_the_alerts_fire_when_they_should() -> None:
 
 @pytest.mark.heavy
 def test_every_metric_that_an_alert_reads_is_exported(shared_cluster: Cluster) -> None:
-    exported = fetch(f"{shared_cluster.url}/metrics", shared_cluster.manifest.user_key).decode()
+    exported = fetch(f"{shared_cluster.url}/metrics", shared_cluster.manifest.admin_key).decode()
     assert set(re.findall(r"enbanc_\w+", RULES)) <= set(re.findall(r"^enbanc_\w+", exported, re.MULTILINE))
 
 

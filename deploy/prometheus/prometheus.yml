@@ -11,7 +11,7 @@ scrape_configs:
     tls_config:
       server_name: drafting.example.org
     authorization:
-      # The key of a user who drafts nothing: enbanc users add prometheus --firm operator
+      # The key of a user of the firm `operator`: enbanc users add prometheus --firm operator
       credentials_file: enbanc.key
     static_configs:
       - targets: [a.example.org:8443, b.example.org:8443, c.example.org:8443]

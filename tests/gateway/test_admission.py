@@ -11,9 +11,9 @@ from enbanc.lab.bench.workloads import USERS
 from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
 
-async def queued(client: Client, count: int) -> None:
+async def queued(rig: Rig, client: Client, count: int) -> None:
     async def reached() -> bool:
-        return await client.metric("enbanc_queued") == count
+        return await Client(rig.http, client.url, rig.admin.key).metric("enbanc_queued") == count
 
     await until(reached)
 
@@ -23,9 +23,9 @@ async def test_a_free_place_goes_to_the_user_who_holds_the_fewest(rig: Rig) -> N
     bulk, other = await rig.client("Bulk", url), await rig.client("Grace", url)
     running = [await bulk.create(max_tokens=1) for _ in range(3)]
     backlog = [asyncio.create_task(bulk.create()) for _ in range(2)]
-    await queued(bulk, 2)
+    await queued(rig, bulk, 2)
     late = asyncio.create_task(other.create())
-    await queued(bulk, 3)
+    await queued(rig, bulk, 3)
     await rig.puppet.commit(running[0], [500])
     await late
     assert not any(task.done() for task in backlog)
@@ -52,13 +52,13 @@ async def test_a_full_queue_refuses_at_once_and_hanging_up_leaves_it(rig: Rig) -
     options = {"json": {"prompt": "The"}, "headers": {"Idempotency-Key": "first"}}
     first = await user.call("POST", "/v1/sessions", 201, **options)
     waiting = asyncio.create_task(user.create())
-    await queued(user, 1)
+    await queued(rig, user, 1)
     assert (await user.call("POST", "/v1/sessions", 429, json={"prompt": "The"}))["error"][
         "code"
     ] == "over_capacity"
     assert (await user.call("POST", "/v1/sessions", 201, **options))["id"] == first["id"]
     waiting.cancel()
-    await queued(user, 0)
+    await queued(rig, user, 0)
     await user.call("POST", f"/v1/sessions/{first['id']}/cancel")
     second = await user.create()
     assert [lease.session for lease in await rig.store.ledger.leases()] == [second]
@@ -101,7 +101,7 @@ async def test_a_request_queued_across_a_roster_change_gets_the_new_roster(rig: 
     user, old = await rig.client("Ada", await rig.gateway(max_sessions=1)), rig.puppet.roster.id
     first = await user.create()
     waiting = asyncio.create_task(user.create())
-    await queued(user, 1)
+    await queued(rig, user, 1)
     new = await replace_roster(rig)
     rig.puppet.report([])
     await (rig.store.rosters.retire(old) if retire else rig.store.sessions.cancel(first))

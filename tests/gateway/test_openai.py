@@ -141,7 +141,7 @@ async def test_the_clients_own_retries_leave_no_session_behind(rig: Rig, client:
     with pytest.raises(openai.InternalServerError, match="firm-02"):
         await client.with_options(max_retries=1).chat.completions.create(**CHAT)
     assert (
-        await rig.user.metric('enbanc_http_requests_total{route="POST /v1/chat/completions",status="503"}')
+        await rig.admin.metric('enbanc_http_requests_total{route="POST /v1/chat/completions",status="503"}')
         == 2
     )
     assert (await rig.user.get("/v1/sessions"))["data"] == []

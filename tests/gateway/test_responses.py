@@ -88,7 +88,7 @@ async def test_only_the_background_outlives_a_hang_up(
         session = (await anext(stream)).response.id
 
     async def unread() -> bool:
-        return await rig.user.metric("enbanc_streams") == 0
+        return await rig.admin.metric("enbanc_streams") == 0
 
     await until(unread)
     if background:

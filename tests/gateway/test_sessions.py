@@ -138,9 +138,26 @@ async def test_keys(rig: Rig) -> None:
 
 
 async def test_metrics_carry_the_coordinators_counters(rig: Rig) -> None:
-    assert await rig.user.metric("enbanc_engine_tokens_total") == 7
+    assert await rig.admin.metric("enbanc_engine_tokens_total") == 7
     rig.puppet.report(["firm-01"])
     await until(lambda: rig.user.metric('enbanc_firm_silent{firm="firm-01"}'))
+
+
+async def test_a_lawyers_metrics_do_not_move_with_anothers_work(rig: Rig) -> None:
+    async def seen() -> str:
+        async with rig.user.request("GET", "/metrics") as response:
+            return await response.text()
+
+    operators = await rig.admin.call("POST", "/v1/admin/users", 201, json={"name": "p", "firm": "operator"})
+    prometheus = Client(rig.http, rig.url, operators["key"])
+    rig.puppet.offer({"firm-00": ["model-0"]})
+    await until(lambda: rig.user.metric("enbanc_server_up"))
+    before = await seen()
+    await (await rig.client("Grace")).create()
+    rig.puppet.servers = [replace(each, read=321, bytes_in=9, passes=2) for each in rig.puppet.servers]
+    rig.puppet.report([])
+    await until(lambda: prometheus.metric("enbanc_server_read_total"))
+    assert await seen() == before
 
 
 async def test_bad_input_is_refused_by_name_and_creates_nothing(rig: Rig) -> None:

@@ -9,7 +9,7 @@ from yarl import URL
 from enbanc.gateway.hub import Tail
 from enbanc.store import Append
 from enbanc.wire.feed import Commit, Commits
-from tests.gateway.rig import Rig, Sent, joined, until
+from tests.gateway.rig import Client, Rig, Sent, joined, until
 
 AWKWARD = "§ 4.2 “Énergie” 株式会社 🙂 \U0001f9ec ends"
 
@@ -135,10 +135,10 @@ async def test_a_failed_session_says_why(rig: Rig) -> None:
 async def test_hanging_up_frees_the_stream_and_leaves_the_session_running(rig: Rig) -> None:
     session = await rig.user.create()
     async with rig.user.stream(session):
-        assert await rig.user.metric("enbanc_streams") == 1
+        assert await rig.admin.metric("enbanc_streams") == 1
 
     async def freed() -> bool:
-        return await rig.user.metric("enbanc_streams") == 0
+        return await rig.admin.metric("enbanc_streams") == 0
 
     await until(freed)
     assert (await rig.user.get(f"/v1/sessions/{session}"))["state"] == "running"
@@ -165,7 +165,7 @@ async def test_a_reader_that_takes_nothing_is_cut_off_and_delays_nobody(rig: Rig
     )
 
     async def streams(count: int) -> bool:
-        return await user.metric("enbanc_streams") == count
+        return await Client(rig.http, user.url, rig.admin.key).metric("enbanc_streams") == count
 
     with socket.socket() as idle:
         idle.setblocking(False)

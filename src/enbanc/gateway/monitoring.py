@@ -2,12 +2,31 @@
 
 import msgspec
 from aiohttp import web
-from prometheus_client import generate_latest
+from prometheus_client import Metric, generate_latest
+from prometheus_client.registry import Collector
 
 from enbanc.gateway.context import GATEWAY, caller
 from enbanc.gateway.replies import ApiError, reply
 
 routes = web.RouteTableDef()
+
+_OPERATOR = "operator"
+"""The firm of the operator's own users, such as Prometheus."""
+_FOR_ANY_KEY = (
+    "enbanc_coordinators",
+    "enbanc_firm_silent",
+    "enbanc_server_up",
+    "enbanc_certificate_expiry_seconds",
+)
+"""What no request moves. On a quiet cluster, any count of work, bytes or time measures one lawyer's draft."""
+
+
+class _ForAnyKey(Collector):
+    def __init__(self, whole: Collector) -> None:
+        self._whole = whole
+
+    def collect(self) -> list[Metric]:
+        return [metric for metric in self._whole.collect() if metric.name in _FOR_ANY_KEY]
 
 
 class Health(msgspec.Struct):
@@ -34,6 +53,7 @@ async def ready(request: web.Request) -> web.Response:
 
 @routes.get("/metrics")
 async def metrics(request: web.Request) -> web.Response:
-    await caller(request)
-    text = generate_latest(request.app[GATEWAY].metrics.registry)
+    user, registry = await caller(request), request.app[GATEWAY].metrics.registry
+    trusted = user.admin or user.firm == _OPERATOR
+    text = generate_latest(registry if trusted else _ForAnyKey(registry))
     return web.Response(body=text, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
