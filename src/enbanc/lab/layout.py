@@ -15,6 +15,7 @@ from enbanc.lab.drafting import Drafting
 from enbanc.lab.home import Home
 from enbanc.lab.links.emulator import HOST, LinksConfig
 from enbanc.lab.manifest import write_json
+from enbanc.lab.roll_outs import keep_rolled_out
 from enbanc.lab.supervisor import Node
 from enbanc.lab.topology import of_role, role_of, seat_of
 from enbanc.replica import config as replica
@@ -80,6 +81,9 @@ class Layout:
 
     def nodes(self, names: Iterable[str]) -> list[Node]:
         """Write these nodes' configurations."""
+        names = list(names)
+        for name in of_role("worker", names):
+            keep_rolled_out(self._home, seat_of(name)[0], self._settings(name))
         configure = {
             "gateway": self._gateway,
             "coordinator": self._coordinator,
@@ -156,9 +160,12 @@ class Layout:
             stall_ms=firm.stall_ms,
         )
 
+    def _settings(self, name: str) -> Path:
+        """The file is outside the node's folder, so that wiping the folder loses only what a disk would."""
+        return self._home.root / "config" / f"{name.replace('/', '-')}.toml"
+
     def _node(self, name: str, config: Config) -> Node:
-        # The file is outside the node's folder, so that wiping the folder loses only what a disk would.
-        path, role = self._home.root / "config" / f"{name.replace('/', '-')}.toml", role_of(name)
+        path, role = self._settings(name), role_of(name)
         write_private(path, config.toml().encode())
         command = ["store", "node"] if role == "store" else [role]
         return Node(

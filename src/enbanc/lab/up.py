@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from enbanc.config import DEFAULT_MAX_ENTRIES
+from enbanc.domain.health import Report
 from enbanc.domain.roster import Roster
 from enbanc.lab.cluster import ClusterError, fetch
 from enbanc.lab.conditions import Conditions
@@ -153,11 +154,32 @@ def _wait_until_serving(supervisor: Supervisor, home: Home, manifest: Manifest, 
         nonlocal tell_at
         awaited = _awaited(home.current_roster(), manifest, names)
         if awaited and time.monotonic() > tell_at:
+            refusals = _refusals(manifest)
+            if refusals.keys() >= set(awaited):  # Only an admin can mend that, and she needs the cluster.
+                for name in awaited:
+                    print(f"{name} is refused: {refusals[name]}. See `enbanc rosters`", file=sys.stderr)
+                return True
             print(f"Waiting for {', '.join(awaited)}. The logs are in {home.root / 'logs'}", file=sys.stderr)
             tell_at = time.monotonic() + _PATIENCE_S
         return not awaited
 
     supervisor.wait_for(serving)
+
+
+def _refusals(manifest: Manifest) -> dict[str, str]:
+    """Why the coordinators turn away each server that they do."""
+    try:
+        report = msgspec.json.decode(
+            fetch(f"{manifest.url}/v1/admin/status", manifest.admin_key), type=Report
+        )
+    except OSError:
+        return {}
+    return {
+        f"{firm.name}/{server.number}": server.detail
+        for firm in report.firms
+        for server in firm.servers
+        if server.state == "refused" and server.detail
+    }
 
 
 def _awaited(roster: Roster, manifest: Manifest, names: Sequence[str]) -> list[str]:
