@@ -11,6 +11,12 @@ TEMPLATE = (
     "{% for message in messages %}<role>{{ message.role }}\n{{ message.content }}{{ eos_token }}\n"
     "{% endfor %}{% if add_generation_prompt %}<role>assistant\n{% endif %}"
 )
+THINKING = (
+    "{% for message in messages %}{% set content = message.content.split('</think>')[-1] %}"
+    "<role>{{ message.role }}\n{{ content }}{{ eos_token }}\n"
+    "{% endfor %}{% if add_generation_prompt %}<role>assistant\n<think>\n{% endif %}"
+)
+"""As a reasoning model's: it drops earlier thoughts, and opens a new one where the assistant begins."""
 
 
 @functools.cache

@@ -25,6 +25,7 @@ class Options(TypedDict, total=False):
     reconstruction: str | None
     stop: str | Sequence[str] | None
     ignore_eos: bool | None
+    date: str | None
     matter: str | None
     parent: str | None
     clause_start: int | None
@@ -55,6 +56,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
     reconstruction: str
     stop: list[str]
     ignore_eos: bool
+    date: str | None = None
     rule: int
 
 

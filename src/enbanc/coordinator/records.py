@@ -124,7 +124,7 @@ def _as_sent(session: Session, masking: Masking) -> Session:
 
 
 def _made_from_messages(session: Session, roster: Roster, tokenizer: Tokenizer) -> bool:
-    request = SessionRequest(messages=session.messages)
+    request = SessionRequest(messages=session.messages, date=session.settings.date)
     try:
         prompt, _ = resolve(request, roster, tokenizer.encode, chat=tokenizer.encode_messages)
     except RequestError:

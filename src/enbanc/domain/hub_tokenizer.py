@@ -1,5 +1,6 @@
 """A Hugging Face tokenizer.json, byte-level or with byte fallback, packed with a roster's conventions."""
 
+import datetime
 import itertools
 import re
 import secrets
@@ -9,13 +10,29 @@ from typing import Any
 import msgspec
 
 from enbanc.domain.tokenizer import SAMPLE, Tokenizer, fallback_piece, fingerprint_of
-from enbanc.domain.turn import Turn
+from enbanc.domain.turn import Turn, today
 
 # A byte-level vocabulary writes a printable Latin-1 byte as itself, and the others as U+0100 and on.
 _UNPRINTABLE = [*range(33), *range(127, 161), 173]
 _TO_LATIN_1 = dict(enumerate(_UNPRINTABLE, 256))
 _PRIVATE_USE = range(0xF0000, 0x10FFFE)
 _LONGEST_TEMPLATE = 100_000  # it must fit in a message on a firm's link
+_FLAGS = ("single_word", "lstrip", "rstrip", "normalized")
+_TAG = re.compile(r"</?\w+>")
+
+
+class Declared(msgspec.Struct, frozen=True):
+    """A token that another file of a model's folder adds to tokenizer.json, or marks as special."""
+
+    content: str
+    id: int | None = None
+    special: bool = False
+    single_word: bool = False
+    lstrip: bool = False
+    rstrip: bool = False
+    normalized: bool | None = None
+    fixes_flags: bool = True
+    """Whether its other flags replace those of an added token that is there already."""
 
 
 class _Packed(msgspec.Struct, omit_defaults=True):
@@ -28,11 +45,19 @@ class _Packed(msgspec.Struct, omit_defaults=True):
     more_eos: tuple[int, ...] = ()
     template: str = ""
     names: dict[str, str] = {}
+    rendering: int = 1
+    """The version of the way in which the template is run: see `Template`."""
 
 
-def pack(tokenizer_json: bytes, ends: Sequence[int], template: str, names: Mapping[str, str]) -> bytes:
+def pack(
+    tokenizer_json: bytes,
+    ends: Sequence[int],
+    template: str,
+    names: Mapping[str, str],
+    declared: Sequence[Declared] = (),
+) -> bytes:
     """The bytes of a tokenizer that opens prompts as the file says. `names` are the template's variables."""
-    model = _parse(tokenizer_json)
+    model = _extended(_parse(tokenizer_json), declared)
     model.no_padding()
     model.no_truncation()
     encoding = model.encode("a", add_special_tokens=True)
@@ -41,12 +66,39 @@ def pack(tokenizer_json: bytes, ends: Sequence[int], template: str, names: Mappi
     )
     opening = tuple(token for token, _ in added)
     packed = _Packed(_splitter(model), ends[0], None, opening, tuple(ends[1:]), template, dict(names))
+    packed.rendering = 2 if template else 1
     return msgspec.json.encode(packed, order="sorted")
 
 
-def pack_format_1(tokenizer_json: bytes, bos: int, eos: int) -> bytes:
+def pack_format_1(tokenizer_json: bytes, bos: int, eos: int, declared: Sequence[Declared]) -> bytes:
     """The bytes by which rosters of enbanc 0.1 name this file."""
-    return msgspec.json.encode(_Packed(_splitter(_parse(tokenizer_json)), eos, bos), order="sorted")
+    splitter = _splitter(_extended(_parse(tokenizer_json), declared))
+    return msgspec.json.encode(_Packed(splitter, eos, bos), order="sorted")
+
+
+def _extended(model: Any, declared: Sequence[Declared]) -> Any:
+    """`model` with those tokens. It is left as it is by one that it has already."""
+    import tokenizers
+
+    added = {token.content: token for token in model.get_added_tokens_decoder().values()}
+    for token in declared:
+        name, old = token.content, added.get(token.content)
+        number = model.token_to_id(name)
+        if token.special and old is None and _ids(model, name) == [number]:
+            continue  # Some pad with an ordinary token, such as "!". It must stay text.
+        flags = {flag: getattr(token if token.fixes_flags or not old else old, flag) for flag in _FLAGS}
+        if flags["normalized"] is None:
+            flags["normalized"] = not token.special
+        new = tokenizers.AddedToken(name, special=token.special or bool(old and old.special), **flags)
+        if repr(new) != repr(old):
+            model.add_tokens([new])
+            added[name] = new
+        if token.id not in (None, model.token_to_id(name)):
+            raise ValueError(
+                f"the folder declares {name!r} as token {token.id}, but with this file it is "
+                f"{model.token_to_id(name)}: save the model and its tokenizer again, with any adapter merged"
+            )
+    return model
 
 
 def _splitter(model: Any) -> dict[str, Any]:
@@ -91,10 +143,10 @@ class HubTokenizer(Tokenizer):
     def _split(self, text: str) -> list[int]:
         return [token for token in _ids(self._model, text) if self.pieces[token]]
 
-    def encode_messages(self, messages: Sequence[Turn]) -> list[int]:
+    def encode_messages(self, messages: Sequence[Turn], date: datetime.date | None = None) -> list[int]:
         if self._chat is None:
             return super().encode_messages(messages)
-        text, tokens = self._chat.encode(messages)
+        text, tokens = self._chat.encode(messages, date or today())
         self.require_spelled(text, tokens)
         return tokens
 
@@ -105,13 +157,15 @@ class _Chat:
     While the template runs, the characters that begin or end a control token's name are masked in the
     messages. So every name in the result is the template's. Each is swapped for a secret alias that the
     tokenizer knows, and the whole is encoded in one call, with the spacing that Transformers gives.
+
+    A tag that the template looks for, such as `</think>`, stays unmasked unless it is part of such a name.
     """
 
     def __init__(self, model: Any, pieces: Sequence[bytes], packed: _Packed) -> None:
         from enbanc.domain.template import Template  # most nodes never need Jinja
 
         self._model, self._pieces = model, pieces
-        self._template = Template(packed.template, packed.names)
+        self._template = Template(packed.template, packed.names, packed.rendering)
         self._own_characters = set(packed.template).union(*packed.names.values())
         added = model.get_added_tokens_decoder()
         controls = {token: added[token] for token in added if not pieces[token]}
@@ -122,16 +176,19 @@ class _Chat:
         longest_first = sorted(self._aliases, key=len, reverse=True)
         self._names = re.compile("|".join(map(re.escape, longest_first)) or "(?!)")
         self._edges = sorted({ord(name[at]) for name in self._aliases for at in (0, -1)})
+        every_name = "".join(self._aliases).casefold()
+        tags = sorted(set(_TAG.findall(packed.template))) if packed.rendering > 1 else []
+        harmless = [tag for tag in tags if tag.casefold() not in every_name and not self._names.search(tag)]
+        self._tags = re.compile(f"({'|'.join(harmless) or '(?!)'})")
 
-    def encode(self, messages: Sequence[Turn]) -> tuple[str, list[int]]:
+    def encode(self, messages: Sequence[Turn], date: datetime.date) -> tuple[str, list[int]]:
         """The rendered text without its control tokens, and all of its tokens."""
         used = self._own_characters.union(*(message.content for message in messages))
         masks = dict(zip(self._edges, (code for code in _PRIVATE_USE if chr(code) not in used), strict=False))
         if len(masks) < len(self._edges):
             raise ValueError("the messages hold too many private-use characters")
-        rendered = self._template.render(
-            [Turn(each.role, each.content.translate(masks)) for each in messages]
-        )
+        masked = [Turn(each.role, self._masked(each.content, masks)) for each in messages]
+        rendered = self._template.render(masked, date)
         unmask = {mask: edge for edge, mask in masks.items()}
         aliased = self._names.sub(lambda name: self._aliases[name[0]], rendered).translate(unmask)
         ids = _ids(self._model, aliased)
@@ -142,10 +199,14 @@ class _Chat:
         ]
         return self._names.sub("", rendered).translate(unmask), tokens
 
+    def _masked(self, content: str, masks: Mapping[int, int]) -> str:
+        parts = self._tags.split(content)
+        parts[::2] = [part.translate(masks) for part in parts[::2]]
+        return "".join(parts)
+
 
 def _renamed(control: Any, name: str) -> Any:
-    flags = {flag: getattr(control, flag) for flag in ("single_word", "lstrip", "rstrip", "normalized")}
-    return type(control)(name, **flags)
+    return type(control)(name, **{flag: getattr(control, flag) for flag in _FLAGS})
 
 
 def _ids(model: Any, text: str) -> list[int]:

@@ -3,6 +3,7 @@
 The gateway and the reference both go through here, so a body means the same to each.
 """
 
+import datetime
 import json
 import re
 import secrets
@@ -16,7 +17,7 @@ from enbanc.domain.masks import Terms
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
-from enbanc.domain.turn import Turn
+from enbanc.domain.turn import Turn, today
 
 MAX_SEED = 2**53 - 1
 """The largest integer that survives JavaScript's numbers."""
@@ -27,7 +28,7 @@ MAX_MESSAGES = 1000
 Body = TypeVar("Body", bound=msgspec.Struct)
 Encode = Callable[[str], Sequence[int]]
 """`Tokenizer.encode`."""
-EncodeMessages = Callable[[Sequence[Turn]], list[int]]
+EncodeMessages = Callable[[Sequence[Turn], datetime.date | None], list[int]]
 """`Tokenizer.encode_messages`."""
 Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_LENGTH)]
 Id = Annotated[str, Meta(max_length=64, pattern=r"^[0-9A-Za-z_-]+$")]
@@ -65,6 +66,8 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     reconstruction: Reconstruction = _DEFAULTS.reconstruction
     stop: Stop | Annotated[tuple[Stop, ...], Meta(max_length=MAX_STOPS)] = ()
     ignore_eos: bool = False
+    date: datetime.date | None = None
+    """For a chat template that states the date. None is today."""
     matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
     mask: bool | Terms | None = None
     """Whether to hide names from the firms, perhaps with terms of one's own. None follows the parent."""
@@ -119,6 +122,11 @@ def tidied(request: SessionRequest) -> SessionRequest:
     return msgspec.structs.replace(request, prompt=text, clause_start=clause_start)
 
 
+def dated(request: SessionRequest) -> SessionRequest:
+    """The request with its date settled. Only messages have one."""
+    return msgspec.structs.replace(request, date=(request.date or today()) if request.messages else None)
+
+
 def resolve(
     request: SessionRequest,
     roster: Roster,
@@ -134,7 +142,7 @@ def resolve(
     limits = limits or Limits(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
-    request = tidied(request)
+    request = dated(tidied(request))
     field = "messages" if request.messages else "prompt"
     try:
         if request.messages:
@@ -163,6 +171,7 @@ def resolve(
         reconstruction=request.reconstruction,
         stop=(request.stop,) if isinstance(request.stop, str) else request.stop,
         ignore_eos=request.ignore_eos,
+        date=request.date,
         space_in_prompt=for_models(request.open_text) != request.open_text,
     )
 
@@ -227,7 +236,7 @@ def _message_tokens(request: SessionRequest, chat: EncodeMessages | None) -> lis
     if chat is None:
         raise ValueError("messages are not supported here")
     *earlier, last = request.messages
-    return chat([*earlier, Turn(last.role, for_models(request.open_text) or last.content)])
+    return chat([*earlier, Turn(last.role, for_models(request.open_text) or last.content)], request.date)
 
 
 def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Encode) -> list[int]:

@@ -1,5 +1,6 @@
 """The settings that, with the prompt and the roster, define a session's text."""
 
+import datetime
 import enum
 
 import msgspec
@@ -31,6 +32,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     reconstruction: Reconstruction = DEFAULT_RECONSTRUCTION
     stop: tuple[str, ...] = ()
     ignore_eos: bool = False
+    date: datetime.date | None = None
+    """The day that the chat template was told of, if the prompt came from messages."""
     rule: int = RULE
     space_in_prompt: bool = False
     """Whether the prompt's text ends in a space that its tokens lack. The output's text then omits

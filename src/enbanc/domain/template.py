@@ -1,5 +1,6 @@
 """Chat templates, rendered as Transformers renders them, but in a sandbox and without a clock."""
 
+import datetime
 import json
 from collections.abc import Mapping, Sequence
 from typing import Any, NoReturn
@@ -13,6 +14,8 @@ from enbanc.domain.turn import Turn
 
 _MOST_OWN_TEXT = 1 << 20
 """Characters that a template may write beyond twice those of the messages."""
+_GOES_ON = "CONTINUE_FINAL_MESSAGE_TAG "
+"""Put after the assistant's words to find their end. Its space shows whether the template trims them."""
 
 
 class _Generation(jinja2.ext.Extension):  # type: ignore[misc]
@@ -43,29 +46,47 @@ del _SANDBOX.filters["random"], _SANDBOX.globals["lipsum"]
 
 
 class Template:
-    def __init__(self, source: str, names: Mapping[str, str]) -> None:
-        """`names` holds the variables that spell control tokens, such as `eos_token`."""
+    def __init__(self, source: str, names: Mapping[str, str], rendering: int) -> None:
+        """`names` holds the variables that spell control tokens, such as `eos_token`.
+
+        Rendering 2 is Transformers'. A roster that was stored with rendering 1 keeps it, so that its
+        sessions replay: there is no date, and the assistant's words follow the generation prompt.
+        """
+        self._as_transformers = rendering > 1
         try:
             self._template = _SANDBOX.from_string(source, globals=dict(names))
         except (jinja2.TemplateError, RecursionError) as error:
             raise ValueError(f"the chat template does not compile: {error}") from None
 
-    def render(self, messages: Sequence[Turn]) -> str:
+    def render(self, messages: Sequence[Turn], date: datetime.date) -> str:
         """The conversation up to where the assistant writes. Raises ValueError.
 
         A last message of the assistant's is left open, for the models to continue.
         """
-        begun = ""
-        if messages[-1].role == "assistant":
-            messages, begun = messages[:-1], messages[-1].content
+        *earlier, last = messages
+        if last.role != "assistant":
+            return self._run(messages, date, generation_prompt=True)
+        if not self._as_transformers:
+            return self._run(earlier, date, generation_prompt=True) + last.content
+        whole = self._run([*earlier, Turn(last.role, last.content + _GOES_ON)], date, generation_prompt=False)
+        text, found, rest = whole.rpartition(_GOES_ON.strip())
+        if not found or last.content.strip() not in text:
+            raise ValueError(
+                "the chat template drops words of the assistant's last message, so it cannot go on"
+            )
+        return text if rest.startswith(" ") else text.rstrip()
+
+    def _run(self, messages: Sequence[Turn], date: datetime.date, *, generation_prompt: bool) -> str:
         room = _MOST_OWN_TEXT + 2 * sum(len(message.content) for message in messages)
         variables = {"messages": msgspec.to_builtins(list(messages)), "tools": None, "documents": None}
+        if self._as_transformers:
+            variables["strftime_now"] = date.strftime
         parts = []
         try:
-            for part in self._template.generate(variables, add_generation_prompt=True):
+            for part in self._template.generate(variables, add_generation_prompt=generation_prompt):
                 parts.append(part)
                 if (room := room - len(part)) < 0:
                     _refuse("it writes too much")
         except Exception as error:  # a template can raise whatever its operations do
             raise ValueError(f"the chat template refuses these messages: {str(error)[:200]}") from None
-        return "".join(parts) + begun
+        return "".join(parts)

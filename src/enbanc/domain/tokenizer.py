@@ -5,6 +5,7 @@ Its *conventions* (what opens a prompt, what ends a text, the chat template) are
 """
 
 import codecs
+import datetime
 import functools
 import hashlib
 import re
@@ -92,8 +93,11 @@ class Tokenizer(ABC):
         self.require_spelled(text, tokens)
         return tokens
 
-    def encode_messages(self, messages: Sequence[Turn]) -> list[int]:
-        """The tokens of a conversation, up to where the assistant writes. Raises ValueError."""
+    def encode_messages(self, messages: Sequence[Turn], date: datetime.date | None = None) -> list[int]:
+        """The tokens of a conversation, up to where the assistant writes. Raises ValueError.
+
+        `date` is what the template takes for the present day, and is today unless it is given.
+        """
         raise ValueError("this roster has no chat template; send a prompt for the models to continue")
 
     def decode(self, tokens: Iterable[int]) -> str:

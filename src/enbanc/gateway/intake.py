@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.request import Limits, RequestError, SessionRequest, resolve, tidied
+from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, resolve, tidied
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import NewSession, Session
 from enbanc.gateway import idempotency
@@ -116,6 +116,7 @@ class Intake:
                 user.id, text.length, partial(self._tokenize, user, text, entry)
             )
 
+        request = dated(request)  # Its masked form must have the same date.
         new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
         if request.mask or (inherited and request.mask is None):
             return await self._masker.mask(new, request, inherited, tokenize)
@@ -129,7 +130,8 @@ class Intake:
         )
         if request.messages:
             text = tokenizer.decode(prompt) + " " * settings.space_in_prompt
-            clause_start = max(len(text) - len(request.open_text), 0)
+            words = request.open_text if text.endswith(request.open_text) else request.open_text.strip()
+            clause_start = text.rfind(words) if words in text else max(len(text) - len(words), 0)
         else:
             text = request.open_text or tokenizer.decode(prompt)
         if clause_start > len(text):

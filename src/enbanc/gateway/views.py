@@ -1,5 +1,6 @@
 """The JSON shapes of the native routes."""
 
+import datetime
 from collections.abc import Iterable
 from typing import Any
 
@@ -39,6 +40,7 @@ class Overview(msgspec.Struct, kw_only=True):
     reconstruction: Reconstruction
     stop: tuple[str, ...]
     ignore_eos: bool
+    date: datetime.date | None
     rule: int
 
 

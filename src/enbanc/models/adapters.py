@@ -7,6 +7,7 @@ import msgspec
 from enbanc.models.errors import ModelError, read_json
 
 ADAPTER_CONFIG = "adapter_config.json"
+_WHOLE_WEIGHTS = ("model*.safetensors", "pytorch_model*.bin")
 
 
 class _Adapter(msgspec.Struct):
@@ -24,6 +25,8 @@ def base_of(folder: Path) -> Path:
         raise ModelError(
             f"{folder} holds a {adapter.peft_type} adapter, and only LoRA can be served: merge it"
         )
+    if any(any(folder.glob(pattern)) for pattern in _WHOLE_WEIGHTS):
+        return folder
     name = adapter.base_model_name_or_path or ""
     for base in (folder / "base", folder.resolve() / name, _in_hub_cache(name, adapter.revision)):
         if base and (base / "config.json").exists() and not (base / ADAPTER_CONFIG).exists():

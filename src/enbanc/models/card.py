@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -11,11 +10,11 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.errors import ModelError as ModelError
 from enbanc.models.errors import read_json as read_json
+from enbanc.models.special_tokens import TOKENIZER_CONFIG, TOKENIZER_JSON, declared_tokens, token_names
 
 CARD = "enbanc.json"
 TOKENIZER = "tokenizer"
-_HUB_CONFIG, _HUB_TOKENIZER = "config.json", "tokenizer.json"
-_GENERATION_CONFIG, _TOKENIZER_CONFIG = "generation_config.json", "tokenizer_config.json"
+_HUB_CONFIG, _GENERATION_CONFIG = "config.json", "generation_config.json"
 _TEMPLATE = "chat_template.jinja"
 
 
@@ -58,8 +57,8 @@ def load_tokenizer(folder: Path) -> Tokenizer:
     """The tokenizer of the model in `folder`: its file `tokenizer`, or else Hugging Face's."""
     if not _has_hub_tokenizer(folder):
         return _load(folder / TOKENIZER, bytes)
-    # An adapter may bring conventions of its own, but its tokens are its base's. Saving the tokenizer
-    # beside it can rewrite how text is split, so that copy is not read.
+    # Saving the tokenizer beside an adapter can rewrite how text is split, so of that copy only the added
+    # tokens are read.
     base = base_of(folder)
     homes = dict.fromkeys((base, folder))
     configs = [
@@ -69,8 +68,9 @@ def load_tokenizer(folder: Path) -> Tokenizer:
     if not ends:
         raise ModelError(f"{folder / _HUB_CONFIG} or {_GENERATION_CONFIG} must give eos_token_id")
     template = _template(folder) or _template(base)
-    names = _token_names(base) | _token_names(folder) if template else {}
-    return _load(base / _HUB_TOKENIZER, lambda content: pack(content, ends, template, names))
+    names = token_names(base) | token_names(folder) if template else {}
+    declared = declared_tokens(base, folder)
+    return _load(base / TOKENIZER_JSON, lambda content: pack(content, ends, template, names, declared))
 
 
 def format_1_tokenizer(folder: Path) -> Tokenizer:
@@ -81,7 +81,8 @@ def format_1_tokenizer(folder: Path) -> Tokenizer:
         return load_tokenizer(folder)
     eos = control.ends[0]
     bos = eos if control.bos_token_id is None else control.bos_token_id
-    return _load(base / _HUB_TOKENIZER, lambda content: pack_format_1(content, bos, eos))
+    declared = declared_tokens(base, folder)
+    return _load(base / TOKENIZER_JSON, lambda content: pack_format_1(content, bos, eos, declared))
 
 
 def roster_tokenizer(fingerprint: str, rosters: Path, models: Sequence[Path]) -> Tokenizer:
@@ -117,17 +118,9 @@ def _template(folder: Path) -> str:
             return (folder / _TEMPLATE).read_text(encoding="utf-8-sig")
         except (OSError, UnicodeError) as error:
             raise ModelError(f"cannot read {folder / _TEMPLATE}: {error}") from None
-    if not (folder / _TOKENIZER_CONFIG).exists():
+    if not (folder / TOKENIZER_CONFIG).exists():
         return ""
-    found = read_json(folder / _TOKENIZER_CONFIG, _Templates).chat_template or ""
+    found = read_json(folder / TOKENIZER_CONFIG, _Templates).chat_template or ""
     if isinstance(found, str):
         return found
     return next((each.template for each in found if each.name == "default"), "")
-
-
-def _token_names(folder: Path) -> dict[str, str]:
-    """The variables by which a template names control tokens. Older files give each as an object."""
-    path = folder / _TOKENIZER_CONFIG
-    config = read_json(path, dict[str, Any]) if path.exists() else {}
-    names = {key: value.get("content") if isinstance(value, dict) else value for key, value in config.items()}
-    return {key: name for key, name in names.items() if key.endswith("_token") and isinstance(name, str)}

@@ -19,7 +19,7 @@ from enbanc.decoding.nucleus import checked
 from enbanc.domain.outline import Outline, other_conventions, other_tokens
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
-from enbanc.models.card import load_tokenizer
+from enbanc.models.card import backend_of, load_tokenizer
 from enbanc.models.firms import load_model
 
 _CLAUSES = (
@@ -75,6 +75,12 @@ class _Bench:
     def compare(self, scores: _Scores) -> None:
         if wrong := sum(scores[prefix] != expected for prefix, expected in self._truth.items()):
             raise ValueError(f"the scores differ at {wrong} of {len(self._truth)} positions")
+
+    def as_transformers(self, folder: Path) -> None:
+        from enbanc.models.hf.comparison import require_as_transformers  # it needs PyTorch
+
+        trunks = [np.array(session.trunk, np.int32) for session in self._sessions]
+        require_as_transformers(folder, self._model, trunks)
 
     def alone(self) -> _Scores:
         scores: _Scores = {}
@@ -152,6 +158,8 @@ def check(folder: Path) -> Iterator[Finding]:
     bench = _Bench(model, load_tokenizer(folder))
     yield (first := _attempt("gives probabilities", bench.establish))
     if first.passed:
+        if backend_of(folder) == "transformers":
+            yield _attempt("same as Transformers", lambda: bench.as_transformers(folder))
         yield _attempt("same when asked again", lambda: bench.compare(bench.alone()))
         yield _attempt("same in one batch of draft trees", lambda: bench.compare(bench.batched()))
         yield _attempt("same when read in pieces", lambda: bench.compare(bench.cut()))

@@ -2,7 +2,8 @@
 
 import contextlib
 import hashlib
-from collections.abc import Sequence
+import tempfile
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -10,7 +11,7 @@ import numpy as np
 import torch
 import transformers
 
-from enbanc.models.adapters import base_of
+from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.card import ModelError
 from enbanc.models.hf.graph import OUTPUT, POSITION, TOKEN, Graph, Place, Step, Unsupported
 from enbanc.models.hf.operations import Recorder, attention
@@ -42,40 +43,61 @@ class _RoundedPowers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
 def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
     """The network in `folder`, giving probabilities for the first `size` tokens."""
     torch.set_num_threads(1)  # its work is too small to share out
-    with contextlib.nullcontext() if native_tables else _RoundedPowers():
-        network = _from_pretrained(base := base_of(folder))
-    if base != folder:
-        network = _adapted(network, folder)
+    transformers.AttentionInterface.register(_ATTENTION, attention)
+    network = pretrained(folder, attention=_ATTENTION, native_tables=native_tables)
+    if not getattr(network.config, "is_causal", True):
+        raise ModelError(f"the model in {folder} has bidirectional attention, so it cannot continue a text")
     if size > network.config.vocab_size:
         raise ModelError(
-            f"the tokenizer in {folder} has {size} tokens, but the model only {network.config.vocab_size}"
+            f"the tokenizer in {folder} has {size} tokens, but the model only {network.config.vocab_size}: "
+            "resize its embeddings, merge any adapter, and save it again"
         )
     try:
-        return Network(_graph(network, size), _context(network.config), _digest(network))
+        return Network(_graph(network, size), _context(network.config, folder), _digest(network))
     except Unsupported as error:
         raise ModelError(f"the model in {folder} uses {error}, which has no repeatable form here") from None
     except (AttributeError, RuntimeError, TypeError) as error:
         raise ModelError(f"this back end cannot run the architecture in {folder}: {error}") from error
 
 
-def _from_pretrained(folder: Path) -> Any:
-    if not any(folder.glob("*.safetensors")):
+def pretrained(folder: Path, *, attention: str | None, native_tables: bool = True) -> Any:
+    """The network with its adapter, in float32. With no `attention` named, it has Transformers' own."""
+    with contextlib.nullcontext() if native_tables else _RoundedPowers():
+        network = _from_pretrained(base_of(folder), attention)
+    return _adapted(network, folder) if (folder / ADAPTER_CONFIG).exists() else network
+
+
+@contextlib.contextmanager
+def _without_adapter(folder: Path) -> Iterator[Path]:
+    """Transformers would load an adapter beside the weights, and then report on its keys alone."""
+    if not (folder / ADAPTER_CONFIG).exists():
+        yield folder
+        return
+    with tempfile.TemporaryDirectory() as view:
+        for path in folder.resolve().iterdir():
+            if not path.name.startswith("adapter_"):
+                Path(view, path.name).symlink_to(path)
+        yield Path(view)
+
+
+def _from_pretrained(folder: Path, attention: str | None) -> Any:
+    if all(path.name.startswith("adapter_") for path in folder.glob("*.safetensors")):
         raise ModelError(
             f"{folder} has no .safetensors weights. Other formats can run code when loaded: "
             "save the model again with save_pretrained()"
         )
-    transformers.AttentionInterface.register(_ATTENTION, attention)
     transformers.logging.disable_progress_bar()
     try:
-        network, report = transformers.AutoModelForCausalLM.from_pretrained(
-            folder,
-            use_safetensors=True,
-            trust_remote_code=False,
-            local_files_only=True,
-            dtype=torch.float32,
-            attn_implementation=_ATTENTION,
-            output_loading_info=True,
-        )
+        with _without_adapter(folder) as weights:
+            network, report = transformers.AutoModelForCausalLM.from_pretrained(
+                weights,
+                use_safetensors=True,
+                trust_remote_code=False,
+                local_files_only=True,
+                dtype=torch.float32,
+                attn_implementation=attention,
+                output_loading_info=True,
+            )
     except Exception as error:  # Transformers and its parsers raise many kinds
         raise ModelError(f"Transformers cannot load {folder}: {error}") from error
     if missing := sorted(report["missing_keys"]):
@@ -127,10 +149,10 @@ def _digest(network: Any) -> bytes:
     return digest.digest()
 
 
-def _context(config: transformers.PreTrainedConfig) -> int:
+def _context(config: transformers.PreTrainedConfig, folder: Path) -> int:
     """Within a sliding window or a chunk, every token still sees its whole prefix."""
     names = ("max_position_embeddings", "sliding_window", "attention_chunk_size")
     limits: list[int] = [limit for name in names if (limit := getattr(config, name, None))]
     if not limits:
-        raise ModelError(f"{config.name_or_path}/config.json must give max_position_embeddings")
+        raise ModelError(f"{base_of(folder)}/config.json must give max_position_embeddings")
     return min(limits)

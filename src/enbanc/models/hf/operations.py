@@ -210,6 +210,8 @@ def attention(
     **options: Any,
 ) -> tuple[Tensor, None]:
     """Transformers calls this in place of its own attention. In a pass, each token sees only its own path."""
+    if not (getattr(module, "is_causal", True) if options.get("is_causal") is None else options["is_causal"]):
+        raise Unsupported("bidirectional attention")
     extras = [name for name in ("softcap", "s_aux", "position_bias") if options.get(name) is not None]
     if extras or attention_mask is not None:
         raise Unsupported(f"attention with {extras[0] if extras else 'its own mask'}")

@@ -1,0 +1,27 @@
+"""Compares a model's probabilities with those of Transformers itself, loaded as a firm would load it."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import numpy as np
+import torch
+
+from enbanc.decoding.arrays import I32
+from enbanc.models.base import Model
+from enbanc.models.hf.network import pretrained
+
+_ROUNDING = 0.002
+"""In total variation. Another order of float32 sums gives under a tenth of it."""
+
+
+def require_as_transformers(folder: Path, model: Model, prefixes: Iterable[I32]) -> None:
+    """Raise ValueError unless the next token after each prefix is as likely as Transformers makes it."""
+    network = pretrained(folder, attention=None)
+    for prefix in prefixes:
+        with torch.inference_mode():
+            logits = network(input_ids=torch.from_numpy(prefix[None]).long(), use_cache=False).logits
+        expected = logits[0, -1, : model.vocabulary.size].softmax(-1).numpy()
+        distance = np.abs(model.probabilities(0, prefix) - expected).sum() / 2
+        model.forget(0)
+        if not distance <= _ROUNDING:
+            raise ValueError(f"the total variation is {distance:.3f} after {len(prefix)} tokens")

@@ -1,0 +1,34 @@
+"""A chat template that states the date is told the session's, on the day and in an audit."""
+
+from pathlib import Path
+
+from enbanc.coordinator.records import examine
+from enbanc.domain.roster import Roster
+from enbanc.domain.turn import today
+from enbanc.models.card import load_tokenizer
+from tests.gateway.rig import Rig
+from tests.models.tiny import TEMPLATE, add_conventions, save_tokenizer
+
+MESSAGES = [{"role": "user", "content": "Draft"}, {"role": "assistant", "content": "  Fees.\n"}]
+
+
+async def test_a_session_keeps_its_date(rig: Rig, tmp_path: Path) -> None:
+    template = "{{ strftime_now('%Y-%m-%d') }}" + TEMPLATE.replace("content }}", "content | trim }}")
+    add_conventions(folder := save_tokenizer(tmp_path / "instruct"), template)
+    puppet, tokenizer = rig.puppet, load_tokenizer(folder)
+    puppet.tokenizer, puppet.roster = tokenizer, Roster(puppet.roster.members, tokenizer.vocabulary, 4096)
+    await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
+    await rig.store.rosters.add(puppet.roster)
+    puppet.report([])
+
+    before = str(today())
+    view = await rig.user.call("POST", "/v1/sessions", 201, json={"messages": MESSAGES})
+    assert view["prompt"][:10] == view["date"] in (before, str(today()))
+    assert view["prompt"][view["clause_start"] :] == "Fees."
+    view = await rig.user.call("POST", "/v1/sessions", 201, json={"messages": MESSAGES, "date": "2024-02-29"})
+    assert view["prompt"][:10] == view["date"] == "2024-02-29"
+    assert (await examine(rig.store, view["id"])).transcript.session.prompt == view["prompt_token_ids"]
+    refusal = await rig.user.call(
+        "POST", "/v1/sessions", 400, json={"messages": MESSAGES, "date": "2023-02-29"}
+    )
+    assert refusal["error"]["param"] == "date"
