@@ -39,7 +39,7 @@ def assert_same_lists(model, batch):
 @pytest.fixture
 def folder(tmp_path):
     base = kneser_ney([tokens(PUBLIC)[1:]], 4, TOKENIZER.vocabulary)
-    write_model(tmp_path / "public", TOKENIZER, base, hashed([]))
+    write_model(tmp_path / "public", TOKENIZER, base, hashed([], 32000))
     write_model(tmp_path / "firm", TOKENIZER, base, witten_bell([tokens(OWN)[1:]], TOKENIZER.vocabulary))
     return tmp_path / "firm"
 

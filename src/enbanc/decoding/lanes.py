@@ -99,16 +99,21 @@ owned_words = intrinsic(_owned_words)
 """`(first, position_key, size)` has bit `i` set if `unscramble(position_key, first + i)` is below `size`."""
 
 
+def _field(builder: Any, first: Any, size: int, *, width: int, offset: int) -> Any:
+    """An integer from each of `LANES` records. The sizes are in bytes, and `width` divides the others."""
+    step = size // width
+    vector = ir.VectorType(ir.IntType(8 * width), step * LANES)
+    parts = builder.load(builder.bitcast(first, vector.as_pointer()), align=1)
+    return builder.shuffle_vector(parts, parts, _WORDS(list(range(offset // width, step * LANES, step))))
+
+
 def _entries_reaching(_context: Any, entries: Any, _at: Any, _key: Any, _heat: Any, _floor: Any) -> Any:
     def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         array, at, key, heat, floor = arguments
         first = builder.gep(context.make_array(entries)(context, builder, array).data, [at])
-        halves = builder.load(
-            builder.bitcast(first, ir.VectorType(ir.IntType(16), 3 * LANES).as_pointer()), align=1
-        )
-        tokens, tops = (
-            builder.shuffle_vector(halves, halves, _WORDS(list(range(part, 3 * LANES, 3)))) for part in (0, 2)
-        )
+        size = entries.dtype.size
+        tokens = _field(builder, first, size, width=size - 4, offset=0)
+        tops = _field(builder, first, size, width=2, offset=size - 2)
         draws = builder.bitcast(
             builder.sitofp(_draws(builder, key, _spread(builder, tokens)), _FLOATS), _WORDS
         )
@@ -125,7 +130,7 @@ def _entries_reaching(_context: Any, entries: Any, _at: Any, _key: Any, _heat: A
 
 entries_reaching = intrinsic(_entries_reaching)
 """`(entries, at, position_key, heat, floor)` has bit `i` set if the bound of `entries[at + i]`, as
-`decoding.select` defines it, may reach `floor`. An entry is a uint16 token and a float32 share, packed."""
+`decoding.select` defines it, may reach `floor`. An entry is a token of 16 or 32 bits and a float32 share."""
 
 
 def _lanes_between(_context: Any, words: Any, _at: Any, _low: Any, _high: Any) -> Any:

@@ -19,7 +19,7 @@ from enbanc.lab.conditions import Conditions, Firm, firm_name, plain
 from enbanc.lab.manifest import Manifest, write_json
 from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model
-from enbanc.models.standins import build_standins, distilled_drafter, standin_tokenizer
+from enbanc.models.standins import build_standins, distilled_drafter, public_drafter, standin_tokenizer
 from enbanc.store.accounts import new_key
 from enbanc.store.address import is_postgres, shown
 
@@ -146,6 +146,8 @@ class Home:
             with contextlib.suppress(ModelError):  # without the stand-ins' packages there is no drafter
                 if tokenizer.fingerprint == standin_tokenizer().fingerprint:
                     self._install_drafter(progress)
+                else:
+                    _copy_folder(public_drafter(tokenizer, progress), self.drafter)
 
     def _install_drafter(self, progress: Progress | None) -> None:
         if not self.drafter.exists():

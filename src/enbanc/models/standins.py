@@ -30,10 +30,10 @@ from enbanc.models.distilled.train import (
     draw_prompts,
     train_drafter,
 )
-from enbanc.models.ngram.estimate import kneser_ney, witten_bell
-from enbanc.models.ngram.folder import write_adapted, write_model
+from enbanc.models.ngram.estimate import witten_bell
+from enbanc.models.ngram.folder import write_adapted, write_public
 from enbanc.models.ngram.sample import read_blend, write_on
-from enbanc.models.ngram.table import ORDER, hashed
+from enbanc.models.ngram.table import ORDER
 
 RECIPE = 2
 """Names the cache's folder. It goes up whenever a build would give other bytes."""
@@ -44,6 +44,8 @@ Progress = Callable[[str, int, int], None]
 _RELEASES = {"licensedcode-data": "33.0.0", "mistral-common": "1.13.1"}
 _HELD_OUT, _PRIVATE, _PUBLIC_TEXT = "held-out.json", "private.msgpack", "public.npy"
 _PUBLIC, _DRAFTER = "public", "drafter"
+_PIECE = 200
+"""Paragraphs."""
 _DISTILLED_FIRMS, _DISTILLED_LOTS = 24, DEFAULT_TOKENS // (LOT_SAMPLES * OUTPUT_TOKENS)
 
 
@@ -83,6 +85,25 @@ def public_tokens(progress: Progress | None = None) -> I32:
     """The public documents, end to end."""
     tokens: I32 = np.load(_common(progress or _quiet) / _PUBLIC_TEXT)
     return tokens
+
+
+def public_documents(tokenizer: Tokenizer, progress: Progress | None = None) -> list[I32]:
+    """The public text in another tokenizer, cut at paragraphs into pieces that threads can share."""
+    paragraphs = standin_tokenizer().decode(public_tokens(progress).tolist()).split("\n\n")
+    pieces = ["\n\n".join(paragraphs[at : at + _PIECE]) for at in range(0, len(paragraphs), _PIECE)]
+    with ThreadPoolExecutor(8) as pool:
+        encoded = list(pool.map(tokenizer.encode, pieces))
+    return [np.array(tokens[len(tokenizer.opening) :], np.int32) for tokens in encoded]
+
+
+def public_drafter(tokenizer: Tokenizer, progress: Progress | None = None) -> Path:
+    """The public 4-gram in another tokenizer."""
+    _common(progress or _quiet)  # builds cannot nest
+
+    def build(folder: Path) -> None:
+        write_public(folder / _DRAFTER, tokenizer, public_documents(tokenizer), ORDER)
+
+    return _once(f"public-{tokenizer.fingerprint}", build) / _DRAFTER
 
 
 def trigram_drafter(progress: Progress | None = None) -> Path:
@@ -126,7 +147,7 @@ def _build_common(folder: Path, progress: Progress) -> None:
     public = [tokens[index] for index in split.public]
     np.save(folder / _PUBLIC_TEXT, np.concatenate(public))
     for done, (name, order) in enumerate([(_PUBLIC, ORDER), (_DRAFTER, ORDER - 1)], 2):
-        write_model(folder / name, tokenizer, kneser_ney(public, order, tokenizer.vocabulary), hashed([]))
+        write_public(folder / name, tokenizer, public, order)
         progress("Training on public text", done, 3)
 
 

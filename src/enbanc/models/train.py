@@ -15,7 +15,7 @@ from enbanc.models.card import ModelError, backend_of, load_tokenizer
 from enbanc.models.documents import files_under, is_document, read_document
 from enbanc.models.ngram.estimate import witten_bell
 from enbanc.models.ngram.folder import BACKEND, read_model, write_adapted
-from enbanc.models.standins import Progress, public_model
+from enbanc.models.standins import Progress, public_documents, public_model
 
 
 class Trained(NamedTuple):
@@ -59,6 +59,11 @@ def read_tokens(source: Path, tokenizer: Tokenizer, progress: Progress) -> tuple
     if not documents:
         raise ModelError(f"{source} has no .txt, .md or .docx file with text in it")
     return documents, skipped
+
+
+def public_text(source: Path | None, tokenizer: Tokenizer, progress: Progress) -> list[I32]:
+    """The tokens of the public documents in the folder `source`, or else of the stand-ins' public text."""
+    return read_tokens(source, tokenizer, progress)[0] if source else public_documents(tokenizer, progress)
 
 
 def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Trained:

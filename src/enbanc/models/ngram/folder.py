@@ -12,12 +12,12 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike
 
-from enbanc.decoding.arrays import F32, Records
+from enbanc.decoding.arrays import F32, I32, Records
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.card import CARD, TOKENIZER, Card, ModelError, read_json, write_card
-from enbanc.models.ngram.estimate import Base
-from enbanc.models.ngram.table import ENTRY, SLOT, Table
+from enbanc.models.ngram.estimate import Base, kneser_ney
+from enbanc.models.ngram.table import MAX_VOCABULARY, SLOT, Table, entry_type, hashed
 
 BACKEND = "ngram"
 CONTEXT = 32768
@@ -41,7 +41,6 @@ class Arrays(NamedTuple):
     own_entries: Records
 
 
-_DTYPES: tuple[np.dtype[Any], ...] = (np.dtype("<f4"), SLOT, ENTRY, SLOT, ENTRY)
 _BASE, _OWN = Arrays._fields[:3], Arrays._fields[3:]
 
 
@@ -51,6 +50,13 @@ def write_model(folder: Path, tokenizer: Tokenizer, base: Base, own: Table) -> N
     for name, array in zip(_BASE, (base.unigram, *base.table), strict=True):
         (folder / name).write_bytes(array.tobytes())
     _finish(folder, tokenizer.vocabulary, own)
+
+
+def write_public(folder: Path, tokenizer: Tokenizer, documents: Sequence[I32], order: int) -> None:
+    """Write a model that is only a base, of grams of up to `order` tokens."""
+    if (size := tokenizer.vocabulary.size) > MAX_VOCABULARY:
+        raise ModelError(f"an n-gram holds at most {MAX_VOCABULARY:,} tokens, and the tokenizer has {size:,}")
+    write_model(folder, tokenizer, kneser_ney(documents, order, tokenizer.vocabulary), hashed([], size))
 
 
 def write_adapted(folder: Path, source: Path, vocabulary: Vocabulary, own: Table) -> None:
@@ -67,7 +73,9 @@ def write_adapted(folder: Path, source: Path, vocabulary: Vocabulary, own: Table
 def read_model(folder: Path) -> tuple[NgramCard, Arrays, str]:
     """Map the model into memory. The last result is its fingerprint."""
     card = read_json(folder / CARD, NgramCard)
-    arrays = map_arrays(folder, Arrays._fields, _DTYPES, card.vocabulary, card.checksum)
+    entry = entry_type(card.vocabulary.size)
+    dtypes = np.dtype("<f4"), SLOT, entry, SLOT, entry
+    arrays = map_arrays(folder, Arrays._fields, dtypes, card.vocabulary, card.checksum)
     fingerprint = hashlib.sha256(f"{BACKEND} {ARITHMETIC} {card.checksum}".encode()).hexdigest()[:16]
     return card, Arrays(*arrays), fingerprint
 

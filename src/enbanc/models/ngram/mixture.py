@@ -10,18 +10,19 @@ A position's tokens are first *named*, and only those are then weighed. A token 
 no prefix has just `base` times its unigram.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from enbanc.decoding.arrays import F32, I32, U16, Batch, Records
+from enbanc.decoding.arrays import F32, I32, Batch, Records
 from enbanc.decoding.codes import ulps_to_next_code
 from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
 from enbanc.decoding.select import prefix_of
 from enbanc.jit import inline_kernel, lean_kernel, prefetch
 from enbanc.models.ngram.folder import Arrays
 from enbanc.models.ngram.prefix import Counts, cache_share
-from enbanc.models.ngram.table import MAX_VOCABULARY, TOKEN_BITS, find, home_slot
+from enbanc.models.ngram.table import find, home_slot, token_bits, token_type
 
 ROWS = 6
 """A position's rows: the base's and then the model's own, each from the longest context to the shortest."""
@@ -45,26 +46,26 @@ class Mixture(NamedTuple):
 
     tokens: I32
     probabilities: F32
-    seats: U16
+    seats: NDArray[Any]
     """By token: 0, or 1 more than its place among the named. Between positions it is all 0."""
     spare: I32
 
 
 def new_mixture(size: int) -> Mixture:
     tokens, spare = np.zeros((2, size + LANES), np.int32)
-    return Mixture(tokens, np.empty(size, np.float32), np.zeros(size, np.uint16), spare)
+    return Mixture(tokens, np.empty(size, np.float32), np.zeros(size, token_type(size)), spare)
 
 
 @inline_kernel
-def context_keys(trunk: I32, branch: I32, banned: I32, eos: int) -> tuple[int, int, int]:
+def context_keys(trunk: I32, branch: I32, banned: I32, eos: int, size: int) -> tuple[int, int, int]:
     """The keys of the last one, two and three tokens. BOS reads as the EOS between two documents."""
-    packed, length = 0, min(3, len(trunk) + len(branch))
+    packed, length, bits = 0, min(3, len(trunk) + len(branch)), token_bits(size)
     for back in range(length):
         token = branch[-1 - back] if back < len(branch) else trunk[len(branch) - 1 - back]
         for control in banned:
             token = eos if token == control else token
-        packed |= (token & (MAX_VOCABULARY - 1)) << TOKEN_BITS * back
-    one, two, three = 1 << TOKEN_BITS, 1 << 2 * TOKEN_BITS, 1 << 3 * TOKEN_BITS
+        packed |= (token & ((1 << bits) - 1)) << bits * back
+    one, two, three = 1 << bits, 1 << 2 * bits, 1 << 3 * bits
     return (
         one | packed & (one - 1) if length >= 1 else _NO_CONTEXT,
         two | packed & (two - 1) if length >= 2 else _NO_CONTEXT,
@@ -87,10 +88,11 @@ def _note_rows(terms: np.void, first: int, slots: Records, share: np.float32) ->
 @lean_kernel
 def find_terms(arrays: Arrays, batch: Batch, banned: I32, eos: int, found: Records) -> None:
     """The `TERMS` of every position."""
+    size = len(arrays.unigram)
     for index in range(len(found) + _AHEAD):
         if index < len(found):
             (trunk, branch), contexts = prefix_of(batch, index), found[index]["contexts"]
-            contexts[0], contexts[1], contexts[2] = context_keys(trunk, branch, banned, eos)
+            contexts[0], contexts[1], contexts[2] = context_keys(trunk, branch, banned, eos, size)
             for context in contexts:
                 for slots in arrays.public_slots, arrays.own_slots:
                     prefetch(slots, home_slot(context, len(slots)))

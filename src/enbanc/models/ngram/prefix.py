@@ -1,13 +1,14 @@
 """The cache term: how often each token occurs in a prefix. Few counts change between positions."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from enbanc.decoding.arrays import I32, U16, Records
+from enbanc.decoding.arrays import I32, Records
 from enbanc.decoding.lanes import LANES
 from enbanc.jit import inline_kernel, kernel, lean_kernel
-from enbanc.models.ngram.table import ENTRY
+from enbanc.models.ngram.table import entry_type, token_type
 
 _CACHE_ONE_IN = 10
 _CACHE_RAMP = 20  # a prefix of this many tokens gives the cache half of its full share
@@ -16,14 +17,15 @@ _CACHE_RAMP = 20  # a prefix of this many tokens gives the cache half of its ful
 class Counts(NamedTuple):
     entries: Records
     """A row whose shares are counts. The first entry stands for every token that has none."""
-    places: U16
+    places: NDArray[Any]
     """Each token's entry."""
     size: I32
     """One number: how many entries are in use. The others have a share of 0."""
 
 
 def new_counts(size: int) -> Counts:
-    return Counts(np.zeros(size + LANES, ENTRY), np.zeros(size, np.uint16), np.ones(1, np.int32))
+    entries = np.zeros(size + LANES, entry_type(size))
+    return Counts(entries, np.zeros(size, token_type(size)), np.ones(1, np.int32))
 
 
 @kernel

@@ -107,7 +107,7 @@ def write_on(blend: BlendTables, texts: I32, prompt_size: int, key: int) -> None
 
 @lean_kernel
 def _step(blend: BlendTables, texts: I32, size: int, key: int, firms: int, walks: Records) -> None:
-    cached = cache_share(size - 1) * (size - 1)
+    cached, vocabulary_size = cache_share(size - 1) * (size - 1), len(blend.unigram_below)
     for line in range(len(texts)):
         text, walk, own = texts[line], walks[line], mix(key, line)
         if _uniform(own, 0) < cached:
@@ -115,7 +115,9 @@ def _step(blend: BlendTables, texts: I32, size: int, key: int, firms: int, walks
             continue
         walk["firm"] = max(int(_uniform(own, 1) * 2 * firms) - firms, _BASE_ONLY)
         keys = walk["keys"]
-        keys[0], keys[1], keys[2] = context_keys(text[:size], text[:0], blend.banned, blend.eos)
+        keys[0], keys[1], keys[2] = context_keys(
+            text[:size], text[:0], blend.banned, blend.eos, vocabulary_size
+        )
         for table in (walk["firm"], firms):
             edge, slots = blend.edges[table], blend.edges[table + 1] - blend.edges[table]
             for order in range(3 * (table >= 0)):

@@ -1,7 +1,7 @@
 """The rows of an n-gram model, found by hashing their context."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -9,8 +9,9 @@ from enbanc.decoding.arrays import Records
 from enbanc.jit import kernel, lean_kernel
 
 ORDER = 4
-TOKEN_BITS = 15
-MAX_VOCABULARY = 1 << TOKEN_BITS
+_NARROW_BITS, _WIDE_BITS = 15, 20
+"""Small vocabularies are stored narrow, so that more of a table stays in the processor's caches."""
+MAX_VOCABULARY = 1 << _WIDE_BITS
 
 SLOT = np.dtype(
     [
@@ -20,7 +21,21 @@ SLOT = np.dtype(
         ("backoff", "<f4"),  # the share left to the next shorter context
     ]
 )
-ENTRY = np.dtype([("token", "<u2"), ("share", "<f4")])
+
+
+@kernel
+def token_bits(size: int) -> int:
+    """The bits that each token takes in a context, for a vocabulary of that size."""
+    return _NARROW_BITS if size <= 1 << _NARROW_BITS else _WIDE_BITS
+
+
+def token_type(size: int) -> np.dtype[Any]:
+    """Holds any token of a vocabulary of that size, and any count of distinct tokens."""
+    return np.dtype("<u2" if size <= 1 << _NARROW_BITS else "<u4")
+
+
+def entry_type(size: int) -> np.dtype[np.void]:
+    return np.dtype([("token", token_type(size)), ("share", "<f4")])
 
 
 class Table(NamedTuple):
@@ -52,11 +67,14 @@ def _place(rows: Records, slots: Records) -> None:
         slots[find(slots, rows[row]["context"])] = rows[row]
 
 
-def hashed(levels: Sequence[Table]) -> Table:
-    """One table of all the rows of `levels`. An unseen context leaves everything to a shorter one."""
+def hashed(levels: Sequence[Table], size: int) -> Table:
+    """One table of all the rows of `levels`, for a vocabulary of that size.
+
+    An unseen context leaves everything to a shorter one.
+    """
     slots = np.zeros(sum(len(level.slots) for level in levels) * 3 // 2 + 1, SLOT)
     slots["backoff"] = 1
-    entries = np.zeros(0, ENTRY)
+    entries = np.zeros(0, entry_type(size))
     for level in levels:
         rows = level.slots.copy()
         rows["start"] += len(entries)
