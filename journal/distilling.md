@@ -86,7 +86,7 @@ a sample of the row with known chances, so they estimate the mass below any prob
 
 ## What this does not show
 
-The student has the same form as its teachers, so 96% says little about neural firms, where a base model gets 85 to 87%. The speed with `--drafter public` (85%) is the fairer guide to those.
+The student has the same form as its teachers, so 96% says little about neural firms, where a base model gets 77 to 83%, and costs as much a step as a firm does. See [real-drafters.md](real-drafters.md).
 
 ## Swapping
 
