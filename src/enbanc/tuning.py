@@ -29,6 +29,15 @@ class Tuning:
     keep: float = 0.15
     """A node is withdrawn when its chance falls below this share of its session's bar."""
 
+    # What a node costs at a server that is slower than most: policy/slowness.py, journal/slower-firm.md
+    excess_s: float = 0.08
+    """A server whose work takes this much longer than the median server's is sent only even chances."""
+    slowing_s: float = 1
+    recovering_s: float = 3
+    """About how long its price takes to rise and to fall. A quick fall would send it whole trees at once."""
+    lead: float = 8
+    """Trees grow to at most this multiple of the depth that the slowest server is sent."""
+
     # Who needs speed most: policy/need.py
     aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""

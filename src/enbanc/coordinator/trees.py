@@ -8,10 +8,9 @@ from enbanc.coordinator.verify.states import AWAITED
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
 from enbanc.jit import lean_kernel
-from enbanc.wire import varint
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE, Forest, apply
-from enbanc.wire.work import ADD, CLOSE, FollowUp, Open, Terms, Work
+from enbanc.wire.work import ADD, ADVANCE, CLOSE, FollowUp, Terms
 
 MARK = np.dtype(
     [
@@ -71,6 +70,8 @@ def edit(trees: Trees, kind: int, node: int, first: int, second: int) -> None:
     if not apply(trees.nodes, trees.slots, trees.tokens, row):
         raise AssertionError("an edit does not fit the trees")
     trees.cursor[0]["edits"] += 1
+    if kind == ADVANCE:  # A slow server may not have been sent the node while it was a draft.
+        trees.marks[node]["asked_at"] = trees.cursor[0]["now"]
 
 
 @lean_kernel
@@ -113,13 +114,23 @@ class Editor:
         self._journal: I64 = np.zeros((0, 4), np.int64)
         self._cursor: Records = np.zeros(1, CURSOR)
         self._cursor["serial"] = 1
-        self._opens: list[Open] = []
-        self._followed_up: list[int] = []
+        self.opened: set[int] = set()
+        self.followed_up: set[int] = set()
+        """The slots opened and the nodes followed up since the last flush."""
 
     @property
     def serial(self) -> int:
         """Of the work that is being put together."""
         return int(self._cursor[0]["serial"])
+
+    @property
+    def journal(self) -> I64:
+        """The edits since the last flush."""
+        return self._journal[: self._cursor[0]["edits"]]
+
+    @property
+    def changed(self) -> bool:
+        return bool(len(self.journal) or self.opened or self.followed_up)
 
     def added(self) -> int:
         """How many nodes it adds, and does not drop again."""
@@ -142,7 +153,7 @@ class Editor:
         slot, root = self._free_slots.pop(), _new_node(self.trees(1))
         self.forest.open(slot, root, terms, prefix)
         self.plans[slot] = plan
-        self._opens.append(Open.of(slot, root, terms, prefix))
+        self.opened.add(slot)
         return slot
 
     def close(self, slot: int) -> None:
@@ -150,43 +161,15 @@ class Editor:
 
     def follow_up(self, question: FollowUp) -> None:
         self.forest.follow_up(question)
-        self._followed_up.append(question.node)
+        self.followed_up.add(question.node)
 
-    def flush(self, *, even_empty: bool = False) -> Work | None:
-        """The changes since the last flush, if there are any."""
-        edits = self._journal[: self._cursor[0]["edits"]]
-        if not (len(edits) or self._opens or self._followed_up or even_empty):
-            return None
-        work = self._work(self.serial, None, self._opens, edits, self._followed_up)
-        self._opens, self._followed_up = [], []
+    def flush(self) -> None:
+        """Every mirror has been sent the changes so far."""
+        self.opened, self.followed_up = set(), set()
         self._cursor["serial"] += 1
         self._cursor["edits"] = self._cursor["taken"] = 0
         self._free = np.flatnonzero(self.forest.nodes["size"] == 0)
         self._free_slots = np.flatnonzero(self.forest.slots["size"] == 0)[::-1].tolist()
-        return work
-
-    def snapshot(self, mirror: int) -> Work:
-        """The whole forest, just after a flush, for a new mirror."""
-        nodes = self.forest.nodes
-        opens = [self.forest.opening(int(slot)) for slot in np.flatnonzero(self.forest.slots["size"])]
-        drafts = np.flatnonzero((nodes["size"] > 0) & (nodes["parent"] != NONE))
-        drafts = drafts[np.argsort(nodes["size"][drafts], kind="stable")]
-        adds = np.full(len(drafts), ADD), nodes["parent"][drafts], drafts, nodes["token"][drafts]
-        followed_up = np.flatnonzero(nodes["level"] > 1).tolist()
-        return self._work(self.serial - 1, mirror, opens, np.column_stack(adds), followed_up)
-
-    def _work(
-        self, serial: int, mirror: int | None, opens: list[Open], edits: I64, followed_up: list[int]
-    ) -> Work:
-        forest, nodes = self.forest, self.forest.nodes
-        follow_ups = [
-            FollowUp(node, int(nodes[node]["level"]), forest.named(node))
-            for node in followed_up
-            if nodes[node]["size"]
-        ]
-        return Work(
-            serial, mirror, len(nodes), len(forest.slots), opens, varint.pack(edits), follow_ups=follow_ups
-        )
 
     def _widen(self, nodes: int, slots: int) -> None:
         self._free = np.concatenate((self._free, np.arange(len(self.marks), nodes)))

@@ -209,11 +209,10 @@ class Forest:
     def trunk(self, slot: int) -> I32:
         return self.tokens[self.slots[slot]["start"] :][: self.slots[slot]["size"]]
 
-    def opening(self, slot: int) -> Open:
+    def opening(self, slot: int, *, new: bool = False) -> Open:
         """The message that opens `slot` as it stands now."""
-        return Open.of(
-            slot, int(self.slots[slot]["root"]), self.terms(slot), self.trunk(slot).astype(np.int64)
-        )
+        prefix = self.trunk(slot).astype(np.int64)
+        return Open.of(slot, int(self.slots[slot]["root"]), self.terms(slot), prefix, new=new)
 
     def batch(self, chosen: I64) -> Batch:
         """The prefixes of some nodes. Later edits do not disturb them."""

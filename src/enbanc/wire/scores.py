@@ -1,6 +1,7 @@
 """What a worker sends back: the lists of one pass, as columns."""
 
 import hashlib
+import math
 import struct
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from enbanc.jit import kernel
 from enbanc.wire import rice
 from enbanc.wire.errors import ProtocolError
 
-_HEAD = struct.Struct("<qq8sI?IIII")
+_HEAD = struct.Struct("<qq8sI?fIIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
 
 SCORED, CAPPED, MODEL_FAILED = range(3)
@@ -40,6 +41,8 @@ class Head(NamedTuple):
     """Counts this mirror's answers, so that a gap shows."""
     warm: bool = True
     """Whether the model has read every session that is under way, and so could take any of them over."""
+    backlog_s: float = 0.0
+    """The work that this pass left for later ones, over all coordinators. Exactly 0 if there is none."""
 
 
 class Columns(NamedTuple):
@@ -151,6 +154,8 @@ def decode(payload: bytes) -> tuple[Head, Columns]:
             remarks[sent["row"]] = sent["remark"]
     except (struct.error, ValueError, IndexError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
+    if not 0 <= Head(*head).backlog_s < math.inf:
+        raise ProtocolError("a backlog is not a length of time")
     if distinct <= total <= len(payload):  # no part of a distribution packs into less than a byte an entry
         packed = memoryview(payload)[_HEAD.size + rows.nbytes + sent.nbytes :]
         numbers = rice.unpack(packed, _sizes(count, total, distinct))

@@ -62,10 +62,12 @@ class Open(msgspec.Struct, frozen=True, array_like=True):
     root: Count
     terms: Terms
     prefix: bytes
+    new: bool = False
+    """Whether the session has just come to the engine. Otherwise it is under way, and has moved here."""
 
     @classmethod
-    def of(cls, slot: int, root: int, terms: Terms, prefix: I64) -> "Open":
-        return cls(slot, root, terms, varint.pack(prefix))
+    def of(cls, slot: int, root: int, terms: Terms, prefix: I64, *, new: bool = False) -> "Open":
+        return cls(slot, root, terms, varint.pack(prefix), new)
 
 
 class FollowUp(msgspec.Struct, frozen=True, array_like=True):
@@ -99,12 +101,12 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
     opens: list[Open]
     edits: bytes
+    follow_ups: list[FollowUp] = []
     awaited: bool = False
     """Whether the sender waits for an answer, even one with no lists."""
     urgencies: bytes = b""
     """For each slot, the worth of serving it first; see `pack_urgencies`. Empty if all are equal."""
     duty: Duty = Duty()
-    follow_ups: list[FollowUp] = []
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -58,7 +58,7 @@ class Mirror:
         self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
         for opening in work.opens:
             self._open(opening)
-            self.forest.slots["opened"][opening.slot] = work.mirror is None
+            self.forest.slots["opened"][opening.slot] = opening.new
         numbers = varint.unpack(work.edits)
         if len(numbers) % 4:
             raise ProtocolError("an edit is cut short")
@@ -83,8 +83,9 @@ class Mirror:
         """
         return _claim(self.forest.nodes, self.forest.slots, self.mine, served)
 
-    def next_head(self, *, warm: bool) -> Head:
-        self._head, self.owes = self._head._replace(number=self._head.number + 1, warm=warm), False
+    def next_head(self, *, warm: bool, backlog_s: float) -> Head:
+        self._head = self._head._replace(number=self._head.number + 1, warm=warm, backlog_s=backlog_s)
+        self.owes = False
         return self._head
 
     def _open(self, opening: Open) -> None:

@@ -10,6 +10,7 @@ from enbanc.models.flat import FlatModel
 from enbanc.tuning import Tuning
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
+from enbanc.wire.scores import Head
 from enbanc.wire.work import Terms, Work
 from enbanc.worker.budget import Budget
 from enbanc.worker.cache import Caches
@@ -18,6 +19,9 @@ from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
+
+_LEAST_TOKEN_S = 1e-9
+"""So that a backlog shows before any pass has been timed."""
 
 
 class Scorer:
@@ -84,6 +88,8 @@ class Scorer:
         urgencies = np.concatenate([mirror.urgencies for mirror in mirrors])
         new = np.concatenate([mirror.forest.slots["opened"] > 0 for mirror in mirrors])
         reads, served = self._budget.fit(nodes, unread, new, urgencies, reading)
+        left = int((unread - reads).sum() + nodes[~served | (reads < unread)].sum())
+        backlog_s = left * max(self._meter.token_s, _LEAST_TOKEN_S)
         work, start = Pass(self._disclosure), 0
         for feed, mirror in self._mirrors.items():
             part = slice(start, start := start + len(mirror.mine))
@@ -91,7 +97,8 @@ class Scorer:
             chosen = mirror.claim(served[part])
             if mirror.owes or nodes[part].any() or unread[part].any():  # Even an empty answer shows life.
                 behind = (unread[part] - reads[part])[~new[part]].sum()
-                work.shares.append(self._share(feed, mirror, chosen, warm=behind <= reading / len(mirrors)))
+                head = mirror.next_head(warm=bool(behind <= reading / len(mirrors)), backlog_s=backlog_s)
+                work.shares.append(self._share(feed, mirror, chosen, head))
         work.read += self.caches.read_precedents(max(work.tokens, 1))
         self._running, work.chores = (work.tokens, now), self.caches.take_chores()
         return work
@@ -114,13 +121,11 @@ class Scorer:
             (tokens, started), self._running = self._running, None
             self._meter.record(tokens, now - started)
 
-    def _share(self, feed: int, mirror: Mirror, chosen: I64, *, warm: bool) -> Share:
+    def _share(self, feed: int, mirror: Mirror, chosen: I64, head: Head) -> Share:
         forest = mirror.forest
         questions = self._disclosure.questions(forest, chosen, mirror.model.vocabulary.size)
         digests, levels = (forest.nodes[name][chosen].astype(np.int64) for name in ("digest", "level"))
-        return Share(
-            feed, mirror.model, mirror.next_head(warm=bool(warm)), chosen, digests, levels, questions
-        )
+        return Share(feed, mirror.model, head, chosen, digests, levels, questions)
 
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.coordinator.placement.mirrors import SCORING, Order, Updates
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.base import Setting, Source
 from enbanc.coordinator.policy.fairness import Fairness
@@ -142,6 +143,7 @@ class Engine:
         source = self._sources[link]
         if (taken := self._answers.take(source, payload, self._sources.values())) is None:
             return
+        source.lag.answered(taken.head, now)
         self._policy.hear(source, taken, now)
         self.fairness.hear(taken)
         source.serial, source.warm = taken.head.serial, taken.head.warm
@@ -227,24 +229,30 @@ class Engine:
         editor, sources, sends, payloads = self._editor, self._sources, [], {}
         self._admit(now)
         duties = [source.duty for source in sources.values()]
-        urgencies = self._policy.plan(now)
+        plan = self._policy.plan(now)
         redealt = duties != [source.duty for source in sources.values()]
         self._verdicts.follow_up()
         self._debts, added = None, editor.added()
-        if work := editor.flush(even_empty=redealt):
-            work = replace(work, urgencies=urgencies, awaited=bool(added or work.follow_ups))
-            payloads = {
-                duty: replace(work, duty=duty).encode() for duty in {s.duty for s in sources.values()}
-            }
-            if work.awaited:
-                self._policy.sent(work.serial, added, now)
-                self.counters.update(batches=1, nodes=added)
-        for link, source in sorted(sources.items(), key=lambda item: -(item[1].quickest_s or 0)):
-            if source.heard_at is None:
-                source.heard_at, snapshot = now, editor.snapshot(source.mirror)
-                sends.append((link, replace(snapshot, urgencies=urgencies, duty=source.duty).encode()))
-            elif payloads:
-                sends.append((link, payloads[source.duty]))
+        ordered = sorted(sources.items(), key=lambda item: -(item[1].quickest_s or 0))
+        everything, updates = bytes([SCORING]) * len(editor.plans), Updates(editor, plan.worth)
+        due = [updates.of(source.contents, Order(everything, source.price)) for _, source in ordered]
+        new = any(source.heard_at is None for source in sources.values())
+        if not (editor.changed or redealt or new) and all(update.is_empty for update in due):
+            return []
+        if awaited := bool(added or editor.followed_up):
+            self._policy.sent(editor.serial, added, now)
+            self.counters.update(batches=1, nodes=added)
+        for (link, source), update in zip(ordered, due, strict=True):
+            mirror = source.mirror if source.heard_at is None else None
+            if (key := (id(update), source.duty, mirror)) not in payloads:
+                payloads[key] = replace(
+                    update.work, mirror=mirror, awaited=awaited, urgencies=plan.urgencies, duty=source.duty
+                ).encode()
+            sends.append((link, payloads[key]))
+            source.contents, source.heard_at = update.contents, source.heard_at if mirror is None else now
+            if awaited:
+                source.lag.asked(editor.serial, now)
+        editor.flush()
         return sends
 
     def _halt(self, slot: int, firm: int, reason: Reason) -> None:

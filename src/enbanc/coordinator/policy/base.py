@@ -10,11 +10,15 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
+
+from enbanc.coordinator.placement.mirrors import Contents
 from enbanc.coordinator.policy.fairness import Fairness
+from enbanc.coordinator.policy.lag import Lag
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.servers import Server
-from enbanc.decoding.arrays import I64
+from enbanc.decoding.arrays import F32, I64
 from enbanc.models.base import Model
 from enbanc.tuning import Tuning
 from enbanc.wire.work import Duty
@@ -32,6 +36,12 @@ class Source(Server):
     """None until its snapshot has been sent."""
     warm: bool = False
     duty: Duty = field(default_factory=Duty)
+    contents: Contents = field(default_factory=Contents)
+    lag: Lag = field(default_factory=Lag)
+    excess_s: float = 0.0
+    """How much longer than the median server's its work has lately taken."""
+    price: float = 0.0
+    """The least worth of a draft that it is sent. Above 0 only while it is slower than most."""
 
     def afresh(self) -> "Source":
         """The same connection with a new mirror, which starts from a snapshot."""
@@ -49,6 +59,13 @@ class Setting(NamedTuple):
     draft_tokens: int
     tuning: Tuning
     fairness: Fairness
+
+
+class Plan(NamedTuple):
+    urgencies: bytes = b""
+    """As `Work` has them."""
+    worth: F32 = np.zeros(0, np.float32)
+    """For each node, the highest price at which a server should score it. Needed only if one has a price."""
 
 
 class Policy(ABC):
@@ -82,8 +99,8 @@ class Policy(ABC):
         """When to send the next batch, unless more is heard first; or infinity."""
 
     @abstractmethod
-    def plan(self, now: float) -> bytes:
-        """Edit the trees and set the servers' duties. Returns the slots' urgencies, as `Work` has them."""
+    def plan(self, now: float) -> Plan:
+        """Edit the trees, and set the servers' duties and prices."""
 
     @abstractmethod
     def sent(self, serial: int, nodes: int, now: float) -> None:

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from enbanc.coordinator.policy.base import Policy, Setting, Source
+from enbanc.coordinator.policy.base import Plan, Policy, Setting, Source
 from enbanc.coordinator.policy.drafting import ask_drafter
 from enbanc.coordinator.trees import Trees, sprout
 from enbanc.coordinator.verify.answers import Taken
@@ -42,7 +42,7 @@ class Lockstep(Policy):
         heard = {source.firm for source in self.setting.sources if source.serial >= self._awaited}
         return now if self.wanted and len(heard) == len(self.setting.shares) else math.inf
 
-    def plan(self, now: float) -> bytes:
+    def plan(self, now: float) -> Plan:
         editor = self.setting.editor
         slots = editor.forest.slots
         tips = slots["root"][(slots["size"] > 0) & (slots["audit"] == 0)]
@@ -55,7 +55,7 @@ class Lockstep(Policy):
             lists = ask_drafter(self.drafter, editor, tips, 1)
             self.setting.counters["drafter_positions"] += len(tips)
             tips = _lengthen(editor.trees(len(tips)), tips, lists)
-        return b""
+        return Plan()
 
     def sent(self, serial: int, nodes: int, now: float) -> None:
         self._awaited = serial if nodes else self._awaited

@@ -6,7 +6,7 @@ import statistics
 import numpy as np
 
 from enbanc.coordinator.policy import duties
-from enbanc.coordinator.policy.base import Policy, Setting, Source
+from enbanc.coordinator.policy.base import Plan, Policy, Setting, Source
 from enbanc.coordinator.policy.clock import Clock
 from enbanc.coordinator.policy.drafting import TREE, ask_drafter, extend, survey
 from enbanc.coordinator.policy.evidence import GUESSES, Evidence, fold_answer
@@ -14,9 +14,10 @@ from enbanc.coordinator.policy.lengths import Lengths
 from enbanc.coordinator.policy.need import Progress, needs, urgencies
 from enbanc.coordinator.policy.odds import learn, new_odds
 from enbanc.coordinator.policy.price import Market, load_of
+from enbanc.coordinator.policy.slowness import price_slow_servers
 from enbanc.coordinator.trees import Trees
 from enbanc.coordinator.verify.answers import Taken
-from enbanc.decoding.arrays import F64, I64
+from enbanc.decoding.arrays import F32, F64, I64
 from enbanc.models.base import Model
 from enbanc.wire.arena import grown
 from enbanc.wire.work import pack_urgencies
@@ -56,7 +57,7 @@ class Planner(Policy):
         self._evidence, self._odds, self._lengths = Evidence.empty(), new_odds(), Lengths()
         self._sessions, self._shapes = np.zeros(0, _SESSION), np.zeros(0, TREE)
         self._planned_at = self._decided_at = -math.inf
-        self._gained, self._asked = 0.0, 0
+        self._gained, self._asked, self._price = 0.0, 0, 0.0
 
     def use_drafter(self, drafter: Model | None) -> None:
         super().use_drafter(drafter)
@@ -105,19 +106,20 @@ class Planner(Policy):
             return self._quiet_at
         return send_at
 
-    def plan(self, now: float) -> bytes:
+    def plan(self, now: float) -> Plan:
         slots, tuning = self.setting.editor.forest.slots, self.setting.tuning
         live = np.flatnonzero(slots["size"])
         duties.deal(self.setting.sources, 0 if now >= self._quiet_at else len(live), self._clock.is_late)
         passed_s, self._planned_at = now - self._planned_at, now
         if not len(live):
-            return b""
+            return Plan()
         limits = slots["room"][live] - self.setting.editor.plans["prompt"][live]
         progress = self._progress(live, now)
         lengths, chances = self._lengths.forecast(progress.written, limits)
         need = needs(progress, lengths, chances, self._market.speed, tuning)
         standing = self.setting.fairness.standing[live]
         need *= standing["need"]
+        price_slow_servers(self.setting.sources, self._price, passed_s, tuning)
         if now < self._decided_at + STUCK_S:
             self._market.note(self._gained, self._asked, len(live), min(passed_s, STUCK_S))
             self._set_bars(live, need)
@@ -127,7 +129,7 @@ class Planner(Policy):
             self._sessions["front"][live] = front
         urgency = np.zeros(len(slots))
         urgency[live] = urgencies(progress, need, tuning) * standing["urgency"]
-        return pack_urgencies(urgency)
+        return Plan(pack_urgencies(urgency), self._worth(live, need))
 
     def sent(self, serial: int, nodes: int, now: float) -> None:
         self._asked += nodes
@@ -153,14 +155,25 @@ class Planner(Policy):
         setting, shapes, slots = self.setting, self._shapes, self.setting.editor.forest.slots[live]
         known = [source.quickest_s for source in setting.sources if source.quickest_s is not None]
         latencies = self._clock.latency_s, statistics.median(known or [0.0])
-        price, self.load = self._market.price(len(live), *latencies), load_of(*latencies)
-        bars = price ** (need**setting.tuning.depth)
+        self._price, self.load = self._market.price(len(live), *latencies), load_of(*latencies)
+        slowest = max((source.price for source in setting.sources), default=0)
+        bars = max(self._price, slowest**setting.tuning.lead) ** (need**setting.tuning.depth)
         shapes["bar"][live] = np.clip(bars * np.maximum(slots["k"] / ORDINARY_K, 1), LEAST_BAR, 1)
         quotas = np.minimum(window(len(setting.shares)) // (len(live) * slots["k"]), MAX_NODES)
         shapes["quota"][live] = quotas * (1 - slots["audit"])
         shapes["horizon"][live] = np.minimum(slots["room"] - 1, slots["size"] + MAX_AHEAD - 1)
         in_context = shapes["horizon"][live] < (self.drafter.context if self.drafter else 0)
         shapes["longest_run"][live] = setting.draft_tokens * (in_context & (slots["audit"] == 0))
+
+    def _worth(self, live: I64, need: F64) -> F32:
+        """A node's worth is the price at which its session's bar would be its chance."""
+        nodes = self._trees().nodes
+        if not any(source.price for source in self.setting.sources):
+            return Plan().worth
+        exponents = np.ones(len(self._shapes))
+        exponents[live] = need**-self.setting.tuning.depth
+        chances = self._evidence.beliefs["likely"][: len(nodes)]
+        return np.asarray(chances ** exponents[nodes["slot"]], np.float32)
 
     def _draft(self) -> None:
         editor, shapes, odds = self.setting.editor, self._shapes, self._odds

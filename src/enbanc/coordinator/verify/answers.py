@@ -134,10 +134,11 @@ def _file(
 
 
 @kernel
-def _oldest_debts(nodes: Records, marks: Records, cells: Records) -> F64:
+def _oldest_debts(slots: Records, marks: Records, cells: Records) -> F64:
     oldest = np.full(cells.shape[1], np.inf)
-    for node in range(len(nodes)):
-        if nodes[node]["size"] and marks[node]["verdict"] < 0:
+    for slot in slots:
+        node = slot["root"]
+        if slot["size"] and marks[node]["verdict"] < 0:
             for firm in range(len(oldest)):
                 if cells[node, firm]["state"] < LISTED:
                     oldest[firm] = min(oldest[firm], marks[node]["asked_at"])
@@ -191,8 +192,8 @@ class Answers:
         return Taken(head, scores, first, decisive, contradicted)
 
     def oldest_debts(self) -> F64:
-        """For each firm, when it was asked the oldest question that it has not answered; or infinity."""
-        return _oldest_debts(self._editor.forest.nodes, self._editor.marks, self._editor.cells)
+        """For each firm, when it was asked about the oldest root that it has not answered; or infinity."""
+        return _oldest_debts(self._editor.forest.slots, self._editor.marks, self._editor.cells)
 
     def _runs(self) -> tuple[I64, I64]:
         cells, live = self._editor.cells, self._editor.forest.nodes["size"] > 0

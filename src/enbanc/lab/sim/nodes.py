@@ -44,9 +44,13 @@ class Link:
     """One direction of a firm's link, and perhaps a bottleneck that all firms share at its far end."""
 
     def __init__(self, time: Timeline, firm: Firm, costs: Costs, shared: Cap | None = None) -> None:
-        self._time, self._cap, self._shared = time, Cap(firm.link_mbit_s), shared
-        self._delay = firm.rtt_ms / 2000 + costs.hop
+        self._time, self._cap, self._shared, self._hop = time, Cap(None), shared, costs.hop
         self.carried = 0
+        self.become(firm)
+
+    def become(self, firm: Firm) -> None:
+        self._cap.bytes_per_s = Cap(firm.link_mbit_s).bytes_per_s
+        self._delay = firm.rtt_ms / 2000 + self._hop
 
     def send(self, size: int, deliver: Callable[..., None], *arguments: Any) -> None:
         self.carried += size
@@ -127,6 +131,11 @@ class Server:
         self._passing, self._frozen_s, self._frozen_until = False, 0.0, 0.0
         if firm.stalls_per_s:
             time.at(self._random.expovariate(firm.stalls_per_s), self._stall_by_time)
+
+    def become(self, firm: Firm) -> None:
+        self._firm = firm
+        self.up.become(firm)
+        self.down.become(firm)
 
     def hear(self, feed: int, payload: bytes) -> None:
         self.scorer.receive(feed, payload)

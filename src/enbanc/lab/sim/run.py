@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,7 +18,7 @@ from enbanc.lab.bench import builtin
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
 from enbanc.lab.bench.report import Report, assemble
-from enbanc.lab.bench.workloads import Precedents
+from enbanc.lab.bench.workloads import Precedents, Workload
 from enbanc.lab.sim.roofline import Roofline, roofline
 from enbanc.lab.sim.trace import Opening, record
 from enbanc.lab.sim.world import Scenario, World
@@ -60,7 +61,7 @@ def recording(trial: Trial) -> U16:
         [load_model(each) for each in build_standins(len(weights)).firms],
         load_drafter(trial.drafter),
     )
-    workload, rng = builtin.generate(trial.workload, 0, _precedents(), _OPENINGS), random.Random(0)
+    workload, rng = builtin.generate(trial.workload, 0, precedents(), _OPENINGS), random.Random(0)
     openings = []
     for lane in range(_OPENINGS):
         body = next(iter(workload.requests(lane))).body
@@ -76,20 +77,26 @@ def recording(trial: Trial) -> U16:
     return np.asarray(np.load(folder / "codes.npy"))
 
 
-def simulate(trial: Trial) -> Outcome:
-    scenario, codes = trial.scenario, recording(trial)
-    workload = builtin.generate(trial.workload, scenario.seed, _precedents(), trial.lanes)
+def play(scenario: Scenario, codes: U16, workload: Workload) -> tuple[Report, defaultdict[str, float]]:
+    """Returns the report, and what was used inside the window."""
     records, used = World(scenario, codes, standin_tokenizer()).play(workload)
     usage, firms = Usage(scenario.timing.window_s), len(scenario.conditions.firms)
     usage.totals.update(used)
-    report = assemble({"seed": scenario.seed}, firms, Played(records, 0), usage, 0, [])
+    used["written"] = sum(each.in_window for each in records)
+    return assemble({"seed": scenario.seed}, firms, Played(records, 0), usage, 0, []), used
 
-    written = max(sum(each.in_window for each in records), 1)
+
+def simulate(trial: Trial) -> Outcome:
+    scenario, codes = trial.scenario, recording(trial)
+    workload = builtin.generate(trial.workload, scenario.seed, precedents(), trial.lanes)
+    report, used = play(scenario, codes, workload)
+
+    written, firms = max(used["written"], 1), len(scenario.conditions.firms)
     servers = firms * scenario.servers_per_firm
     spent = {part: used[f"server_{part}_s"] / servers for part in _PARTS}
     spent["wasted"] = spent["scored"] * (1 - written * firms / max(used["server_scored"], 1))
     spent["scored"] -= spent["wasted"]
-    spent["idle"] = usage.seconds - sum(spent.values())
+    spent["idle"] = scenario.timing.window_s - sum(spent.values())
     account = {part: seconds * workload.lanes / written for part, seconds in spent.items()}
     twins = scenario.servers_per_firm
     read = max(used["server_read"] / firms / written - (twins - 1), 0) / twins
@@ -118,5 +125,5 @@ def lines(outcomes: list[Outcome]) -> Iterator[str]:
     yield f"slowest 1%: {np.mean([report.slowest_1pct for report in reports]):.2f} tokens/s"
 
 
-def _precedents() -> Precedents:
+def precedents() -> Precedents:
     return Precedents(held_out_documents(), standin_tokenizer())

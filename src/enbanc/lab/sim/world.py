@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -34,6 +35,13 @@ _POLL_S = 0.5
 _STATUS_S = 0.25
 
 
+class Slowdown(NamedTuple):
+    """From this time on, the firms and their links are as these conditions say. None gets any quicker."""
+
+    at_s: float
+    conditions: Conditions
+
+
 @dataclass(frozen=True)
 class Scenario:
     conditions: Conditions
@@ -47,6 +55,7 @@ class Scenario:
     draft_tokens: int = 64
     tuning: Tuning = field(default_factory=Tuning)
     costs: Costs = field(default_factory=Costs)
+    slowdown: Slowdown | None = None
 
 
 @dataclass(slots=True)
@@ -82,6 +91,8 @@ class World:
                 server = Server(time, link, firm, paths, costs, scenario.seed, scenario.tuning)
                 server.coordinators = self.coordinators
                 self.servers.append(server)
+                if slowdown := scenario.slowdown:
+                    time.at(slowdown.at_s, server.become, slowdown.conditions.firms[index])
                 for coordinator in self.coordinators:
                     coordinator.servers = self.servers
                     server.scorer.attach(coordinator.number, models[index])

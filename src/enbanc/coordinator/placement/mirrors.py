@@ -1,0 +1,138 @@
+"""Keeps each server's mirror up to date with its own part of the trees.
+
+A mirror holds whole trunks, but only the drafts that its server is to score. A draft is sent once it is worth
+that server's price, and stays until it is dropped. A root is always sent, so every session can go on.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.coordinator.trees import Editor
+from enbanc.decoding.arrays import F32, I64, U8, Records
+from enbanc.jit import kernel, lean_kernel
+from enbanc.wire import varint
+from enbanc.wire.forest import NONE, following
+from enbanc.wire.work import ADD, ADVANCE, CLOSE, DROP, FollowUp, Open, Work
+
+ABSENT, STANDBY, SCORING = range(3)
+"""A server's part in a session: none; to keep its text read, and score its first token; or to score it."""
+
+
+class Contents(NamedTuple):
+    """What a mirror held after the last flush. Servers with equal contents can be sent the same bytes."""
+
+    nodes: bytes = b""
+    """A flag for each node."""
+    roots: bytes = b""
+    """For each slot, its root plus one, or 0 if the mirror does not hold it."""
+
+
+class Order(NamedTuple):
+    """What a mirror is to hold."""
+
+    roles: bytes
+    """One for each slot."""
+    price: float
+
+
+class Update(NamedTuple):
+    contents: Contents
+    work: Work
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.work.edits or self.work.opens or self.work.follow_ups)
+
+
+@lean_kernel
+def _put(edits: I64, count: int, kind: int, node: int, first: int, second: int) -> int:
+    edits[count, 0], edits[count, 1], edits[count, 2], edits[count, 3] = kind, node, first, second
+    return count + 1
+
+
+@lean_kernel
+def _replay(nodes: Records, journal: I64, had: U8, roots: I64, edits: I64) -> int:
+    """Pass on what the journal does to the nodes that the mirror had. Returns the number of edits."""
+    count = 0
+    for row in range(len(journal)):
+        kind, node = journal[row, 0], journal[row, 1]
+        slot = nodes[node]["slot"]
+        if kind == ADD or roots[slot] == NONE:
+            continue
+        if kind == ADVANCE:
+            if not had[node]:
+                count = _put(edits, count, ADD, roots[slot], node, nodes[node]["token"])
+            count, roots[slot] = _put(edits, count, ADVANCE, node, 0, 0), node
+        elif kind == CLOSE:
+            count, roots[slot] = _put(edits, count, CLOSE, node, 0, 0), NONE
+        elif had[node]:
+            count = _put(edits, count, DROP, node, 0, 0)
+    return count
+
+
+@kernel
+def _update(
+    nodes: Records, slots: Records, journal: I64, had: U8, roots: I64, roles: U8, worth: F32, price: float
+) -> tuple[I64, U8, I64]:
+    """Returns the edits, the nodes that the mirror then has, and the slots to open. `roots` is updated."""
+    edits = np.empty((2 * len(journal) + len(nodes) + len(slots), 4), np.int64)
+    has, opened = np.zeros(len(nodes), np.uint8), np.zeros(len(slots), np.bool_)
+    count = _replay(nodes, journal, had, roots, edits)
+    for slot in range(len(slots)):
+        root = slots[slot]["root"]
+        if not slots[slot]["size"] or roles[slot] == ABSENT:
+            if roots[slot] != NONE:
+                count, roots[slot] = _put(edits, count, CLOSE, root, 0, 0), NONE
+            continue
+        opened[slot], roots[slot], has[root] = roots[slot] == NONE, root, 1
+        node = following(nodes, root, root)
+        while node != NONE:
+            parent = nodes[node]["parent"]
+            if had[node]:
+                has[node] = 1
+            elif roles[slot] == SCORING and has[parent] and (price == 0 or worth[node] >= price):
+                count, has[node] = _put(edits, count, ADD, parent, node, nodes[node]["token"]), 1
+            node = following(nodes, root, node)
+    return edits[:count], has, np.flatnonzero(opened)
+
+
+class Updates:
+    """The work for each server, just before one flush. Every mirror must be given its update, or none.
+
+    `worth` is, for each node, the highest price at which a server should score it.
+    """
+
+    def __init__(self, editor: Editor, worth: F32) -> None:
+        self._editor, self._worth = editor, worth
+        nodes = editor.forest.nodes
+        self._followed_up = np.flatnonzero((nodes["level"] > 1) & (nodes["size"] > 0)).tolist()
+        self._known: dict[tuple[Contents, Order], Update] = {}
+        self._opens: dict[int, Open] = {}
+
+    def of(self, contents: Contents, order: Order) -> Update:
+        if (update := self._known.get((contents, order))) is None:
+            update = self._known[contents, order] = self._work_out(contents, order)
+        return update
+
+    def _work_out(self, contents: Contents, order: Order) -> Update:
+        editor, forest = self._editor, self._editor.forest
+        nodes, slots, roles = forest.nodes, forest.slots, np.frombuffer(order.roles, np.uint8)
+        had = np.frombuffer(contents.nodes.ljust(len(nodes), b"\0"), np.uint8)
+        roots = np.frombuffer(contents.roots.ljust(8 * len(slots), b"\0"), np.int64) - 1
+        edits, has, opened = _update(
+            nodes, slots, editor.journal, had, roots, roles, self._worth, order.price
+        )
+        follow_ups = [
+            FollowUp(node, int(nodes[node]["level"]), forest.named(node))
+            for node in self._followed_up
+            if has[node] and (node in editor.followed_up or not had[node])
+        ]
+        opens = [self._opening(slot) for slot in opened.tolist()]
+        work = Work(editor.serial, None, len(nodes), len(slots), opens, varint.pack(edits), follow_ups)
+        return Update(Contents(has.tobytes(), (roots + 1).tobytes()), work)
+
+    def _opening(self, slot: int) -> Open:
+        if slot not in self._opens:
+            self._opens[slot] = self._editor.forest.opening(slot, new=slot in self._editor.opened)
+        return self._opens[slot]
