@@ -17,7 +17,7 @@ import uvloop
 
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.bench import builtin
-from enbanc.lab.bench.heavy_cases import CASES, LONG_TOKENS, HeavyUser, furnish, press
+from enbanc.lab.bench.heavy_cases import CASES, LONG_TOKENS, HeavyUser, cache_survives, furnish, press
 from enbanc.lab.bench.load import Load, Timing, enrol, play, prepare
 from enbanc.lab.bench.workloads import RAMP_S, Precedents, WorkloadError
 from enbanc.lab.cluster import Cluster, fetch
@@ -41,6 +41,8 @@ class Outcome(msgspec.Struct, frozen=True):
     gateway_mb: int
     """The most that the first gateway and its helper processes held together."""
     her_statuses: dict[int, int]
+    cache_survived: bool | None
+    """Whether a lawyer's cached prompt outlasted her flood, in the cases that have one."""
 
     def __str__(self) -> str:
         p50, p99 = self.first_token_s
@@ -49,6 +51,7 @@ class Outcome(msgspec.Struct, frozen=True):
             f"{self.case:18}{self.tokens_per_s:6.1f} tokens/s; first token p50 {p50:.2f} s, "
             f"p99 {p99:.2f} s; key check {self.longest_key_check_s:.2f} s; "
             f"gateway {self.gateway_mb:,} MB; she got {answers or 'nothing'}"
+            + {None: "", True: "; the cache survived", False: "; THE CACHE WAS EMPTIED"}[self.cache_survived]
         )
 
 
@@ -76,6 +79,8 @@ def measure(
     asyncio.run(furnish(user, HISTORY if any(CASES[name].needs_history for name in cases) else 0))
     load = Load(workload, timing, [manifest.url], keys, {})
     for name in _NOBODY, *cases, _NOBODY:
+        floods = name in CASES and CASES[name].flood
+        survived = asyncio.run(cache_survives(user, name, manifest.user_key)) if floods else None
         played, (key_check_s, memory, statuses) = play(load, partial(_watch, cluster, user, name, timing))
         waits = [
             np.inf if record.first is None else record.first - record.submitted
@@ -84,7 +89,8 @@ def measure(
         ]
         p50, p99 = np.percentile(waits or [np.inf], [50, 99], method="higher")
         speed = sum(record.in_window for record in played.records) / LAWYERS / timing.window_s
-        yield Outcome(name, speed, (float(p50), float(p99)), key_check_s, memory >> 20, dict(statuses))
+        first_token_s = float(p50), float(p99)
+        yield Outcome(name, speed, first_token_s, key_check_s, memory >> 20, dict(statuses), survived)
 
 
 def _watch(

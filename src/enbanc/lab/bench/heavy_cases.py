@@ -6,7 +6,7 @@ import json
 import random
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import aiohttp
@@ -67,6 +67,8 @@ class Case:
     act: Callable[[Caller], Awaitable[object]]
     """Each lane repeats it."""
     needs_history: bool = False
+    flood: int = 0
+    """So many acts would fill the prefix caches. She first does them alone, when nothing slows her."""
 
 
 def _get(path: str) -> Callable[[Caller], Awaitable[object]]:
@@ -98,6 +100,11 @@ async def _cancel_soon(her: Caller) -> None:
         await her.ask("POST", f"/v1/sessions/{session}/cancel")
 
 
+async def _complete(her: Caller, prompt: str, choices: int) -> bytes | None:
+    body = {"model": "enbanc", "prompt": prompt, "n": choices, "max_tokens": 1}
+    return await her.ask("POST", "/v1/completions", json=body)
+
+
 async def _read_live(her: Caller) -> None:
     if "live" not in her.shared:
         starting = her.start("The Licensee shall", max_tokens=8000, ignore_eos=True, stop=_STOPS)
@@ -125,13 +132,16 @@ CASES = {
     "nested-bodies": Case(1000, _post(lambda _: f'{{"prompt": [{"[]," * 340_000}1]}}')),
     "matters": Case(200, _get("/v1/matters"), needs_history=True),
     "small-requests": Case(3000, _get("/v1/me")),
-    "long-prompts": Case(4, lambda her: her.write(her.fresh_long_prompt(), max_tokens=1)),
+    "long-prompts": Case(4, lambda her: her.write(her.fresh_long_prompt(), max_tokens=1), flood=40),
     "many-long-prompts": Case(340, lambda her: her.write(her.fresh_long_prompt(), max_tokens=1)),
     "cancels": Case(32, _cancel_soon),
     "top-p": Case(340, _write(top_p=0.9)),
     "plain-k": Case(340, _write(reconstruction="uniform", k=DEFAULT_MAX_ENTRIES)),
+    "plain-k-1": Case(340, _write(reconstruction="uniform", k=1)),
+    "greedy": Case(340, _write(reconstruction="renormalize", k=1)),
     "hot": Case(340, _write(temperature=2, top_p=0.999, ignore_eos=True)),
     "one-word": Case(340, lambda her: her.write("The Licensee shall", max_tokens=1)),
+    "choices": Case(3, lambda her: _complete(her, random.choice(her.user.short_prompts), 128), flood=33),
 }
 
 
@@ -152,6 +162,28 @@ async def furnish(user: HeavyUser, sessions: int) -> None:
         user.long_session = await her.write(user.long_prompt, max_tokens=1) or ""
         if her.statuses.keys() != {200, 201}:
             raise ConnectionError(f"the heavy user's sessions were not all written: {dict(her.statuses)}")
+
+
+async def cache_survives(user: HeavyUser, name: str, lawyers_key: str) -> bool:
+    """Whether a lawyer's prompt is still in every firm's cache after the case's flood."""
+    case, prompt = CASES[name], f"{random.getrandbits(48)} {user.short_prompts[0]}"
+    async with connect(user.url) as http:
+        her, lawyer, acts = (
+            Caller(user, http),
+            Caller(replace(user, key=lawyers_key), http),
+            iter(range(case.flood)),
+        )
+
+        async def lane() -> None:
+            for _ in acts:
+                await case.act(her)
+
+        await _complete(lawyer, prompt, 1)
+        await asyncio.gather(*(lane() for _ in range(case.lanes)))
+        answer = await _complete(lawyer, prompt, 1)
+        if not (answer and her.statuses.keys() <= {200, 201}):
+            raise ConnectionError(f"the flood was not all accepted: {dict(her.statuses + lawyer.statuses)}")
+        return bool(json.loads(answer)["usage"]["prompt_tokens_details"]["cached_tokens"])
 
 
 async def press(user: HeavyUser, name: str, seconds: float) -> Counter[int]:
