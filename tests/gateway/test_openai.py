@@ -9,7 +9,7 @@ import pytest
 
 from enbanc.domain.request import MAX_SEED
 from enbanc.domain.roster import Roster
-from enbanc.gateway import shares
+from enbanc.gateway.limits import shares
 from enbanc.models.card import load_tokenizer
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import Rig, until

@@ -10,9 +10,9 @@ from typing import Any
 
 import pytest
 
-from enbanc.gateway import fairness, shares
-from enbanc.gateway.metering import MeteredThreads, metered
-from enbanc.gateway.shares import TURNS, OverShare, Shares, Visit
+from enbanc.gateway.limits import bounds, shares
+from enbanc.gateway.limits.metering import MeteredThreads, metered
+from enbanc.gateway.limits.shares import TURNS, OverShare, Shares, Visit
 from enbanc.gateway.tokenizing import Tokenizing
 from tests.gateway.rig import DEADLINE_S, Client, Rig, joined, until
 
@@ -109,7 +109,7 @@ async def test_streams_hold_no_turn(rig: Rig) -> None:
 
 async def test_open_requests_are_bounded_in_all(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     async with rig.user.stream(await rig.user.create()):
-        monkeypatch.setattr(fairness, "MOST_REQUESTS", 1)
+        monkeypatch.setattr(bounds, "MOST_REQUESTS", 1)
         assert (await rig.user.get("/v1/me", 429))["error"]["code"] == "over_capacity"
         await rig.user.get("/health")
 

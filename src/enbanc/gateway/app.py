@@ -5,9 +5,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway import admin, cors, fairness, keys, monitoring, native, page, precedents, rosters
+from enbanc.gateway import admin, cors, keys, monitoring, native, page, precedents, rosters
 from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
 from enbanc.gateway.isolation import Interrupted
+from enbanc.gateway.limits import bounds
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
@@ -19,7 +20,7 @@ from enbanc.store import NoSuchSession, Unavailable
 
 
 def build(gateway: Gateway) -> web.Application:
-    app = web.Application(middlewares=[fairness.share, _count, _explain, _outwait_store, _turn_away])
+    app = web.Application(middlewares=[bounds.share, _count, _explain, _outwait_store, _turn_away])
     app[GATEWAY] = gateway
     for module in (native, openai, keys, admin, rosters, precedents, monitoring, status, openapi):
         app.add_routes(module.routes)

@@ -11,17 +11,17 @@ from aiohttp import web
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import RequestError, convert, parse_object
-from enbanc.gateway.admission import Admission
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.history import History
 from enbanc.gateway.hub import Hub
 from enbanc.gateway.intake import Intake
+from enbanc.gateway.limits.admission import Admission
+from enbanc.gateway.limits.shares import Shares, visit
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.replies import ApiError, invalid_key
 from enbanc.gateway.revocation import KeyWatch
 from enbanc.gateway.sessions import Sessions
-from enbanc.gateway.shares import Shares, visit
 from enbanc.store import Store, User
 from enbanc.store.accounts import key_id
 

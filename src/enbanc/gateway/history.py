@@ -9,9 +9,9 @@ from typing import NoReturn
 
 from enbanc.domain.search import Match, distinct_words, first_match, fold, query_words
 from enbanc.domain.session import Session, Transcript
+from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sessions import Sessions
-from enbanc.gateway.shares import visit
 from enbanc.store import Store, StoreError
 from enbanc.store.search import Unread
 

@@ -16,9 +16,9 @@ from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, r
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import NewSession, Session
 from enbanc.gateway import idempotency
-from enbanc.gateway.admission import Admission
 from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait

@@ -6,9 +6,9 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, Pro
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from enbanc.gateway.admission import Admission
 from enbanc.gateway.hub import Hub
-from enbanc.gateway.shares import Shares
+from enbanc.gateway.limits.admission import Admission
+from enbanc.gateway.limits.shares import Shares
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
 

@@ -16,7 +16,7 @@ from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
-from enbanc.gateway.metering import MeteredThreads
+from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.memory import collect_on_growth, return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address

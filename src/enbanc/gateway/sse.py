@@ -9,8 +9,8 @@ from typing import TypeVar
 from aiohttp import web
 
 from enbanc.gateway.context import GATEWAY, while_authorised
+from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.replies import ApiError, draining
-from enbanc.gateway.shares import visit
 
 HEARTBEAT = b": waiting\n\n"
 _Event = TypeVar("_Event")

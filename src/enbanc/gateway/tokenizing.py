@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
-from enbanc.gateway.metering import MeteredThreads
+from enbanc.gateway.limits.metering import MeteredThreads
 
 _SHORT = 2000
 """Characters. Tokenizing fewer takes about a millisecond, and is not worth a trip to a thread."""

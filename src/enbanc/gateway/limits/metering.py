@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Generator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
-from enbanc.gateway.shares import visit
+from enbanc.gateway.limits.shares import visit
 
 _LONGEST_STEP_S = 0.2
 """A longer one was a frozen process or a first import, which is not the user's doing."""

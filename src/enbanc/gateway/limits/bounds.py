@@ -7,8 +7,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.gateway.context import GATEWAY
-from enbanc.gateway.metering import metered
-from enbanc.gateway.shares import OverShare, Visit
+from enbanc.gateway.limits.metering import metered
+from enbanc.gateway.limits.shares import OverShare, Visit
 
 MOST_REQUESTS = 12_000
 """Open at once, streams included."""
