@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 
 from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https
+from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.node import serving
 from enbanc.store import Unavailable
 from enbanc.wire.certificates import Root, key_pem, new_key
@@ -121,6 +122,20 @@ async def test_a_gateway_cut_off_from_the_cluster_sends_clients_elsewhere(
     await rig.user.get("/health")
     monkeypatch.undo()
     await until(back)
+
+
+async def test_a_gateway_that_alone_lacks_the_store_fails_a_balancers_check(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def health_is(status: int) -> bool:
+        async with rig.user.request("GET", "/health") as response:
+            return response.status == status
+
+    monkeypatch.setattr(Isolation, "_store_answers_only_others", lambda _: True)
+    await until(lambda: health_is(503))
+    assert "cannot reach the store" in (await rig.user.get("/health", 503))["error"]["message"]
+    monkeypatch.undo()
+    await until(lambda: health_is(200))
 
 
 async def test_requests_that_wait_for_the_store_end_when_the_gateway_is_cut_off(

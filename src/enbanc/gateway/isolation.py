@@ -36,6 +36,11 @@ class Isolation:
         self._alone = self._stranded = self._answers = 0
         self._requests: set[asyncio.Timeout] = set()
 
+    @property
+    def stranded(self) -> bool:
+        """Whether the store is known to work for others, so that another gateway would do better."""
+        return self._stranded >= _STRANDED_BEATS
+
     def heard(self) -> None:
         """The store or a coordinator has spoken."""
         self._alone = 0
@@ -44,7 +49,7 @@ class Isolation:
         self._alone += 1
         self._stranded = self._stranded + 1 if self._store_answers_only_others() else 0
         cause = ""
-        if self._stranded >= _STRANDED_BEATS:
+        if self.stranded:
             cause = f"{self._name} cannot reach the store, although coordinators can"
             for feed in self._feeds.live:
                 feed.send(Stranded(self._name))

@@ -39,8 +39,13 @@ class Health(msgspec.Struct):
 
 @routes.get("/health")
 async def health(request: web.Request) -> web.Response:
-    """Answers from memory, so that it tells of this process alone. `ready` tells of the rest."""
+    """Answers from memory, so that it tells of this process alone. `ready` tells of the rest.
+
+    Load balancers ask it. It fails only for a fault of this gateway's own, or they would drop every one.
+    """
     coordinators = request.app[GATEWAY].coordinators
+    if coordinators.isolation.stranded:
+        raise coordinators.isolation.refusal()
     return reply(Health(coordinators.able > 0 and not coordinators.isolated, coordinators.able))
 
 

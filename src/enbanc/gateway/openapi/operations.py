@@ -178,7 +178,9 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("DELETE /v1/admin/servers/{firm}/{number}", "Stop missing a server.", views.Deleted),
     ],
     "Monitoring": [
-        Operation("GET /health", "Answers while the process runs.", Health, public=True),
+        Operation(
+            "GET /health", "Answers 503 only if this gateway alone lacks the store.", Health, public=True
+        ),
         Operation("GET /ready", "Answers 503 unless a session could start now.", Health, public=True),
         Operation("GET /metrics", "Prometheus metrics.", media="text/plain"),
     ],
