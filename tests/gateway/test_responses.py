@@ -4,17 +4,23 @@ import asyncio
 import os
 import signal
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from unittest.mock import AsyncMock
 
 import httpx2
 import openai
 import pytest
+from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
+from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.node import serving
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm
+from enbanc.models.card import load_tokenizer
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import Rig, until
+from tests.models.tiny import add_conventions, save_tokenizer
 
 ASK = {"model": "enbanc", "input": "The Licensee"}
 
@@ -49,11 +55,75 @@ async def test_a_response_is_a_session_that_can_be_continued(rig: Rig, client: o
     stored = await client.responses.retrieve(first.id)
     assert (stored.output, stored.usage) == (first.output, first.usage)
     assert first.usage.input_tokens_details.cached_tokens == 3
-    _, linked = await ask(previous_response_id=first.id, input="Moreover")
+    _, linked = await ask(instructions="A precedent.", previous_response_id=first.id, input="Moreover")
     history = [{"role": "user", "content": shown["prompt"]}, *(item.model_dump() for item in first.output)]
     _, resent = await ask(input=[*history, {"role": "user", "content": "Moreover"}])
     assert linked["prompt"] == resent["prompt"] == "A precedent.\n\nThe Licensee shall pay\n\nMoreover"
     assert linked["parent"] == first.id
+
+
+async def answered(rig: Rig, **fields: object) -> dict:
+    """The session of a response whose text is "shall pay"."""
+    body = {"model": "enbanc", "background": True, **fields}
+    session = (await rig.user.call("POST", "/v1/responses", json=body))["id"]
+    await rig.puppet.commit(session, rig.spell("shall pay"))
+    return await rig.user.get(f"/v1/sessions/{session}")
+
+
+@pytest.mark.parametrize("old", ["Old.", "Ol\xadd, e\u0301. \r\n", "Old. "])
+async def test_instructions_last_for_one_response(rig: Rig, old: str) -> None:
+    first = await answered(rig, instructions=old, input="The Licensee")
+    second = await answered(rig, instructions="New.", previous_response_id=first["id"], input="Also")
+    third = await answered(rig, previous_response_id=second["id"], input="Last")
+    assert second["prompt"] == "New.\n\nThe Licensee shall pay\n\nAlso"
+    assert third["prompt"] == "The Licensee shall pay\n\nAlso shall pay\n\nLast"
+
+
+async def test_new_instructions_leave_a_developers_message(rig: Rig, tmp_path: Path) -> None:
+    add_conventions(folder := save_tokenizer(tmp_path / "instruct"))
+    rig.puppet.tokenizer = tokenizer = load_tokenizer(folder)
+    rig.puppet.roster = replace(rig.puppet.roster, vocabulary=tokenizer.vocabulary)
+    await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
+    await rig.store.rosters.add(rig.puppet.roster)
+    rig.puppet.report([])
+    given = [{"role": "developer", "content": "Be brief."}, {"role": "user", "content": "Draft."}]
+    first = await answered(rig, instructions="Old.", input=given)
+    for new in ["New."], []:
+        later = await answered(
+            rig, instructions="".join(new), previous_response_id=first["id"], input="More."
+        )
+        said = [message["content"] for message in later["messages"]]
+        assert said == [*new, "Be brief.", "Draft.", first["text"], "More."]
+
+
+async def test_an_item_reference_stands_for_her_own_responses_text(rig: Rig) -> None:
+    item = f"msg_{(await answered(rig, input='The Licensee'))['id']}"
+    for said in [
+        {"type": "item_reference", "id": item},
+        {"id": item},
+        {"role": "assistant", "content": " shall pay", "phase": "final_answer"},
+    ]:
+        later = await answered(rig, input=[{"role": "user", "content": "The Tenant"}, said])
+        assert later["prompt"] == "The Tenant shall pay"
+    other = await rig.client("Bob")
+    for client, name in (other, item), (rig.user, "msg_\0"):
+        await client.call("POST", "/v1/responses", 404, json={"model": "enbanc", "input": [{"id": name}]})
+
+
+async def test_a_reference_to_a_masked_response_is_masked(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))  # The model is a large download.
+    first = await answered(rig, input="Heron", mask={"hide": ["Heron"]})
+    later = await answered(rig, input=[{"role": "user", "content": "Heron"}, {"id": f"msg_{first['id']}"}])
+    assert "Heron" not in rig.puppet.tokenizer.decode(later["prompt_token_ids"])
+
+
+async def test_a_response_has_no_limit_but_the_operators_and_the_contexts(rig: Rig) -> None:
+    assert (await answered(rig, input="The Licensee"))["max_tokens"] == 8192
+    rig.puppet.roster = replace(rig.puppet.roster, context=2000)
+    await rig.store.rosters.add(rig.puppet.roster)
+    rig.puppet.report([])
+    cramped = await answered(rig, input="The Licensee")
+    assert cramped["max_tokens"] == 2000 - cramped["prompt_tokens"]
 
 
 async def test_the_stream_helper_gets_the_final_response(rig: Rig, client: openai.AsyncOpenAI) -> None:

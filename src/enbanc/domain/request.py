@@ -7,8 +7,9 @@ import datetime
 import json
 import re
 import secrets
+import sys
 from collections.abc import Callable, Sequence
-from typing import Annotated, TypeVar
+from typing import Annotated, ClassVar, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -76,6 +77,7 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 class SessionRequest(Sampling, frozen=True, kw_only=True):
     """What to write. A field that is absent or null takes its default."""
 
+    default_max_tokens: ClassVar[int] = _DEFAULTS.max_tokens
     prompt: Annotated[str, Meta(min_length=1)] | Annotated[list[int], Meta(min_length=1)] = msgspec.field(
         default_factory=str
     )
@@ -97,6 +99,13 @@ class SessionRequest(Sampling, frozen=True, kw_only=True):
         if self.messages:
             return self.messages[-1].content if self.messages[-1].role == "assistant" else ""
         return self.prompt if isinstance(self.prompt, str) else ""
+
+
+class ResponseSessionRequest(SessionRequest, frozen=True, kw_only=True):
+    """What a request to the Responses API becomes. Its clients take a cut-off text for a failure."""
+
+    default_max_tokens: ClassVar[int] = sys.maxsize
+    instructions_length: int | None = None
 
 
 def parse_request(body: bytes) -> SessionRequest:
@@ -164,7 +173,7 @@ def resolve(
     widest = min(limits.k, roster.vocabulary.size)
     return prompt, Settings(
         seed=secrets.randbelow(MAX_SEED + 1) if request.seed is None else request.seed,
-        max_tokens=_capped("max_tokens", request.max_tokens, _DEFAULTS.max_tokens, room),
+        max_tokens=_capped("max_tokens", request.max_tokens, request.default_max_tokens, room),
         temperature=request.temperature,
         top_p=request.top_p,
         k=_capped("k", request.k, _DEFAULTS.k, widest),

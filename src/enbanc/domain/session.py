@@ -31,6 +31,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """The session that this one continues or retries."""
     clause_start: int = 0
     """How many characters of the prompt are precedent. The clause's own words follow them."""
+    instructions_length: int | None = None
+    """The characters of a response's `instructions`. They open the prompt, or are the first message."""
     request_digest: bytes = b""
     """Identifies the body that came with its idempotency key, if it had one."""
     servers_registered: bool = False

@@ -12,7 +12,15 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, resolve, tidied
+from enbanc.domain.request import (
+    Limits,
+    RequestError,
+    ResponseSessionRequest,
+    SessionRequest,
+    dated,
+    resolve,
+    tidied,
+)
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import NewSession, Session
 from enbanc.gateway import idempotency
@@ -146,6 +154,9 @@ class Intake:
             matter=request.matter.strip(),
             parent=request.parent,
             clause_start=clause_start,
+            instructions_length=(
+                request.instructions_length if isinstance(request, ResponseSessionRequest) else None
+            ),
             servers_registered=True,
         )
 

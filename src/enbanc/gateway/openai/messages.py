@@ -2,6 +2,7 @@
 
 import unicodedata
 
+from enbanc.domain.prompts import tidy
 from enbanc.domain.session import Session
 from enbanc.gateway.openai.shapes import Message
 
@@ -31,12 +32,19 @@ def as_prompt(messages: list[Message]) -> str:
     return "".join(pieces)
 
 
+def stored_length(instructions: str) -> int | None:
+    return len(tidy(instructions).rstrip(" ")) if instructions else None
+
+
 def so_far(session: Session, text: str) -> list[Message]:
-    """The conversation that ends with this session's text."""
+    """The conversation that ends with this session's text, without its instructions."""
+    prompt, turns = session.prompt_text, session.messages
+    if session.instructions_length is not None:
+        prompt, turns = prompt[session.instructions_length :].lstrip("\n"), turns[1:]
     if not session.messages:
-        return [Message("user", session.prompt_text + text)]
-    messages = [Message(turn.role, turn.content) for turn in session.messages]
-    opening = _text(messages.pop()) if messages[-1].role == "assistant" else ""
+        return [Message("user", prompt + text)]
+    messages = [Message(turn.role, turn.content) for turn in turns]
+    opening = _text(messages.pop()) if messages and messages[-1].role == "assistant" else ""
     return [*messages, Message("assistant", opening + text)]
 
 

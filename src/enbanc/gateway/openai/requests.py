@@ -5,10 +5,17 @@ from contextlib import contextmanager
 from typing import TypeVar
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from enbanc.domain.request import MAX_SEED, RequestError, Sampling, SessionRequest, convert
-from enbanc.gateway.openai.messages import as_prompt, as_turns
+from enbanc.domain.request import (
+    MAX_SEED,
+    RequestError,
+    ResponseSessionRequest,
+    Sampling,
+    SessionRequest,
+    convert,
+)
+from enbanc.gateway.openai.messages import as_prompt, as_turns, stored_length
 from enbanc.gateway.openai.shapes import (
     MAX_CHOICES,
     MODEL,
@@ -68,17 +75,20 @@ def chat(fields: Fields, *, templated: bool) -> tuple[list[SessionRequest], Choi
 
 
 def response(fields: Fields) -> ResponseRequest:
+    if isinstance(items := fields.get("input"), list):
+        fields = fields | {"input": [_as_item(item) for item in items]}
     return _parse(fields, ResponseRequest)
 
 
-def response_session(request: ResponseRequest, earlier: list[Message], *, templated: bool) -> SessionRequest:
-    """`earlier` is the conversation up to the previous response, if it names one."""
-    given = [Message("user", request.input)] if isinstance(request.input, str) else request.input
-    if request.instructions:  # They replace the previous response's, where those can be told apart.
-        earlier = [Message("system", request.instructions), *(m for m in earlier if m.role != "system")]
-    messages = [message for message in (*earlier, *given) if message.content]
+def response_session(
+    request: ResponseRequest, conversation: list[Message], parent: str | None, *, templated: bool
+) -> SessionRequest:
+    """`conversation` is all that follows the instructions."""
+    messages = [each for each in (Message("system", request.instructions), *conversation) if each.content]
     session = _session(request, _conversation(messages, templated), _cap(request, request.max_output_tokens))
-    return replace(session, parent=request.previous_response_id)
+    return ResponseSessionRequest(
+        **asdict(replace(session, parent=parent)), instructions_length=stored_length(request.instructions)
+    )
 
 
 @contextmanager
@@ -120,6 +130,15 @@ def _parse(fields: Fields, kind: type[_Request]) -> _Request:
     request = convert(fields, kind)
     require_model(request.model)
     return request
+
+
+def _as_item(item: object) -> object:
+    """A reference may leave out its type, and has none of a message's required fields."""
+    if not (isinstance(item, dict) and "id" in item and item.keys() <= {"id", "type"}):
+        return item
+    if item.get("type") not in (None, "item_reference"):
+        return item
+    return item | {"type": "item_reference", "role": "assistant", "content": ""}
 
 
 def _conversation(messages: list[Message], templated: bool) -> Fields:

@@ -4,6 +4,7 @@ Each token has one event, so an event's number and content follow from the store
 That is what lets any gateway resume a stream after any number.
 """
 
+import re
 from typing import Literal
 
 import msgspec
@@ -14,7 +15,7 @@ from enbanc.domain.text import TextStream
 from enbanc.gateway import sse
 from enbanc.gateway.openai.running import Indexed, Running
 from enbanc.gateway.openai.shapes import MODEL
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.replies import ApiError, no_such_session
 
 Status = Literal["in_progress", "completed", "incomplete", "cancelled", "failed"]
 
@@ -185,6 +186,12 @@ class ResponseStream:
             return b""
         fields |= {"type": f"response.{kind}", "sequence_number": self._number}
         return b"event: response.%b\ndata: %b\n\n" % (kind.encode(), _encode(fields))
+
+
+def session_of_item(item_id: str) -> str:
+    if not (found := re.fullmatch("msg_([0-9a-f]{1,64})", item_id)):
+        raise no_such_session()
+    return found[1]
 
 
 def _item_id(session: Session) -> str:

@@ -6,9 +6,8 @@ from enbanc.domain.request import SessionRequest
 from enbanc.domain.session import Session
 from enbanc.gateway import native, sse
 from enbanc.gateway.context import GATEWAY, ID, caller, fields, while_authorised, whole_number
-from enbanc.gateway.openai import requests, responses
+from enbanc.gateway.openai import conversations, requests, responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
-from enbanc.gateway.openai.messages import so_far
 from enbanc.gateway.openai.responses import ResponseStream
 from enbanc.gateway.openai.running import following, running
 from enbanc.gateway.openai.shapes import Choices, ModelCard, ModelList
@@ -53,11 +52,9 @@ async def chat(request: web.Request) -> web.StreamResponse:
 async def respond(request: web.Request) -> web.StreamResponse:
     gateway, user, body = request.app[GATEWAY], await caller(request), await _body(request)
     with requests.explained(body, "input", "max_output_tokens"):
-        delivery, earlier = requests.response(body), []
-        if delivery.previous_response_id:
-            previous = await gateway.sessions.read(user, delivery.previous_response_id)
-            earlier = so_far(previous.session, await gateway.sessions.text(previous))
-        asked = requests.response_session(delivery, earlier, templated=await _templated(request))
+        delivery = requests.response(body)
+        messages, parent = await conversations.gather(gateway, user, delivery)
+        asked = requests.response_session(delivery, messages, parent, templated=await _templated(request))
         if not delivery.background:
             return await _respond_now(request, user, asked, stream=delivery.stream)
         session, _ = await gateway.intake.start(user, asked)

@@ -57,7 +57,14 @@ class Message(msgspec.Struct, forbid_unknown_fields=True):
     type: Literal["message"] = "message"
     id: str = ""
     status: str = ""
-    """Like the role, these four are no part of the prompt."""
+    phase: str = ""
+    """Like the role, these five are no part of the prompt."""
+
+
+class Item(Message, forbid_unknown_fields=True):
+    """A message, or `{"type": "item_reference", "id"}` for an earlier response's output."""
+
+    type: Literal["message", "item_reference"] = "message"  # type: ignore[assignment]
 
 
 class ChatRequest(Choices, frozen=True, kw_only=True):
@@ -68,9 +75,9 @@ class ChatRequest(Choices, frozen=True, kw_only=True):
 
 
 class ResponseRequest(Delivery, frozen=True, kw_only=True):
-    """The instructions, the previous response with its prompt, and the input are joined as in chat."""
+    """The instructions, the conversation of the previous response, and the input are joined as in chat."""
 
-    input: str | list[Message] = ""
+    input: str | list[Item] = ""
     instructions: str = ""
     previous_response_id: Id | None = None
     max_output_tokens: int | None = None
