@@ -1,7 +1,6 @@
 """`enbanc up`, `enbanc bench` and `enbanc demo`, as a user runs them."""
 
 import json
-import os
 import re
 import signal
 import socket
@@ -19,6 +18,7 @@ from enbanc.lab.cluster import Cluster, ClusterError, fetch
 from enbanc.lab.conditions import plain, reference
 from enbanc.lab.home import Home
 from enbanc.lab.manifest import read_manifest, write_json
+from tests.lab.demo import demo
 
 ENBANC = [sys.executable, "-m", "enbanc"]
 Start = Callable[..., Cluster]
@@ -116,19 +116,12 @@ def test_bench_reports_every_figure_and_fails_on_a_wrong_token(tmp_path: Path) -
 
 @pytest.mark.heavy
 def test_the_demo_writes_a_clause_and_stops_on_ctrl_c(tmp_path: Path) -> None:
-    with subprocess.Popen([*ENBANC, "demo", "--dir", tmp_path], stdout=subprocess.PIPE, text=True) as demo:
-        try:
-            assert demo.stdout is not None
-            shown = ""
-            while "Ctrl-C" not in shown and (line := demo.stdout.readline()):
-                shown += line
-            manifest = read_manifest(tmp_path)
-            nodes = psutil.Process(demo.pid).children(recursive=True)
-        finally:
-            os.kill(demo.pid, signal.SIGINT)
+    with demo("--dir", tmp_path) as (process, shown):
+        manifest = read_manifest(tmp_path)
+        nodes = psutil.Process(process.pid).children(recursive=True)
     assert re.search(r"\d+ tokens in", shown)
     assert manifest.url in shown and manifest.user_key in shown
-    assert (len(manifest.role("worker")), demo.returncode, survivors(nodes)) == (24, 0, [])
+    assert (len(manifest.role("worker")), process.returncode, survivors(nodes)) == (24, 0, [])
 
 
 @pytest.mark.heavy

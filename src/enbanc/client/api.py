@@ -11,6 +11,7 @@ import msgspec
 
 from enbanc.client.errors import ClientError, Unreachable
 from enbanc.client.shapes import Options, Prompt, Session, Span, Summary
+from enbanc.client.sse import EventReader
 from enbanc.client.transport import Patience, Transport
 from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
 
@@ -155,15 +156,10 @@ class Client:
 
 def _events(lines: Iterable[bytes]) -> Iterator[Event | None]:
     """Each whole server-sent event. A heartbeat, or an event unknown here, is None."""
-    fields: dict[bytes, bytes] = {}
+    reader = EventReader()
     for line in lines:
-        if line not in (b"\n", b"\r\n"):
-            name, _, value = line.partition(b":")
-            fields[name] = value.strip()
-            continue
-        shape = _EVENTS.get(fields.get(b"event", b""))
-        yield None if shape is None else _decode(fields.get(b"data", b""), shape)
-        fields = {}
+        for name, data in reader.feed(line):
+            yield _decode(data, _EVENTS[name]) if name in _EVENTS else None
 
 
 def _decode(content: bytes, shape: type[_Shape]) -> _Shape:

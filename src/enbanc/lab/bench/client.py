@@ -10,6 +10,8 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from enbanc.client.sse import EventReader
+
 MARK_EVERY = 100
 _RETRY_S = 0.25
 _CANCEL_S = 30
@@ -86,18 +88,12 @@ def bearer(key: str) -> dict[str, str]:
 
 
 async def events(response: aiohttp.ClientResponse) -> AsyncIterator[tuple[bytes, bytes]]:
-    """The name and data of each server-sent event. The gateway writes the data on one line."""
-    rest, name, data = b"", b"", b""
+    """The name and data of each server-sent event but the heartbeats."""
+    reader = EventReader()
     async for chunk in response.content.iter_any():
-        *lines, rest = (rest + chunk).split(b"\n")
-        for line in lines:
-            if line.startswith(b"event:"):
-                name = line[6:].strip()
-            elif line.startswith(b"data:"):
-                data = line[5:]
-            elif not line and data:
+        for name, data in reader.feed(chunk):
+            if data:
                 yield name, data
-                name, data = b"", b""
 
 
 class Client:
