@@ -1,5 +1,6 @@
 """The operator's report, from scripted statuses."""
 
+import asyncio
 from typing import Any
 
 import pytest
@@ -9,6 +10,7 @@ from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
 from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status
+from enbanc.wire.frames import PREAMBLE, VERSION
 from tests.gateway.rig import Client, Rig, until
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
@@ -140,3 +142,23 @@ async def test_only_the_admin_gets_the_report(rig: Rig) -> None:
         return "No answer from firm-01" in str((await rig.admin.get("/v1/admin/status"))["problems"])
 
     await until(named)
+
+
+async def test_a_coordinator_of_another_version_is_named_while_it_runs(rig: Rig) -> None:
+    def greet(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.write(PREAMBLE[:-1] + bytes([VERSION + 1]))
+        writer.close()
+
+    async def named() -> list[str]:
+        return [line for line in (await rig.admin.get("/v1/admin/status"))["problems"] if "version" in line]
+
+    async def forgotten() -> bool:
+        return not await named()
+
+    async with await asyncio.start_server(greet, "127.0.0.1") as newer:
+        address = f"127.0.0.1:{newer.sockets[0].getsockname()[1]}"
+        await rig.store.registry.heartbeat("newer", address)
+        await until(named)
+        [line] = await named()
+        assert f"version {VERSION + 1} of the protocol, not {VERSION}: {address}" in line
+    await until(forgotten)

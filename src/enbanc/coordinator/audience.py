@@ -8,6 +8,7 @@ import msgspec
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feed import MAX_REQUEST, Stranded, ToCoordinator, ToGateway
+from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
 _STRANDED_S = 1.0
@@ -24,6 +25,7 @@ class Audience:
         self.on_join = on_join
         self.on_request = on_request
         self.followers: set[Follower] = set()
+        self.other_versions = OtherVersions()
 
     @property
     def stranded(self) -> list[str]:
@@ -57,3 +59,4 @@ class Follower(Channel[ToCoordinator]):
 
     def on_close(self, reason: str) -> None:
         self._audience.followers.discard(self)
+        self._audience.other_versions.note(self)

@@ -36,6 +36,7 @@ from enbanc.wire.link import (
     Serve,
 )
 from enbanc.wire.reuse import Reused
+from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
@@ -60,6 +61,7 @@ class Links:
         self.servers: dict[tuple[str, int], Downlink] = {}
         self.probes: dict[tuple[str, int, str, str], bool] = {}
         """For a firm, server, model and probe digest, whether the digest is the pinned one."""
+        self.other_versions = OtherVersions()
         self.ids = itertools.count()
         self._past: Counter[str] = Counter()
 
@@ -141,6 +143,7 @@ class Downlink(Channel[FromWorker]):
 
     def on_close(self, reason: str) -> None:
         if self.hello is None:
+            self._links.other_versions.note(self)
             return
         _log.warning("server left", server=f"{self.hello.firm}/{self.hello.server}", reason=reason)
         del self._links.servers[self.hello.firm, self.hello.server]

@@ -230,6 +230,7 @@ class Coordinator:
             lag_s=self._membership.lag_s,
             moved=dict(self._membership.moved),
             stranded=self._audience.stranded,
+            other_versions=self._links.other_versions.recent | self._audience.other_versions.recent,
             expires_at=self._credentials.identity.expires_at,
         )
 

@@ -65,6 +65,8 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self.timeout_s = timeout_s
         self.frames = Deframer(max_message)
         self.peer = ""
+        self.preamble = b""
+        """The peer's, as far as it has come. Its last byte is the version of the protocol."""
         self.bytes_in = 0
         self.quiet_s = 0.0
         self.heard_at = self.payload_at = 0.0
@@ -164,6 +166,8 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self.close(str(exc or "") or "the peer hung up")
 
     def data_received(self, data: bytes) -> None:
+        if self.bytes_in < len(PREAMBLE):
+            self.preamble += data[: len(PREAMBLE) - self.bytes_in]
         self.bytes_in += len(data)
         self.quiet_s = 0.0
         self.heard_at = time.monotonic()

@@ -97,6 +97,8 @@ class Status(msgspec.Struct, tag=2):
     """How many of its sessions each roster has."""
     stranded: list[str] = []
     """The gateways that say they cannot reach the store."""
+    other_versions: dict[str, int] = {}
+    """The firms and gateways that dial it with another version of the protocol, and that version."""
     queue: dict[str, Queued] = {}
     spending: dict[int, int] = {}
     """What each active user's sessions here have lately cost the firms, in tokens."""

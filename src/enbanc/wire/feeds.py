@@ -26,6 +26,7 @@ from enbanc.wire.feed import (
     ToGateway,
 )
 from enbanc.wire.link import Revocations
+from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
@@ -55,6 +56,7 @@ class Feeds:
         self.live: dict[_Feed, Status] = {}
         self.names: dict[str, str] = {}
         """Who was last heard at each address."""
+        self.other_versions = OtherVersions()
         self._dialers: dict[str, asyncio.Task[NoReturn]] = {}
 
     def follow(self, addresses: Iterable[str]) -> None:
@@ -180,6 +182,7 @@ class _Feed(Channel[ToGateway]):
                 feeds.credentials.learn(pem)
 
     def on_close(self, reason: str) -> None:
+        self._feeds.other_versions.note(self)
         for session, finding in self.audits.items():
             finding.set_result(Finding(session, "unavailable", "the coordinator was lost; try again"))
         if self._feeds.live.pop(self, None):

@@ -9,6 +9,7 @@ from enbanc.domain.roster import Roster
 from enbanc.gateway.status.readings import Gauges, Interval, merge
 from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
+from enbanc.wire.frames import VERSION
 
 _RECENT = 12
 """How many intervals the headline figures cover."""
@@ -48,6 +49,15 @@ def report(
         firms=firms,
         coordinators=coordinators,
     )
+
+
+def other_versions(coordinators: dict[str, int], statuses: Sequence[Status]) -> Iterator[str]:
+    """A line for each other version of the protocol. This gateway itself has met those `coordinators`."""
+    heard = {*coordinators.items(), *(peer for status in statuses for peer in status.other_versions.items())}
+    for version in sorted({version for _, version in heard}):
+        names = ", ".join(sorted(name for name, theirs in heard if theirs == version))
+        advice = "Upgrade them." if version < VERSION else "Upgrade the other nodes."
+        yield f"Refused for speaking version {version} of the protocol, not {VERSION}: {names}. {advice}"
 
 
 def _firm(

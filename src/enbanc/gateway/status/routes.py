@@ -13,7 +13,7 @@ from enbanc.gateway.context import GATEWAY, require_admin, whole_number
 from enbanc.gateway.replies import ApiError, reply
 from enbanc.gateway.status import servers
 from enbanc.gateway.status.readings import Readings
-from enbanc.gateway.status.report import report
+from enbanc.gateway.status.report import other_versions, report
 from enbanc.gateway.status.store import StoreWatch
 from enbanc.gateway.views import Deleted
 from enbanc.store import StoreError, Unavailable
@@ -46,6 +46,7 @@ async def status(request: web.Request) -> web.Response:
     found = report(roster, statuses, expected, list(request.app[_READINGS].intervals), time.time())
     stranded = sorted({name for each in statuses for name in each.stranded})
     problems = [f"{name} cannot reach the store, and sends its clients elsewhere." for name in stranded]
+    problems += other_versions(gateway.coordinators.feeds.other_versions.recent, statuses)
     return reply(replace(found, problems=problems + watch.problems() + found.problems))
 
 
