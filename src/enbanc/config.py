@@ -78,6 +78,8 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
         Literal["planner", "lockstep"], _help("planner, or the plain and much slower lockstep.")
     ] = "planner"
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a firm's link.", ge=1)] = 4.0
+    drafter_pass_ms: Annotated[float, _help("Injected: the drafter's milliseconds for a pass.", ge=0)] = 0.0
+    drafter_position_us: Annotated[float, _help("Injected: its microseconds for each token.", ge=0)] = 0.0
 
 
 class WorkerConfig(Config, frozen=True, kw_only=True):

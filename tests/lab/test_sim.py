@@ -7,7 +7,7 @@ from enbanc.decoding.codes import code_of
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.report import summarize
 from enbanc.lab.bench.workloads import Request
-from enbanc.lab.conditions import Conditions, Firm, reference
+from enbanc.lab.conditions import Conditions, Drafter, Firm, reference
 from enbanc.lab.sim import run
 from enbanc.lab.sim.nodes import Costs
 from enbanc.lab.sim.roofline import roofline
@@ -79,3 +79,12 @@ def test_a_recording_of_the_stand_ins_replays_with_the_drafters_real_acceptance(
     assert min(outcome.account_s.values()) >= 0
     assert 1 / sum(outcome.account_s.values()) == pytest.approx(outcome.report.total_tokens_s / 40)
     assert list(run.lines([outcome]))[-1].startswith("slowest 1%: ")
+
+
+def test_a_guess_that_rests_on_a_guess_takes_a_later_pass_of_the_drafter():
+    scenario = Scenario(
+        Conditions((FIRM,) * 3, drafter=Drafter(pass_ms=100)), Timing(3, 30, 20), coordinators=1, costs=FREE
+    )
+    records, used = World(scenario, certain(3), standin_tokenizer()).play(Same(1))
+    assert 0 < used["engine_accepted"] <= 30 / 0.1 + 1
+    assert all(record.outcome == "finished" for record in records)

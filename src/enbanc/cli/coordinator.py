@@ -13,6 +13,7 @@ from enbanc.coordinator.drafter_folder import DrafterFolder
 from enbanc.coordinator.engine import warm
 from enbanc.coordinator.node import Coordinator
 from enbanc.models.card import ModelError
+from enbanc.models.paced import Pace
 from enbanc.store import StoreError, open_store
 from enbanc.wire.credentials import Credentials, Role
 
@@ -27,8 +28,9 @@ def coordinator(config: CoordinatorConfig) -> None:
     name = config.name or credentials.identity.name
     log.configure(name)
     structlog.get_logger().info("loading kernels; the first start on a machine compiles them")
+    pace = Pace(config.drafter_pass_ms, config.drafter_position_us)
     try:
-        drafters = DrafterFolder(Path(config.drafter)) if config.drafter else None
+        drafters = DrafterFolder(Path(config.drafter), pace) if config.drafter else None
     except ModelError as error:
         raise ConfigError(f"drafter: {error}") from None
     warm()

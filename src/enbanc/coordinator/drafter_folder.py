@@ -8,7 +8,8 @@ from typing import NoReturn
 import structlog
 
 from enbanc.models.base import Model
-from enbanc.models.drafters import load_drafter
+from enbanc.models.drafters import Hurried, load_drafter, open_any
+from enbanc.models.paced import Pace, Paced
 from enbanc.models.probe import probe
 
 _LOOK_EVERY_S = 1.0
@@ -16,16 +17,16 @@ _log = structlog.get_logger()
 
 
 class DrafterFolder:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, pace: Pace) -> None:
         """Raises ModelError."""
-        self._path = path
+        self._path, self._pace = path, pace
         self.drafter = self._load()
 
     def _load(self) -> Model:
         self._tried = self._files()
-        drafter = load_drafter(self._path)
+        drafter = open_any(self._path) if any(self._pace) else load_drafter(self._path)
         probe(drafter)  # loads its kernels, which would otherwise hold up a session
-        return drafter
+        return Hurried(Paced(drafter, self._pace)) if any(self._pace) else drafter
 
     async def watch(self, use: Callable[[Model], None]) -> NoReturn:
         """Pass on each new drafter once its files have stopped changing. One that will not load is logged."""

@@ -125,6 +125,8 @@ class Layout:
             feed=address.listen(1),
             advertise=address.host,
             drafter=str(drafter) if drafter.exists() and self._drafting.drafter != "none" else None,
+            drafter_pass_ms=self._conditions.drafter.pass_ms,
+            drafter_position_us=self._conditions.drafter.position_us,
         )
         depth = self._drafting.tokens
         return config if depth is None else replace(config, draft_tokens=depth)

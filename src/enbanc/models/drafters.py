@@ -15,7 +15,7 @@ from enbanc.models.distilled.folder import BACKEND as DISTILLED
 from enbanc.models.distilled.model import DistilledDrafter
 from enbanc.models.ngram.model import NgramModel
 
-_LONGEST_WAIT_S = 0.3
+LONGEST_WAIT_S = 0.3
 
 
 def open_any(folder: Path) -> Model:
@@ -36,7 +36,7 @@ class Hurried(Model):
     list. The work goes on in the background, and so warms the drafter's cache for later.
     """
 
-    def __init__(self, model: Model, longest_wait_s: float = _LONGEST_WAIT_S) -> None:
+    def __init__(self, model: Model, longest_wait_s: float = LONGEST_WAIT_S) -> None:
         self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
         self._model = model
         self._thread = ThreadPoolExecutor(1, "drafter")
@@ -62,7 +62,7 @@ class Hurried(Model):
             if in_time:
                 return guesses.result()
             self._late = guesses
-        return _no_guesses(batch)
+        return no_guesses(batch)
 
     def _guess(self, batch: Batch) -> Lists:
         """A failure would end the coordinator, and then each one that took the session over."""
@@ -72,10 +72,10 @@ class Hurried(Model):
             if not self._has_failed:  # The error's message may quote the text.
                 structlog.get_logger().error("the drafter failed", error=type(error).__name__)
             self._has_failed = True
-            return _no_guesses(batch)
+            return no_guesses(batch)
 
 
-def _no_guesses(batch: Batch) -> Lists:
+def no_guesses(batch: Batch) -> Lists:
     return Lists(np.zeros(len(batch.asks) + 1, np.int64), np.zeros(0, np.int64), np.zeros(len(batch.asks)))
 
 

@@ -10,6 +10,7 @@ from typing import Any
 from enbanc.coordinator.engine import Decided, Engine
 from enbanc.lab.conditions import Firm
 from enbanc.lab.links.shaping import Cap
+from enbanc.lab.sim.drafter import Waited
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.tuning import Tuning
 from enbanc.worker.passes import Pass
@@ -69,10 +70,18 @@ class Coordinator:
     """It handles all that has come, takes a step, and is deaf for as long as that took."""
 
     def __init__(
-        self, time: Timeline, number: int, engine: Engine, costs: Costs, commit: Callable[[Decided], None]
+        self,
+        time: Timeline,
+        number: int,
+        engine: Engine,
+        drafter: Waited,
+        costs: Costs,
+        commit: Callable[[Decided], None],
     ) -> None:
         self.engine, self.number, self.busy_s = engine, number, 0.0
         self.servers: list[Server] = []
+        self._drafter = drafter
+        engine.use_drafter(drafter)
         self._time, self._costs, self._commit = time, costs, commit
         self._inbox: list[tuple[int, bytes]] = []
         self._free_at, self._wake_at = 0.0, math.inf
@@ -90,14 +99,15 @@ class Coordinator:
         if due != self._wake_at:
             return
         costs, counters, now = self._costs, self.engine.counters, self._time.now
-        before = counters["lists"], counters["drafter_positions"], counters["tokens"]
+        before = counters["lists"], counters["tokens"]
         for link, payload in self._inbox:
             self.engine.receive(link, payload, now)
         now += len(self._inbox) * costs.answer + (counters["lists"] - before[0]) * costs.list
         self._inbox.clear()
+        self._drafter.now = now
         step = self.engine.step(now)
-        now += costs.step + (counters["drafter_positions"] - before[1]) * costs.drafted
-        now += (counters["tokens"] - before[2]) * costs.proof
+        now = self._drafter.now + costs.step
+        now += (counters["tokens"] - before[1]) * costs.proof
         now += costs.batch * bool(step.sends)
         for link, payload in step.sends:
             now += costs.send

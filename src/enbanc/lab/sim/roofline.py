@@ -34,7 +34,7 @@ class Roofline(NamedTuple):
 
 def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: float) -> Roofline:
     """`read` is the prompt tokens that a firm reads for each one written, and `length` the mean output."""
-    conditions, twins = scenario.conditions, scenario.servers_per_firm
+    conditions, twins = scenario.conditions, min(scenario.conditions.servers(scenario.servers_per_firm))
     firms = conditions.firms
     scores = np.where(codes > 0, (1024 + (codes & 1023)) * 2.0 ** (codes >> 10), 0)
     parts = scores[:-1] * np.array([firm.weight for firm in firms])[:, None, None]

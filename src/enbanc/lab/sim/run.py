@@ -92,13 +92,13 @@ def simulate(trial: Trial) -> Outcome:
     report, used = play(scenario, codes, workload)
 
     written, firms = max(used["written"], 1), len(scenario.conditions.firms)
-    servers = firms * scenario.servers_per_firm
+    servers = sum(scenario.conditions.servers(scenario.servers_per_firm))
     spent = {part: used[f"server_{part}_s"] / servers for part in _PARTS}
     spent["wasted"] = spent["scored"] * (1 - written * firms / max(used["server_scored"], 1))
     spent["scored"] -= spent["wasted"]
     spent["idle"] = scenario.timing.window_s - sum(spent.values())
     account = {part: seconds * workload.lanes / written for part, seconds in spent.items()}
-    twins = scenario.servers_per_firm
+    twins = servers / firms
     read = max(used["server_read"] / firms / written - (twins - 1), 0) / twins
     length = float(np.mean([session.length for session in report.sessions]))
     return Outcome(report, account, roofline(scenario, codes, workload.lanes, read, length))

@@ -24,9 +24,11 @@ from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.workloads import Request, Workload, blinded
 from enbanc.lab.conditions import Conditions, firm_name
 from enbanc.lab.links.shaping import Cap
+from enbanc.lab.sim.drafter import Waited
 from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
+from enbanc.models.paced import Pace
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
 from enbanc.wire.reuse import Tagged, handle_of
@@ -74,19 +76,21 @@ class World:
         models = [Replay(firm_name(index), codes[index]) for index in range(len(firms))]
         members = (Member(m.fingerprint, f.weight, m.fingerprint) for m, f in zip(models, firms, strict=True))
         roster = Roster(tuple(members), Replay.vocabulary, Replay.context)
-        drafter = Replay("drafter", codes[-1])
+        drafter, timed = Replay("drafter", codes[-1]), scenario.conditions.drafter
+        waited = partial(Waited, drafter, Pace(timed.pass_ms, timed.position_us), costs.drafted)
         engine = partial(
             Engine, draft_tokens=scenario.draft_tokens, policy=scenario.policy, tuning=scenario.tuning
         )
         self.coordinators = [
-            Coordinator(time, number, engine(roster, drafter), costs, self._commit)
+            Coordinator(time, number, engine(roster, None), waited(), costs, self._commit)
             for number in range(scenario.coordinators)
         ]
         self.servers: list[Server] = []
         ingress = Cap(scenario.conditions.ingress_mbit_s)
+        servers = scenario.conditions.servers(scenario.servers_per_firm)
         for index, firm in enumerate(firms):
             paths = Link(time, firm, costs, ingress), Link(time, firm, costs)
-            for twin in range(scenario.servers_per_firm):
+            for twin in range(servers[index]):
                 link = len(self.servers)
                 server = Server(time, link, firm, paths, costs, scenario.seed, scenario.tuning)
                 server.coordinators = self.coordinators
