@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from enbanc.coordinator.policy import planner
+from enbanc.coordinator.policy import drafting
 from enbanc.domain.settings import Settings
 from tests.engine.rig import MadeUp, Rig
 
@@ -11,7 +11,7 @@ from tests.engine.rig import MadeUp, Rig
 @pytest.mark.parametrize(("spread", "least", "most"), [(0.05, 0.93, 1), (2, 0.3, 0.6)])
 def test_the_chance_of_a_drafters_guess_becomes_its_rate_of_success(monkeypatch, spread, least, most):
     rig = Rig([1, 1], models=[MadeUp(0, 0.02), MadeUp(1, 0.02)], drafter=MadeUp(9, spread), answer_s=0.01)
-    extend, chances = planner.extend, []
+    extend, chances = drafting.extend, []
 
     def watched(trees, evidence, odds, shapes, tips, lists):
         further = extend(trees, evidence, odds, shapes, tips, lists)
@@ -19,7 +19,7 @@ def test_the_chance_of_a_drafters_guess_becomes_its_rate_of_success(monkeypatch,
         chances.extend(beliefs["chances"][beliefs["missing"] == 1, 0])
         return further
 
-    monkeypatch.setattr(planner, "extend", watched)
+    monkeypatch.setattr(drafting, "extend", watched)
     for seed in range(20):
         rig.engine.open(str(seed), [1, 3 + seed], 0, Settings(seed=seed, max_tokens=120), 0)
     while rig.engine.sessions:

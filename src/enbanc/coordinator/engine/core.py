@@ -8,9 +8,11 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.placement.mirrors import SCORING, Order, Updates
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.base import Setting, Source
+from enbanc.coordinator.policy.drafting import Drafter, Drafts
 from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
@@ -22,7 +24,6 @@ from enbanc.decoding.arrays import F64
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
-from enbanc.models.base import Model
 from enbanc.tuning import Tuning
 
 COUNTERS = (
@@ -53,7 +54,7 @@ class Engine:
     def __init__(
         self,
         roster: Roster,
-        drafter: Model | None,
+        drafter: Drafter | None,
         *,
         draft_tokens: int = 64,
         policy: str = "planner",
@@ -68,9 +69,10 @@ class Engine:
         units = roster.units()
         shares, sources = [unit / sum(units) for unit in units], self._sources.values()
         tuning = tuning or Tuning()
+        trees = DraftTrees(self._editor, roster.vocabulary.size)
         self.fairness = Fairness(self._editor, tuning)
-        setting = Setting(self._editor, shares, sources, self.counters, draft_tokens, tuning, self.fairness)
-        self._policy = POLICIES[policy](setting, None)
+        self._drafts = Drafts(trees, self.counters, draft_tokens, tuning)
+        self._policy = POLICIES[policy](Setting(trees, self._drafts, shares, sources, tuning, self.fairness))
         self.use_drafter(drafter)
         self._askers: dict[str, _Asker] = {}
         self._arrivals: dict[str, Arrival] = {}
@@ -87,10 +89,10 @@ class Engine:
     def sessions(self) -> int:
         return len(self._askers)
 
-    def use_drafter(self, drafter: Model | None) -> None:
+    def use_drafter(self, drafter: Drafter | None) -> None:
         """Draft with this model from now on. Open sessions carry on."""
         fits = drafter is not None and drafter.vocabulary.size == self._roster.vocabulary.size
-        self._policy.use_drafter(drafter if fits else None)
+        self._drafts.use(drafter if fits else None)
 
     def open(
         self,
@@ -117,6 +119,7 @@ class Engine:
         self.held_back.discard(session)
         if (slot := self._slots.pop(session, None)) is not None:
             del self._names[slot]
+            self._drafts.release(slot)
             self._policy.release(slot)
             if self._editor.forest.slots[slot]["size"]:
                 self._editor.close(slot)
@@ -144,6 +147,7 @@ class Engine:
         if (taken := self._answers.take(source, payload, self._sources.values())) is None:
             return
         source.lag.answered(taken.head, now)
+        self._drafts.hear(taken, self._policy.setting.shares[source.firm])
         self._policy.hear(source, taken, now)
         self.fairness.hear(taken)
         source.serial, source.warm = taken.head.serial, taken.head.warm
@@ -158,14 +162,15 @@ class Engine:
         self._editor.set_time(now)
         decided = self._verify(now) if self._unverified else []
         self._policy.wanted |= bool(self.held_back) and now >= self.fairness.review_at
+        self._policy.wanted |= self._drafts.has_news()
         sends, send_at = [], self._policy.send_at(now)
         if now >= send_at or any(source.heard_at is None for source in self._sources.values()):
             sends, self._policy.wanted = self._send(now), False
             send_at = self._policy.send_at(now)
         if self.held_back and not self._policy.wanted:
             send_at = min(send_at, self.fairness.review_at)
-        halted, self._halted = self._halted, []
-        return Step(sends, decided, halted, send_at if send_at < math.inf else None)
+        halted, self._halted, wake_at = self._halted, [], min(send_at, self._drafts.report(now))
+        return Step(sends, decided, halted, wake_at if wake_at < math.inf else None)
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although its firm owes an answer."""
@@ -189,6 +194,7 @@ class Engine:
         self._unverified, self._debts, self._policy.wanted = False, None, True
         decided, nodes = self._verdicts.advance(self._names)
         if decided:
+            self._drafts.learn(nodes)
             self._policy.learn(nodes, now)
         slots = self._editor.forest.slots
         for run in decided:
@@ -220,6 +226,7 @@ class Engine:
             slot = self._editor.open(*self._arrivals.pop(session))
             self._slots[session], self._names[slot] = slot, session
             self.fairness.seat(slot, user, arrival)
+            self._drafts.admit(slot)
             # A wait that she brought on herself does not make the session urgent.
             self._policy.admit(slot, now if session in self.held_back else started, now)
             self.held_back.discard(session)

@@ -1,25 +1,24 @@
 """What the engine asks of a policy.
 
-A policy adds and drops draft nodes, and nothing else. The engine itself asks for every root, so any
-policy that goes on sending ends every session with the same tokens.
+A policy adds and drops draft nodes, and can write nothing else. The engine itself asks for every root, so
+any policy that goes on sending ends every session with the same tokens.
 """
 
 from abc import ABC, abstractmethod
-from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.placement.mirrors import Contents
+from enbanc.coordinator.policy.drafting import Drafts
 from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.policy.lag import Lag
-from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.servers import Server
 from enbanc.decoding.arrays import F32, I64
-from enbanc.models.base import Model
 from enbanc.tuning import Tuning
 from enbanc.wire.work import Duty
 
@@ -51,12 +50,11 @@ class Source(Server):
 class Setting(NamedTuple):
     """What a policy works with. `sources` is a live view."""
 
-    editor: Editor
+    trees: DraftTrees
+    drafts: Drafts
     shares: list[float]
     """Each firm's share of the weight."""
     sources: Collection[Source]
-    counters: Counter[str]
-    draft_tokens: int
     tuning: Tuning
     fairness: Fairness
 
@@ -69,23 +67,18 @@ class Plan(NamedTuple):
 
 
 class Policy(ABC):
-    def __init__(self, setting: Setting, drafter: Model | None) -> None:
-        self.setting, self.drafter = setting, drafter
+    def __init__(self, setting: Setting) -> None:
+        self.setting = setting
         self.wanted = False
         """Whether anything has happened that the next batch should act on. The engine sets it too."""
         self.load = 1.0
         """The share of a round that grows with the work, if the policy measures it."""
 
-    def use_drafter(self, drafter: Model | None) -> None:
-        self.drafter = drafter
-
     def admit(self, slot: int, started: float, now: float) -> None:  # noqa: B027
         """A session that was submitted at `started` has been given a slot."""
 
-    def release(self, slot: int) -> None:
+    def release(self, slot: int) -> None:  # noqa: B027
         """The session in this slot is over. The slot is still open unless it reached `max_tokens`."""
-        if self.drafter:
-            self.drafter.forget(int(self.setting.editor.forest.slots[slot]["handle"]))
 
     def learn(self, decided: I64, now: float) -> None:  # noqa: B027
         """These nodes have just had their tokens decided."""

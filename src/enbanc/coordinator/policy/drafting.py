@@ -1,129 +1,114 @@
-"""Grows and prunes the trees.
+"""All that a policy needs for drafting: the drafter, what is known of each node, and each tree's shape."""
 
-A node's chance of lying on the final text is the product of the chances along its path. It goes to the firms
-once that reaches its session's bar, and is withdrawn when it falls well below. Chains, branches, running
-ahead of a stalled firm and rolling back are all this one rule.
-"""
+import math
+from collections import Counter
 
 import numpy as np
 
-from enbanc.coordinator.policy.evidence import DRAFTED, GUESSES, Evidence, belief_of, fold
-from enbanc.coordinator.policy.odds import Odds, weigh
-from enbanc.coordinator.trees import Editor, Trees, edit, spare_nodes, sprout
-from enbanc.decoding.arrays import I64, Lists, Records
-from enbanc.jit import kernel, lean_kernel
+from enbanc.coordinator.draft_trees import DraftTrees
+from enbanc.coordinator.policy.evidence import GUESSES, Evidence, fold_answer, take_guesses
+from enbanc.coordinator.policy.growth import SHAPE, Shoots, adopt, extend, questions, survey
+from enbanc.coordinator.policy.odds import learn, new_odds
+from enbanc.coordinator.verify.answers import Taken
+from enbanc.decoding.arrays import F32, I64, Lists, Records
+from enbanc.drafter.guard import Guarded, no_guesses
 from enbanc.models.base import Model
-from enbanc.wire.forest import NONE, child_of, following
-from enbanc.wire.work import DROP
+from enbanc.tuning import Tuning
+from enbanc.wire.arena import grown
+from enbanc.wire.forest import NONE
 
-TREE = np.dtype(
-    [
-        ("bar", np.float64),  # the least chance of a new node
-        ("quota", np.int64),  # the most nodes
-        ("horizon", np.int64),  # a node of this size or more gets no child
-        ("longest_run", np.int64),  # of the drafter's guesses; at 0 it is not asked
-        ("nodes", np.int64),
-        ("ahead", np.float64),  # how many of the nodes are expected to lie on the final text
-    ]
-)
-"""A slot's limits, which the planner sets, and the state of its tree, which it reads."""
+Drafter = Model
 
 
-@lean_kernel
-def _chance(belief: np.void, token: int) -> float:
-    for rank in range(GUESSES):
-        if belief["guesses"][rank] == token:
-            return float(belief["likely"] * belief["chances"][rank])
-    return 0.0
+class Drafts:
+    """A policy sets `bar`, `quota` and `horizon` in `shapes`, calls `grow`, and then reads `ahead`."""
 
+    def __init__(self, trees: DraftTrees, counters: Counter[str], draft_tokens: int, tuning: Tuning) -> None:
+        self._trees, self._counters, self._draft_tokens, self._tuning = trees, counters, draft_tokens, tuning
+        self._drafter: Guarded | None = None
+        self._known, self._odds = Evidence.empty(), new_odds()
+        self.shapes: Records = np.zeros(0, SHAPE)
+        """A row for each slot."""
 
-@lean_kernel
-def _branch(trees: Trees, evidence: Evidence, tree: np.void, node: int) -> None:
-    """Give a node every child that is likely enough."""
-    belief = evidence.beliefs[node]
-    run = belief["run"] + 1 if belief["missing"] == 1 else 0
-    if trees.nodes[node]["size"] >= tree["horizon"] or run > tree["longest_run"]:
-        return
-    for rank in range(GUESSES):
-        token, likely = belief["guesses"][rank], belief["likely"] * belief["chances"][rank]
-        if likely < tree["bar"] or tree["nodes"] >= tree["quota"] or not spare_nodes(trees):
-            return
-        if child_of(trees.nodes, node, token) == NONE:
-            child = belief_of(trees, evidence, sprout(trees, node, token))
-            child["likely"], child["run"] = likely, run
-            tree["nodes"] += 1
+    @property
+    def chances(self) -> F32:
+        """For each node, its chance of lying on the final text, as of the last `grow`."""
+        return self._evidence.beliefs["likely"]
 
+    def use(self, drafter: Drafter | None) -> None:
+        self._drafter, self._odds = Guarded(drafter) if drafter else None, new_odds()
 
-@lean_kernel
-def _wants_draft(belief: np.void, tree: np.void, size: int) -> bool:
-    useful = belief["guess"] == NONE and belief["missing"] > 0 and belief["likely"] >= tree["bar"]
-    return bool(useful and tree["longest_run"] and size < tree["horizon"])
+    def admit(self, slot: int) -> None:
+        self.shapes = grown(self.shapes, len(self._trees.trunks.size))
+        self.shapes[slot] = 0
 
+    def release(self, slot: int) -> None:
+        if self._drafter:
+            self._drafter.forget(int(self._trees.trunks.handle[slot]))
 
-@kernel
-def survey(trees: Trees, evidence: Evidence, odds: Odds, shapes: Records, keep: float) -> I64:
-    """Walk every tree from its root, weighing, pruning and branching. Returns the nodes for the drafter."""
-    nodes, tips, count = trees.nodes, np.empty(len(trees.nodes), np.int64), 0
-    for index in range(len(trees.slots)):
-        if trees.slots[index]["size"] == 0:
-            continue
-        tree, root = shapes[index], trees.slots[index]["root"]
-        first = belief_of(trees, evidence, root)
-        first["likely"], first["run"], tree["ahead"], node, seen = 1, 0, 0, root, 0
-        while node != NONE:
-            belief, verdict = evidence.beliefs[node], trees.marks[node]["verdict"]
-            if verdict >= 0:
-                belief["chances"][:], belief["guesses"][:] = 0, NONE
-                belief["chances"][0], belief["guesses"][0] = 1, verdict
-            elif belief["stale"]:
-                weigh(trees, evidence, odds, node)
-            child = nodes[node]["child"]
-            while child != NONE:
-                below, sibling = belief_of(trees, evidence, child), nodes[child]["sibling"]
-                below["likely"] = _chance(belief, nodes[child]["token"])
-                below["run"] = belief["run"] + 1 if belief["missing"] == 1 else 0
-                if below["likely"] < tree["bar"] * keep:
-                    edit(trees, DROP, child, 0, 0)
-                child = sibling
-            if _wants_draft(belief, tree, nodes[node]["size"]):
-                tips[count], count = node, count + 1
-            if trees.marks[node]["refusals"] == 0:  # otherwise the session ends here, if it gets here
-                _branch(trees, evidence, tree, node)
-            tree["ahead"] += belief["likely"]
-            node, seen = following(nodes, root, node), seen + 1
-        tree["nodes"] = seen
-    return tips[:count]
+    def hear(self, taken: Taken, share: float) -> None:
+        """Take in an answer from a firm with that share of the weight."""
+        trees, scores = self._trees, taken.scores
+        if len(scores.nodes):
+            answer = scores.nodes, scores.lists, taken.first, share, trees.firms
+            fold_answer(trees.nodes, trees.trunks, self._evidence, *answer)
 
+    def learn(self, decided: I64) -> None:
+        drafted, accepted = learn(self._evidence, self._odds, decided, self._trees.nodes.verdict[decided])
+        self._counters.update(drafted=drafted, accepted=accepted)
 
-@kernel
-def extend(trees: Trees, evidence: Evidence, odds: Odds, shapes: Records, tips: I64, lists: Lists) -> I64:
-    """Branch on the drafter's lists for `tips`. Returns the new nodes that it should guess at in turn."""
-    further, count = np.empty(len(tips) * GUESSES, np.int64), 0
-    for index, node in enumerate(tips):
-        if lists.ends[index + 1] == lists.ends[index]:
-            continue  # a slow drafter has no guess yet
-        tree, eldest = shapes[trees.nodes[node]["slot"]], trees.nodes[node]["child"]
-        evidence.beliefs[node]["guess"] = fold(trees, evidence, node, lists, index, DRAFTED, 1.0)
-        weigh(trees, evidence, odds, node)
-        _branch(trees, evidence, tree, node)
-        child = trees.nodes[node]["child"]
-        while child != eldest:  # new children come first
-            tree["ahead"] += evidence.beliefs[child]["likely"]
-            if _wants_draft(evidence.beliefs[child], tree, trees.nodes[child]["size"]):
-                further[count], count = child, count + 1
-            child = trees.nodes[child]["sibling"]
-    return further[:count]
+    def has_news(self) -> bool:
+        """Whether guesses have come since the last call that the trees were waiting for."""
+        return False
 
+    def report(self, now: float) -> float:
+        """Tell a drafter that works by itself what has changed. Returns when to call again, or infinity."""
+        return math.inf
 
-@lean_kernel
-def _aim(nodes: Records, plans: Records, tips: I64, asks: Records, guesses: int) -> None:
-    for index in range(len(tips)):
-        ask, plan = asks[index], plans[nodes[tips[index]]["slot"]]
-        ask["k"], ask["reach"], ask["key"], ask["heat"] = guesses, 0, plan["key"], plan["heat"]
+    def grow(self) -> None:
+        """Drop the drafts that have become unlikely, and add all that reach their bars."""
+        trees, odds, shapes = self._trees, self._odds, self.shapes
+        self._limit_runs()
+        drops, shoots, tips = survey(
+            trees.nodes, trees.trunks, self._evidence, odds, shapes, self._tuning.keep
+        )
+        trees.drop(drops)
+        tips = np.concatenate((tips, self._add(shoots)))
+        tips = tips[np.argsort(trees.nodes.slot[tips], kind="stable")]
+        while len(tips):
+            lists = self._guesses(tips, GUESSES)
+            tips = self._add(extend(trees.nodes, self._evidence, odds, shapes, tips, lists))
 
+    def lengthen(self, tips: I64) -> None:
+        """Give each tip one chain of the drafter's first guesses, however unlikely, up to its horizon."""
+        trees, shapes = self._trees, self.shapes
+        self._limit_runs()
+        for run in range(self._draft_tokens):
+            limits = shapes[trees.nodes.slot[tips]]
+            if not len(
+                tips := tips[(trees.nodes.size[tips] < limits["horizon"]) & (run < limits["longest_run"])]
+            ):
+                break
+            tokens = take_guesses(trees.nodes, trees.trunks, self._evidence, tips, self._guesses(tips, 1))
+            tips = trees.add(tips, tokens)
+            tips = tips[tips != NONE]
 
-def ask_drafter(drafter: Model, editor: Editor, tips: I64, guesses: int) -> Lists:
-    """Its best few tokens after each node, under the session's noise, whatever the firms are asked for."""
-    batch = editor.forest.batch(tips)
-    _aim(editor.forest.nodes, editor.plans, tips, batch.asks, guesses)
-    return drafter.score(batch)
+    @property
+    def _evidence(self) -> Evidence:
+        self._known = self._known.widened(len(self._trees.nodes.size))
+        return self._known
+
+    def _limit_runs(self) -> None:
+        in_context = self.shapes["horizon"] < (self._drafter.context if self._drafter else 0)
+        self.shapes["longest_run"] = self._draft_tokens * (in_context & (self._trees.slots["audit"] == 0))
+
+    def _add(self, shoots: Shoots) -> I64:
+        """Returns the new nodes to guess at."""
+        trees, new = self._trees, self._trees.add(shoots.parents, shoots.tokens)
+        return adopt(trees.nodes, trees.trunks, self._evidence, self.shapes, new, shoots.likely)
+
+    def _guesses(self, tips: I64, guesses: int) -> Lists:
+        if self._drafter is None:
+            return no_guesses(len(tips))
+        self._counters["drafter_positions"] += len(tips)
+        return self._drafter.score(questions(self._trees.nodes, self._trees.trunks, tips, guesses))

@@ -8,17 +8,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.coordinator.trees import Trees
+from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.decoding.arrays import F32, I32, I64, Flags, Lists, Records
-from enbanc.decoding.codes import WHOLE, entry_mass, entry_token
+from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
-from enbanc.jit import lean_kernel
+from enbanc.jit import inline_kernel, kernel, lean_kernel
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
 
 CANDIDATES = 16
 GUESSES = 6
 """How many of the candidates get a chance, and so may get a child."""
+KINDS = 6
+"""Of sampling: three bands of temperature, with and without `top_p`."""
 
 DRAFTED, HEARD, LOUDEST, EARLIER = range(4)
 """A candidate's scores: the drafter's; the weighted sum of the firms' so far; the largest part of that
@@ -27,6 +29,10 @@ sum; and what the firms' scores suggested at one earlier moment, kept to learn f
 BELIEF = np.dtype(
     [
         ("born", np.int64),  # as in the node's mark; otherwise all of this is an earlier node's
+        ("digest", np.int64),
+        ("key", np.int64),  # of the noise at the node's position
+        ("heat", np.int32),
+        ("kind", np.int32),  # of sampling
         ("missing", np.float32),  # the share of the weight that has yet to answer
         ("earlier", np.float32),  # what that was when the EARLIER scores were kept
         ("weighings", np.int32),  # how many moments those were drawn from
@@ -57,11 +63,19 @@ class Evidence(NamedTuple):
         return self if nodes <= len(self.beliefs) else Evidence(*(grown(column, nodes) for column in self))
 
 
-@lean_kernel
-def belief_of(trees: Trees, evidence: Evidence, node: int) -> np.void:
+@inline_kernel
+def kind_of(heat: int, top_p: int) -> int:
+    return int(heat > 0.55 * UNIT) + int(heat > 0.9 * UNIT) + 3 * int(top_p < UNIT)
+
+
+@inline_kernel
+def belief_of(nodes: Nodes, trunks: Trunks, evidence: Evidence, node: int) -> np.void:
     belief: np.void = evidence.beliefs[node]
-    if belief["born"] != trees.marks[node]["born"]:
-        belief["born"], belief["missing"], belief["guess"] = trees.marks[node]["born"], 1, NONE
+    if belief["born"] != nodes.born[node]:
+        slot = nodes.slot[node]
+        belief["digest"], belief["key"] = nodes.digest[node], mix(trunks.key[slot], nodes.size[node])
+        belief["heat"], belief["kind"] = trunks.heat[slot], kind_of(trunks.heat[slot], trunks.top_p[slot])
+        belief["born"], belief["missing"], belief["guess"] = nodes.born[node], 1, NONE
         belief["weighings"] = belief["stale"] = belief["run"] = 0
         belief["weakest"] = 0
         for place in range(CANDIDATES):
@@ -97,15 +111,13 @@ def _place_of(evidence: Evidence, node: int, token: int, score: float) -> int:
 
 
 @lean_kernel
-def fold(
-    trees: Trees, evidence: Evidence, node: int, lists: Lists, index: int, row: int, share: float
-) -> int:
+def _fold(evidence: Evidence, node: int, lists: Lists, index: int, row: int, share: float) -> int:
     """Add `share` of list number `index` to that row of a node's scores. Returns the list's best token."""
-    plan, scores = trees.plans[trees.nodes[node]["slot"]], evidence.scores
-    key, best, best_score = mix(plan["key"], trees.nodes[node]["size"]), NONE, 0.0
+    belief, scores = evidence.beliefs[node], evidence.scores
+    key, heat, best, best_score = belief["key"], belief["heat"], NONE, 0.0
     for at in range(lists.ends[index], lists.ends[index + 1]):
         token = entry_token(lists.entries[at])
-        score = share / WHOLE * entry_mass(lists.entries[at]) * boost(key, token, plan["heat"])
+        score = share / WHOLE * entry_mass(lists.entries[at]) * boost(key, token, heat)
         if score > best_score:
             best, best_score = token, score
         place = _place_of(evidence, node, token, score)
@@ -117,13 +129,41 @@ def fold(
 
 
 @lean_kernel
+def fold_guesses(evidence: Evidence, node: int, lists: Lists, index: int) -> bool:
+    """Take in the drafter's list, unless it is empty or the node has had one. Returns whether it did."""
+    belief = evidence.beliefs[node]
+    if belief["guess"] != NONE or lists.ends[index + 1] <= lists.ends[index]:
+        return False
+    belief["guess"], belief["stale"] = _fold(evidence, node, lists, index, DRAFTED, 1.0), 1
+    return True
+
+
+@kernel
+def take_guesses(nodes: Nodes, trunks: Trunks, evidence: Evidence, tips: I64, lists: Lists) -> I64:
+    """Take in the drafter's lists for `tips`. Returns its first guess at each, or NONE."""
+    guesses = np.empty(len(tips), np.int64)
+    for index, node in enumerate(tips):
+        belief = belief_of(nodes, trunks, evidence, node)
+        fold_guesses(evidence, node, lists, index)
+        guesses[index] = belief["guess"]
+    return guesses
+
+
+@lean_kernel
 def fold_answer(
-    trees: Trees, evidence: Evidence, nodes: I64, lists: Lists, first: Flags, share: float
+    nodes: Nodes,
+    trunks: Trunks,
+    evidence: Evidence,
+    scored: I64,
+    lists: Lists,
+    first: Flags,
+    share: float,
+    firms: int,
 ) -> None:
     """Take in the lists that are their firm's first for their node."""
-    for index in range(len(nodes)):
+    for index in range(len(scored)):
         if first[index]:
-            belief = belief_of(trees, evidence, nodes[index])
-            complete = trees.marks[nodes[index]]["heard"] == trees.cells.shape[1]
+            belief = belief_of(nodes, trunks, evidence, scored[index])
+            complete = nodes.heard[scored[index]] == firms
             belief["missing"], belief["stale"] = 0 if complete else max(belief["missing"] - share, 1e-6), 1
-            fold(trees, evidence, nodes[index], lists, index, HEARD, share)
+            _fold(evidence, scored[index], lists, index, HEARD, share)

@@ -15,15 +15,22 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.coordinator.policy.evidence import CANDIDATES, DRAFTED, EARLIER, GUESSES, HEARD, LOUDEST, Evidence
-from enbanc.coordinator.trees import Trees
+from enbanc.coordinator.policy.evidence import (
+    CANDIDATES,
+    DRAFTED,
+    EARLIER,
+    GUESSES,
+    HEARD,
+    KINDS,
+    LOUDEST,
+    Evidence,
+)
 from enbanc.decoding.arrays import F32, I32, I64, Records
-from enbanc.decoding.codes import UNIT
 from enbanc.decoding.noise import mix
 from enbanc.jit import lean_kernel
 from enbanc.wire.forest import NONE
 
-_KINDS, _BANDS, _SIDE, _DISTANCES, _TAILS = 6, 14, 8, 24, 8
+_BANDS, _SIDE, _DISTANCES, _TAILS = 14, 8, 24, 8
 _DEGREES = 2 * _SIDE + 1
 _CONTENDER = 0.2
 """Only candidates with this share of the best score teach the forecast. Short lists blur the others."""
@@ -52,7 +59,7 @@ class Odds(NamedTuple):
 
 def new_odds() -> Odds:
     """Before any verdict, the drafter counts for little once most of the weight has answered."""
-    tables = np.zeros((_KINDS, _BANDS), _TABLE)
+    tables = np.zeros((KINDS, _BANDS), _TABLE)
     missing = np.minimum(2 ** ((0.5 - np.arange(_BANDS)) / 2), 1)[:, None]
     degrees = np.linspace(-1, 1, _DEGREES)
     tables["correction"], tables["error"] = missing**2 * degrees * abs(degrees), 0.2 * np.sqrt(missing)
@@ -64,10 +71,7 @@ def new_odds() -> Odds:
 
 
 @lean_kernel
-def _table(trees: Trees, odds: Odds, node: int, missing: float) -> np.void:
-    slot = trees.nodes[node]["slot"]
-    heat = trees.plans[slot]["heat"] / UNIT
-    kind = int(heat > 0.55) + int(heat > 0.9) + 3 * int(trees.slots[slot]["top_p"] < UNIT)
+def _table(odds: Odds, kind: int, missing: float) -> np.void:
     table: np.void = odds.tables[kind, 0 if missing == 1 else min(1 + int(-2 * np.log2(missing)), _BANDS - 1)]
     return table
 
@@ -105,7 +109,7 @@ def _rank(odds: Odds, table: np.void, suggested: F32, drafted: F32) -> int:
 
 
 @lean_kernel
-def weigh(trees: Trees, evidence: Evidence, odds: Odds, node: int) -> None:
+def weigh(evidence: Evidence, odds: Odds, node: int) -> None:
     """Set a node's guesses and their chances from its scores."""
     belief, scores, suggested = evidence.beliefs[node], evidence.scores[node], odds.suggested
     missing = belief["missing"]
@@ -117,7 +121,7 @@ def weigh(trees: Trees, evidence: Evidence, odds: Odds, node: int) -> None:
         count, odds.order[0] = 1, np.argmax(suggested)
         belief["chances"][0] = total = 1.0
     else:
-        table = _table(trees, odds, node, missing)
+        table = _table(odds, belief["kind"], missing)
         count = _rank(odds, table, suggested if missing < 1 else scores[DRAFTED], scores[DRAFTED])
         others = table["others"][odds.forecasts[CANDIDATES]["cell"]]
         belief["chances"][0], total = 1, 1 + others[0] / others[1]
@@ -131,7 +135,7 @@ def weigh(trees: Trees, evidence: Evidence, odds: Odds, node: int) -> None:
     belief["stale"] = 0
     if 0 < missing < 1:  # Each such moment is equally likely to be the one that is learnt from.
         belief["weighings"] += 1
-        if mix(trees.nodes[node]["digest"], belief["weighings"]) % belief["weighings"] == 0:
+        if mix(belief["digest"], belief["weighings"]) % belief["weighings"] == 0:
             belief["earlier"] = missing
             for place in range(CANDIDATES):
                 scores[EARLIER, place] = suggested[place]
@@ -165,17 +169,22 @@ def _learn(odds: Odds, table: np.void, suggested: F32, scores: F32, tokens: I32,
 
 
 @lean_kernel
-def learn(trees: Trees, evidence: Evidence, odds: Odds, decided: I64) -> tuple[int, int]:
+def learn(evidence: Evidence, odds: Odds, decided: I64, verdicts: I32) -> tuple[int, int]:
     """Learn from these nodes' verdicts. Returns how many the drafter guessed at, and how many rightly."""
     drafted = accepted = 0
-    for node in decided:
+    for index in range(len(decided)):
+        node, verdict = decided[index], verdicts[index]
         belief, scores, tokens = evidence.beliefs[node], evidence.scores[node], evidence.tokens[node]
-        verdict = trees.marks[node]["verdict"]
         if belief["guess"] != NONE:
             drafted, accepted = drafted + 1, accepted + int(belief["guess"] == verdict)
-            _learn(odds, _table(trees, odds, node, 1.0), scores[DRAFTED], scores, tokens, verdict)
+            _learn(odds, _table(odds, belief["kind"], 1.0), scores[DRAFTED], scores, tokens, verdict)
         if belief["weighings"]:
             _learn(
-                odds, _table(trees, odds, node, belief["earlier"]), scores[EARLIER], scores, tokens, verdict
+                odds,
+                _table(odds, belief["kind"], belief["earlier"]),
+                scores[EARLIER],
+                scores,
+                tokens,
+                verdict,
             )
     return drafted, accepted

@@ -8,17 +8,12 @@ import numpy as np
 from enbanc.coordinator.policy import duties
 from enbanc.coordinator.policy.base import Plan, Policy, Setting, Source
 from enbanc.coordinator.policy.clock import Clock
-from enbanc.coordinator.policy.drafting import TREE, ask_drafter, extend, survey
-from enbanc.coordinator.policy.evidence import GUESSES, Evidence, fold_answer
 from enbanc.coordinator.policy.lengths import Lengths
 from enbanc.coordinator.policy.need import Progress, needs, urgencies
-from enbanc.coordinator.policy.odds import learn, new_odds
 from enbanc.coordinator.policy.price import Market, load_of
 from enbanc.coordinator.policy.slowness import price_slow_servers
-from enbanc.coordinator.trees import Trees
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.decoding.arrays import F32, F64, I64
-from enbanc.models.base import Model
 from enbanc.wire.arena import grown
 from enbanc.wire.work import pack_urgencies
 
@@ -51,32 +46,23 @@ def window(firms: int) -> int:
 
 
 class Planner(Policy):
-    def __init__(self, setting: Setting, drafter: Model | None) -> None:
-        super().__init__(setting, drafter)
+    def __init__(self, setting: Setting) -> None:
+        super().__init__(setting)
         self._clock, self._market = Clock(setting.shares, setting.tuning), Market(setting.tuning)
-        self._evidence, self._odds, self._lengths = Evidence.empty(), new_odds(), Lengths()
-        self._sessions, self._shapes = np.zeros(0, _SESSION), np.zeros(0, TREE)
+        self._sessions, self._lengths = np.zeros(0, _SESSION), Lengths()
         self._planned_at = self._decided_at = -math.inf
         self._gained, self._asked, self._price = 0.0, 0, 0.0
 
-    def use_drafter(self, drafter: Model | None) -> None:
-        super().use_drafter(drafter)
-        self._odds = new_odds()
-
     def admit(self, slot: int, started: float, now: float) -> None:
-        editor = self.setting.editor
-        self._sessions, self._shapes = (
-            grown(each, len(editor.plans)) for each in (self._sessions, self._shapes)
-        )
-        written = editor.forest.slots[slot]["size"] - editor.plans[slot]["prompt"]
+        sizes = self.setting.trees.trunks.size
+        self._sessions = grown(self._sessions, len(sizes))
+        written = sizes[slot] - self.setting.trees.plans[slot]["prompt"]
         self._sessions[slot] = started, now if written else min(started, now), written, written, written
-        self._shapes[slot] = 0
-        if np.count_nonzero(editor.forest.slots["size"]) == 1:  # Idle time is neither slow nor stuck.
+        if np.count_nonzero(sizes) == 1:  # Idle time is neither slow nor stuck.
             self._planned_at = self._decided_at = now
 
     def release(self, slot: int) -> None:
-        super().release(slot)
-        row, session = self.setting.editor.forest.slots[slot], self._sessions[slot]
+        row, session = self.setting.trees.slots[slot], self._sessions[slot]
         if (
             row["size"]
             and session["written"]
@@ -86,14 +72,10 @@ class Planner(Policy):
             self._lengths.stopped((session["wanted"] + session["written"]) / 2)
 
     def hear(self, source: Source, taken: Taken, now: float) -> None:
-        scores, share = taken.scores, self.setting.shares[source.firm]
-        fold_answer(self._trees(), self._evidence, scores.nodes, scores.lists, taken.first, share)
         self.wanted |= self._clock.hear(source, taken.head.serial, self._market.speed, now)
 
     def learn(self, decided: I64, now: float) -> None:
-        drafted, accepted = learn(self._trees(), self._evidence, self._odds, decided)
-        self.setting.counters.update(drafted=drafted, accepted=accepted)
-        slots, runs = np.unique(self.setting.editor.forest.nodes["slot"][decided], return_counts=True)
+        slots, runs = np.unique(self.setting.trees.nodes.slot[decided], return_counts=True)
         moved = self._sessions[slots]
         self._lengths.wrote_past(moved["wanted"], moved["written"])
         moved["wanted"], moved["written"], moved["moved_at"] = moved["written"], moved["written"] + runs, now
@@ -107,13 +89,13 @@ class Planner(Policy):
         return send_at
 
     def plan(self, now: float) -> Plan:
-        slots, tuning = self.setting.editor.forest.slots, self.setting.tuning
+        slots, tuning = self.setting.trees.slots, self.setting.tuning
         live = np.flatnonzero(slots["size"])
         duties.deal(self.setting.sources, 0 if now >= self._quiet_at else len(live), self._clock.is_late)
         passed_s, self._planned_at = now - self._planned_at, now
         if not len(live):
             return Plan()
-        limits = slots["room"][live] - self.setting.editor.plans["prompt"][live]
+        limits = slots["room"][live] - self.setting.trees.plans["prompt"][live]
         progress = self._progress(live, now)
         lengths, chances = self._lengths.forecast(progress.written, limits)
         need = needs(progress, lengths, chances, self._market.speed, tuning)
@@ -123,8 +105,8 @@ class Planner(Policy):
         if now < self._decided_at + STUCK_S:
             self._market.note(self._gained, self._asked, len(live), min(passed_s, STUCK_S))
             self._set_bars(live, need)
-            self._draft()
-            front = progress.written + self._shapes["ahead"][live]
+            self.setting.drafts.grow()
+            front = progress.written + self.setting.drafts.shapes["ahead"][live]
             self._gained, self._asked = float((front - progress.front).sum()), 0
             self._sessions["front"][live] = front
         urgency = np.zeros(len(slots))
@@ -140,11 +122,6 @@ class Planner(Policy):
         """If nothing happens until then, a server may have frozen with a part of its share unscored."""
         return max(self._clock.sent_at, self._decided_at) + self._clock.timeout_s
 
-    def _trees(self, room: int = 0) -> Trees:
-        trees = self.setting.editor.trees(room)
-        self._evidence = self._evidence.widened(len(trees.nodes))
-        return trees
-
     def _progress(self, live: I64, now: float) -> Progress:
         sessions = self._sessions[live]
         ages, waits = np.maximum(now - sessions["started"], 0), now - sessions["moved_at"]
@@ -152,7 +129,7 @@ class Planner(Policy):
         return Progress(ages, waits, sessions["written"], sessions["front"], voices)
 
     def _set_bars(self, live: I64, need: F64) -> None:
-        setting, shapes, slots = self.setting, self._shapes, self.setting.editor.forest.slots[live]
+        setting, shapes, slots = self.setting, self.setting.drafts.shapes, self.setting.trees.slots[live]
         known = [source.quickest_s for source in setting.sources if source.quickest_s is not None]
         latencies = self._clock.latency_s, statistics.median(known or [0.0])
         self._price, self.load = self._market.price(len(live), *latencies), load_of(*latencies)
@@ -162,25 +139,13 @@ class Planner(Policy):
         quotas = np.minimum(window(len(setting.shares)) // (len(live) * slots["k"]), MAX_NODES)
         shapes["quota"][live] = quotas * (1 - slots["audit"])
         shapes["horizon"][live] = np.minimum(slots["room"] - 1, slots["size"] + MAX_AHEAD - 1)
-        in_context = shapes["horizon"][live] < (self.drafter.context if self.drafter else 0)
-        shapes["longest_run"][live] = setting.draft_tokens * (in_context & (slots["audit"] == 0))
 
     def _worth(self, live: I64, need: F64) -> F32:
         """A node's worth is the price at which its session's bar would be its chance."""
-        nodes = self._trees().nodes
+        nodes = self.setting.trees.nodes
         if not any(source.price for source in self.setting.sources):
             return Plan().worth
-        exponents = np.ones(len(self._shapes))
+        exponents = np.ones(len(self.setting.drafts.shapes))
         exponents[live] = need**-self.setting.tuning.depth
-        chances = self._evidence.beliefs["likely"][: len(nodes)]
-        return np.asarray(chances ** exponents[nodes["slot"]], np.float32)
-
-    def _draft(self) -> None:
-        editor, shapes, odds = self.setting.editor, self._shapes, self._odds
-        trees = self._trees(64 + 4 * len(shapes))
-        tips = survey(trees, self._evidence, odds, shapes, self.setting.tuning.keep)
-        while self.drafter and len(tips):
-            lists = ask_drafter(self.drafter, editor, tips, GUESSES)
-            self.setting.counters["drafter_positions"] += len(tips)
-            trees = self._trees(len(tips) * GUESSES)
-            tips = extend(trees, self._evidence, odds, shapes, tips, lists)
+        chances = self.setting.drafts.chances
+        return np.asarray(chances ** exponents[nodes.slot], np.float32)

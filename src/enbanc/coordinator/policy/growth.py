@@ -1,0 +1,164 @@
+"""Chooses the drafts to add and to drop.
+
+A node's chance of lying on the final text is the product of the chances along its path. It goes to the firms
+once that reaches its session's bar, and is withdrawn when it falls well below. Chains, branches, running
+ahead of a stalled firm and rolling back are all this one rule.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.coordinator.draft_trees import Nodes, Trunks, child_with
+from enbanc.coordinator.policy.evidence import GUESSES, Evidence, belief_of, fold_guesses
+from enbanc.coordinator.policy.odds import Odds, weigh
+from enbanc.decoding.arrays import ASK, F32, I64, Batch, Lists, Records
+from enbanc.jit import inline_kernel, kernel
+from enbanc.wire.forest import NONE
+
+SHAPE = np.dtype(
+    [
+        ("bar", np.float64),  # the least chance of a new node
+        ("quota", np.int64),  # the most nodes
+        ("horizon", np.int64),  # a node of this size or more gets no child
+        ("longest_run", np.int64),  # of guesses that no firm has answered for; at 0 none is made
+        ("nodes", np.int64),
+        ("ahead", np.float64),  # how many of the nodes are expected to lie on the final text
+    ]
+)
+"""A slot's limits, which the policy sets, and the state of its tree, which it reads."""
+
+
+class Shoots(NamedTuple):
+    """Children to add, and the chance of each."""
+
+    parents: I64
+    tokens: I64
+    likely: F32
+
+
+@kernel
+def _room_for(count: int) -> Shoots:
+    return Shoots(np.empty(count, np.int64), np.empty(count, np.int64), np.empty(count, np.float32))
+
+
+@inline_kernel
+def _chance(belief: np.void, token: int) -> float:
+    for rank in range(GUESSES):
+        if belief["guesses"][rank] == token:
+            return float(belief["likely"] * belief["chances"][rank])
+    return 0.0
+
+
+@inline_kernel
+def _run_below(belief: np.void) -> int:
+    return int(belief["run"] + 1) if belief["missing"] == 1 else 0
+
+
+@inline_kernel
+def _branch(nodes: Nodes, belief: np.void, shape: np.void, node: int, shoots: Shoots, count: int) -> int:
+    """Add to the `count` shoots every child that the node lacks and that is likely enough."""
+    if nodes.size[node] >= shape["horizon"] or _run_below(belief) > shape["longest_run"]:
+        return count
+    for rank in range(0 if nodes.refusals[node] else GUESSES):  # After a refusal the session ends here.
+        token, likely = belief["guesses"][rank], belief["likely"] * belief["chances"][rank]
+        if likely < shape["bar"] or shape["nodes"] >= shape["quota"]:
+            break
+        if child_with(nodes, node, token) == NONE:
+            shoots.parents[count], shoots.tokens[count], shoots.likely[count] = node, token, likely
+            count, shape["nodes"] = count + 1, shape["nodes"] + 1
+    return count
+
+
+@inline_kernel
+def _wants_guesses(belief: np.void, shape: np.void, size: int) -> bool:
+    useful = belief["guess"] == NONE and belief["missing"] > 0 and belief["likely"] >= shape["bar"]
+    return bool(useful and shape["longest_run"] and size < shape["horizon"])
+
+
+@kernel
+def survey(
+    nodes: Nodes, trunks: Trunks, evidence: Evidence, odds: Odds, shapes: Records, keep: float
+) -> tuple[I64, Shoots, I64]:
+    """Weigh every tree from its root. Returns the nodes to drop, those to add, and those to guess at."""
+    work = np.empty((3, len(nodes.size)), np.int64)
+    stack, drops, tips = work[0], work[1], work[2]
+    shoots, dropped, added, wanting = _room_for(len(nodes.size) * GUESSES), 0, 0, 0
+    for slot in np.flatnonzero(trunks.size):
+        shape, root = shapes[slot], belief_of(nodes, trunks, evidence, trunks.root[slot])
+        root["likely"], root["run"], shape["ahead"], stack[0] = 1, 0, 0, trunks.root[slot]
+        depth, kept = 1, -added
+        while depth:
+            depth, kept, node = depth - 1, kept + 1, stack[depth - 1]
+            belief = evidence.beliefs[node]
+            if nodes.verdict[node] >= 0:
+                belief["chances"][:], belief["guesses"][:] = 0, NONE
+                belief["chances"][0], belief["guesses"][0] = 1, nodes.verdict[node]
+            elif belief["stale"]:
+                weigh(evidence, odds, node)
+            child = nodes.child[node]
+            while child != NONE:
+                below = belief_of(nodes, trunks, evidence, child)
+                below["likely"], below["run"] = _chance(belief, nodes.token[child]), _run_below(belief)
+                if below["likely"] < shape["bar"] * keep:
+                    drops[dropped], dropped = child, dropped + 1
+                else:
+                    stack[depth], depth = child, depth + 1
+                child = nodes.sibling[child]
+            if _wants_guesses(belief, shape, nodes.size[node]):
+                tips[wanting], wanting = node, wanting + 1
+            added = _branch(nodes, belief, shape, node, shoots, added)
+            shape["ahead"] += belief["likely"]
+        shape["nodes"] = kept + added
+    shoots = Shoots(shoots.parents[:added], shoots.tokens[:added], shoots.likely[:added])
+    return drops[:dropped], shoots, tips[:wanting]
+
+
+@kernel
+def adopt(nodes: Nodes, trunks: Trunks, evidence: Evidence, shapes: Records, new: I64, likely: F32) -> I64:
+    """Note the chances of nodes that have just been added. Returns those to guess at."""
+    tips, count = np.empty(len(new), np.int64), 0
+    for index, node in enumerate(new):
+        if node != NONE:
+            belief, shape = belief_of(nodes, trunks, evidence, node), shapes[nodes.slot[node]]
+            belief["likely"], belief["run"] = likely[index], _run_below(evidence.beliefs[nodes.parent[node]])
+            shape["ahead"] += belief["likely"]
+            if _wants_guesses(belief, shape, nodes.size[node]):
+                tips[count], count = node, count + 1
+    return tips[:count]
+
+
+@kernel
+def extend(nodes: Nodes, evidence: Evidence, odds: Odds, shapes: Records, tips: I64, lists: Lists) -> Shoots:
+    """Branch on the drafter's lists for `tips`. A list is empty if the drafter has no guess yet."""
+    shoots, count = _room_for(len(tips) * GUESSES), 0
+    for index, node in enumerate(tips):
+        if fold_guesses(evidence, node, lists, index):
+            weigh(evidence, odds, node)
+            count = _branch(nodes, evidence.beliefs[node], shapes[nodes.slot[node]], node, shoots, count)
+    return Shoots(shoots.parents[:count], shoots.tokens[:count], shoots.likely[:count])
+
+
+@kernel
+def questions(nodes: Nodes, trunks: Trunks, tips: I64, guesses: int) -> Batch:
+    """Asks for the best few tokens after each node, under the session's noise. The text is a copy."""
+    size, slot = 0, NONE
+    for node in tips:
+        size += nodes.size[node] - (trunks.size[slot] if nodes.slot[node] == slot else 0)
+        slot = nodes.slot[node]
+    tokens, asks, trunk, end, slot = np.empty(size, np.int32), np.zeros(len(tips), ASK), 0, 0, NONE
+    for index, tip in enumerate(tips):
+        if nodes.slot[tip] != slot:
+            slot, trunk = nodes.slot[tip], end
+            text, copy = trunks.tokens[trunks.start[slot] :][: trunks.size[slot]], tokens[trunk:]
+            for at in range(len(text)):
+                copy[at] = text[at]
+            end += len(text)
+        ask, node, depth = asks[index], tip, nodes.size[tip] - trunks.size[slot]
+        ask["handle"], ask["trunk"], ask["trunk_size"] = trunks.handle[slot], trunk, trunks.size[slot]
+        ask["branch"], ask["branch_size"], ask["k"] = end, depth, guesses
+        ask["top_p"], ask["key"], ask["heat"] = trunks.top_p[slot], trunks.key[slot], trunks.heat[slot]
+        for at in range(end + depth - 1, end - 1, -1):
+            tokens[at], node = nodes.token[node], nodes.parent[node]
+        end += depth
+    return Batch(tokens, asks)
