@@ -7,7 +7,7 @@ Four lanes of 14,500-token prompts with `max_tokens` 1 are 4% of the sessions, h
 15 of their 37 tokens/s. The simulator showed the same (13.6 of 47.1), so the design was worked out there and then checked on a cluster.
 
 The simulator's figures below are single runs of 30 s, with 8 firms under the reference conditions and 6 coordinators.
-Runs that differ only by chance are 2 or 3% apart. "Off" is `least_burst` 1e12 and `user_share` 1.
+Runs that differ only by chance are 2 or 3% apart. "Off" is `least_burst` 1e12 and `round_share` 1.
 
 ## Options
 

@@ -69,7 +69,7 @@ class Tuning:
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
 
     # How users share the firms: policy/fairness.py, journal/fair-shares.md
-    user_share: float = 0.15
+    round_share: float = 0.15
     """The share of a round that one user's work may take for good, while others want the firms."""
     burst_s: float = 0.8
     """A burst is what all users together spend in this time."""

@@ -9,7 +9,7 @@ from tests.engine.rig import Rig
 
 SHORT, LONG = [1, 7, 9], [1, *[7] * 350]
 HEAVY, LAWYERS = 0, range(1, 7)
-SMALL = Tuning(least_burst=100, least_earnings=1, user_share=0.2)
+SMALL = Tuning(least_burst=100, least_earnings=1, round_share=0.2)
 """The made-up models' context is 400 tokens, so a burst must be smaller than usual."""
 
 

@@ -190,7 +190,7 @@ class Fairness:
         def among(users: int) -> float:
             return max(usual / max(load, usual), _EQUAL_SHARES / max(users, _EQUAL_SHARES))
 
-        usual = self._tuning.user_share
+        usual = self._tuning.round_share
         self._hogs = {user for user, share in everywhere.shares.items() if share > among(everywhere.users)}
         self._share = among(max(len(self._present), everywhere.users if self._hogs else 0))
 
