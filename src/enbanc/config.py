@@ -10,6 +10,7 @@ from typing import Annotated, Any, Literal, TypeVar, get_args, get_type_hints
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.evaluation import Stance
 from enbanc.errors import ConfigError as ConfigError
 from enbanc.wire import address
 
@@ -96,6 +97,7 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
         int, _help("The most distinct tokens to disclose for one session and position.", ge=1, lt=2**31)
     ] = DEFAULT_MAX_ENTRIES
     audits: Annotated[bool, _help("Whether to answer audits: true or false.")] = True
+    evaluations: Annotated[Stance, _help("Its part in evaluations: never, blended or compared.")] = "blended"
     cache_tokens: Annotated[
         int, _help("The most tokens to keep for ended sessions and published precedents.", ge=0, le=10**9)
     ] = DEFAULT_CACHE_TOKENS

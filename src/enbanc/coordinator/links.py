@@ -11,13 +11,14 @@ import msgspec
 import structlog
 
 from enbanc.coordinator.notary import Notary
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.panel import Line, Panel
 from enbanc.domain.outline import Outline
 from enbanc.store import StoreError
 from enbanc.wire import link
 from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.credentials import Role
 from enbanc.wire.errors import ProtocolError
+from enbanc.wire.evaluation import Evaluated
 from enbanc.wire.feed import SILENCE_S, ServerStatus
 from enbanc.wire.frames import LANES
 from enbanc.wire.link import (
@@ -55,6 +56,7 @@ class Links:
         self.on_work = on_work
         self.on_change = on_change
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
+        self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
         self.panels: dict[str, Panel] = {}
         self.current = ""
         """The id of the roster that new sessions get."""
@@ -119,6 +121,8 @@ class Downlink(Channel[FromWorker]):
                 self._renew()
             case Reused() if self.hello:
                 self._links.on_reuse(self.hello.firm, message)
+            case Evaluated() if self.hello:
+                self._links.on_evaluated(self, message)
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)
             case Offers(offers) if self.hello:
@@ -205,6 +209,7 @@ class Downlink(Channel[FromWorker]):
             offers=hello.offers,
             cache=report.cache,
             max_entries=hello.max_entries,
+            evaluations=hello.evaluations,
         )
 
     def _admit(self, hello: Hello) -> None:

@@ -17,6 +17,7 @@ from enbanc.coordinator.audience import Audience, Follower
 from enbanc.coordinator.audits import Audits
 from enbanc.coordinator.caching import Caching
 from enbanc.coordinator.drafter_folder import DrafterFolder
+from enbanc.coordinator.evaluations import Evaluations
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Downlink, Links
 from enbanc.coordinator.notary import Notary
@@ -29,6 +30,7 @@ from enbanc.store import Store, Unavailable
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.credentials import Credentials
+from enbanc.wire.evaluation import Passage
 from enbanc.wire.feed import Audit, Cancel, Commits, Gone, Nudge, Spenders, Status, ToCoordinator
 
 _TICK_S = 0.25
@@ -62,6 +64,7 @@ class Coordinator:
         self._links = links = Links(self._notary, config.link_timeout_s, self._work.set, self._change)
         self._audience = Audience(credentials, self._change, self._request)
         self._audits = Audits(store, links, self._work.set)
+        self._evaluations = Evaluations(links)
         self._intake = Intake(name, config, store, links, sessions, self._work.set)
         self._caching = Caching(store, links, sessions.kinship)
         self._membership = Membership(name, config.store, links, sessions, self._intake)
@@ -117,7 +120,7 @@ class Coordinator:
 
     async def _review(self) -> None:
         await self._notary.review_revocations()
-        await self._intake.review_rosters(self._audits.rosters.keys())
+        await self._intake.review_rosters(self._audits.rosters + self._evaluations.rosters)
         self._caching.notice_rosters()
 
     async def _steps(self) -> NoReturn:
@@ -201,6 +204,11 @@ class Coordinator:
                     panel.engine.fairness.overhear(message, time.monotonic())
             case Audit(session):
                 self._start(self._audit(gateway, session))
+            case Passage():
+                self._start(self._evaluate(gateway, message))
+
+    async def _evaluate(self, gateway: Follower, passage: Passage) -> None:
+        gateway.send(await self._evaluations.run(passage))
 
     async def _audit(self, gateway: Follower, session: str) -> None:
         finding = await self._audits.run(session)

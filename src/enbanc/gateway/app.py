@@ -5,7 +5,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway import admin, cors, keys, monitoring, native, page, precedents, rosters
+from enbanc.gateway import admin, cors, evaluations, keys, monitoring, native, page, precedents, rosters
 from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
 from enbanc.gateway.isolation import Interrupted
 from enbanc.gateway.limits import bounds
@@ -22,7 +22,8 @@ from enbanc.store import NoSuchSession, Unavailable
 def build(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=[bounds.share, _count, _explain, _outwait_store, _turn_away])
     app[GATEWAY] = gateway
-    for module in (native, openai, keys, admin, rosters, precedents, monitoring, status, openapi):
+    operators = admin, rosters, evaluations, monitoring, status
+    for module in (native, openai, keys, precedents, *operators, openapi):
         app.add_routes(module.routes)
     page.mount(app)
     sign_in.mount(app, providers.load(gateway.config.providers))

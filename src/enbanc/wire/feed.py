@@ -6,7 +6,9 @@ from typing import Literal
 
 import msgspec
 
+from enbanc.domain.evaluation import Stance
 from enbanc.domain.session import Session
+from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.link import Offer, Revocations
 from enbanc.wire.reuse import CacheUse
 
@@ -59,6 +61,7 @@ class ServerStatus(msgspec.Struct):
     cache: CacheUse = CacheUse()
     max_entries: int = 0
     """The most tokens that it discloses for one session and position."""
+    evaluations: Stance = "blended"
 
 
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):
@@ -167,5 +170,5 @@ class Spenders(msgspec.Struct, tag=9):
         return cls(len(spent), {user: tokens / total for user, tokens in spent.most_common(_MOST_SPENDERS)})
 
 
-ToGateway = Commits | Status | Finding | Revocations
-ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Spenders
+ToGateway = Commits | Status | Finding | Revocations | PassageLoss
+ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Spenders | Passage

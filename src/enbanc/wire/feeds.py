@@ -1,6 +1,7 @@
 """A gateway's connections to all coordinators."""
 
 import asyncio
+import itertools
 import random
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from enbanc.domain.session import Session
 from enbanc.wire.channel import Channel, Guard, dial, encode
 from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.feed import (
     MAX_REQUEST,
     Audit,
@@ -58,6 +60,7 @@ class Feeds:
         """Who was last heard at each address."""
         self.other_versions = OtherVersions()
         self._dialers: dict[str, asyncio.Task[NoReturn]] = {}
+        self._passages = itertools.count()
 
     def follow(self, addresses: Iterable[str]) -> None:
         """Hold a connection to each of these feed addresses, and to no other."""
@@ -139,6 +142,15 @@ class Feeds:
             feed.send(Audit(session))
         return await asyncio.shield(feed.audits[session])
 
+    async def evaluate(self, roster: str, tokens: list[int]) -> PassageLoss:
+        """If no coordinator answers, the firms count as unavailable, and none is named."""
+        number, feed = next(self._passages), self._best(roster) or next(iter(self.live), None)
+        if feed is None:
+            return PassageLoss(number, refusal="firm_unavailable")
+        feed.losses[number] = asyncio.get_running_loop().create_future()
+        feed.send(Passage(number, roster, tokens))
+        return await asyncio.shield(feed.losses[number])
+
     def _best(self, roster: str) -> "_Feed | None":
         def burden(feed: _Feed) -> tuple[int, bool, float, float]:
             status = self.live[feed]
@@ -156,6 +168,7 @@ class _Feed(Channel[ToGateway]):
         super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 22)
         self.chosen = 0
         self.audits: dict[str, asyncio.Future[Finding]] = {}
+        self.losses: dict[int, asyncio.Future[PassageLoss]] = {}
         self._feeds = feeds
         self._address = address
 
@@ -178,6 +191,8 @@ class _Feed(Channel[ToGateway]):
                     feeds.on_gap()
             case Finding(session) if session in self.audits:
                 self.audits.pop(session).set_result(message)
+            case PassageLoss(number) if number in self.losses:
+                self.losses.pop(number).set_result(message)
             case Revocations(pem) if feeds.credentials:
                 feeds.credentials.learn(pem)
 
@@ -185,6 +200,8 @@ class _Feed(Channel[ToGateway]):
         self._feeds.other_versions.note(self)
         for session, finding in self.audits.items():
             finding.set_result(Finding(session, "unavailable", "the coordinator was lost; try again"))
+        for number, loss in self.losses.items():
+            loss.set_result(PassageLoss(number, refusal="firm_unavailable"))
         if self._feeds.live.pop(self, None):
             self._feeds.on_status()
             self._feeds.on_gap()

@@ -5,8 +5,10 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.evaluation import Stance
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Vocabulary
+from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import LANES
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 
@@ -41,6 +43,7 @@ class Hello(msgspec.Struct, tag=1):
     offers: Annotated[list[Offer], Meta(max_length=MAX_MODELS)]
     max_entries: Annotated[int, Meta(ge=1, le=2**31 - 1)]
     audits: bool
+    evaluations: Stance = "blended"
 
 
 class Report(msgspec.Struct, tag=2):
@@ -116,5 +119,5 @@ class Description(msgspec.Struct, tag=12):
     """The current roster's, if there is one."""
 
 
-FromWorker = Hello | Offers | Describe | Report | Enrol | Reused
-ToWorker = Description | Serve | Release | Notice | Certificate | Revocations | Echo | CacheNews
+FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated
+ToWorker = Description | Serve | Release | Notice | Certificate | Revocations | Echo | CacheNews | Evaluate

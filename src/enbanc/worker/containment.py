@@ -18,12 +18,12 @@ _log = structlog.get_logger()
 
 
 def forget(model: Model, handle: int) -> None:
-    _attempt("forget", lambda: model.forget(handle))
+    attempt("forget", lambda: model.forget(handle))
 
 
 def read(model: Model, handle: int, prefix: I32) -> None:
     """Reading only warms a cache. If the prefix is at fault, scoring it will fail too."""
-    if not _attempt("read", lambda: model.read(handle, prefix)):
+    if not attempt("read", lambda: model.read(handle, prefix)):
         forget(model, handle)
 
 
@@ -57,7 +57,7 @@ def _score_part(model: Model, batch: Batch, start: int, end: int, failed: list[i
     # A NaN from another draft may have spread through the cache, so only a fresh one can tell.
     handle, retried = int(part.asks[0]["handle"]), []
     forget(model, handle)
-    if _attempt("score", lambda: retried.append(_checked(model, part))):
+    if attempt("score", lambda: retried.append(_checked(model, part))):
         return retried[0]
     forget(model, handle)
     failed.append(start)
@@ -77,7 +77,8 @@ def _continues(batch: Batch, position: int, earlier: int) -> bool:
     return np.array_equal(batch.prefix(position)[: len(start)], start)
 
 
-def _attempt(step: str, call: Callable[[], None]) -> bool:
+def attempt(step: str, call: Callable[[], None]) -> bool:
+    """Whether `call` worked. If not, the log names the `step`."""
     try:
         call()
     except Exception as error:  # The error's message may quote the text.

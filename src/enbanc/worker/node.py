@@ -21,9 +21,10 @@ from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import probe
 from enbanc.wire import link
-from enbanc.wire.channel import Channel, Guard, dial
+from enbanc.wire.channel import Channel, Guard, dial, encode
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.errors import ProtocolError
+from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import frame
 from enbanc.wire.link import (
     Certificate,
@@ -39,8 +40,10 @@ from enbanc.wire.link import (
 )
 from enbanc.wire.reuse import Erased, Published, Reused, Tagged
 from enbanc.worker.cache import Bounds, Caches, run_chores
+from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.pacer import Pacer
+from enbanc.worker.passes import Answer
 from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
 
@@ -78,6 +81,7 @@ class Worker:
         self.notices: dict[str, str] = {}
         self.asked = asyncio.Event()
         self._pacer = Pacer(config)
+        self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = Report()
         self._record = Record(Path(config.record)) if config.record else None
 
@@ -122,7 +126,8 @@ class Worker:
             work = self.scorer.next_pass(time.monotonic())
             self._report_reuse()
             if work is None:
-                await self._idle(started)
+                if not await self.evaluations.take_turn(idle=True):
+                    await self._idle(started)
                 continue
             for answer in await self._pacer.run(work.run, work.tokens, started):
                 if route := self.routes.get(answer.feed):
@@ -133,6 +138,7 @@ class Worker:
             self._report.passes += 1
             self._report.scored += work.scored
             self._report.read += work.read
+            await self.evaluations.take_turn(idle=False)
             # Two turns of the loop span one poll of the sockets, so what came during a stall joins in.
             await asyncio.sleep(0)
             await asyncio.sleep(0)
@@ -147,6 +153,12 @@ class Worker:
         else:
             self.asked.clear()
             await self.asked.wait()
+
+    def _send_evaluated(self, feed: int, answer: Evaluated) -> None:
+        (uplink, _, model), frames, count = self.routes[feed], encode(answer), len(answer.codes)
+        uplink.write(frames)
+        if self._record and count:
+            self._record.add(uplink.identity.name, model, Answer(feed, frames, count, count))
 
     def _report_reuse(self) -> None:
         for feed, tokens in self.caches.take_reused().items():
@@ -198,9 +210,8 @@ class Uplink(Channel[ToWorker]):
         self.bear_with(_BUSY_S)
         worker, config = self._worker, self._worker.config
         worker.connections.add(self)
-        self.send(
-            Hello(config.firm, config.server, worker.holdings.offers, config.max_entries, config.audits)
-        )
+        limits = config.max_entries, config.audits, config.evaluations
+        self.send(Hello(config.firm, config.server, worker.holdings.offers, *limits))
 
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
@@ -221,6 +232,9 @@ class Uplink(Channel[ToWorker]):
                 worker.asked.set()
             case Published(lane) if lane in self._feeds:
                 worker.caches.publish(self._feeds[lane], worker.scorer.model(self._feeds[lane]), message)
+                worker.asked.set()
+            case Evaluate(lane=lane) if lane in self._feeds:
+                worker.evaluations.ask(self._feeds[lane], worker.scorer.model(self._feeds[lane]), message)
                 worker.asked.set()
             case Echo(sent_at):
                 self._round_trip_s = min(self._round_trip_s, max(time.monotonic() - sent_at, 0))

@@ -3,10 +3,12 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from enbanc.domain.evaluation import Evaluation
 from enbanc.domain.health import Report
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import SessionRequest
 from enbanc.gateway import admin, keys, precedents, rosters, views
+from enbanc.gateway.evaluations import NewEvaluation
 from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
 from enbanc.gateway.openai.responses import Response
@@ -171,6 +173,7 @@ GROUPS: dict[str, list[Operation]] = {
             201,
         ),
         Operation("POST /v1/admin/sessions/{id}/audit", "Replay a session through the live firms.", Finding),
+        Operation("POST /v1/admin/evaluations", "Measure a roster's loss.", Evaluation, NewEvaluation),
         Operation("DELETE /v1/admin/sessions/{id}", "Erase anybody's session for good.", views.Deleted),
         Operation("GET /v1/admin/retention", "See how long sessions are kept.", Retention),
         Operation("PUT /v1/admin/retention", "Set how long sessions are kept.", Retention, Retention),

@@ -56,6 +56,8 @@ def write_public(folder: Path, tokenizer: Tokenizer, documents: Sequence[I32], o
     """Write a model that is only a base, of grams of up to `order` tokens."""
     if (size := tokenizer.vocabulary.size) > MAX_VOCABULARY:
         raise ModelError(f"an n-gram holds at most {MAX_VOCABULARY:,} tokens, and the tokenizer has {size:,}")
+    if sum(map(len, documents)) < order:
+        raise ModelError(f"the documents have fewer than {order} tokens in all")
     write_model(folder, tokenizer, kneser_ney(documents, order, tokenizer.vocabulary), hashed([], size))
 
 

@@ -1,0 +1,106 @@
+"""Asks one server of each firm how likely a passage is, and blends the answers. The engine has no part."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from enbanc.coordinator.links import Links
+from enbanc.coordinator.panel import Line, Panel
+from enbanc.decoding.loss import blended_loss
+from enbanc.wire.channel import encode
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.evaluation import Evaluate, Evaluated, Passage, PassageLoss
+from enbanc.wire.feed import SILENCE_S
+
+_POLL_S = 0.1
+_PATIENCE_S = 5.0
+"""For a roster's panel, and for a firm that has no server."""
+_LONGEST_S = 300.0
+_KEEP_PANEL_S = 5.0
+"""So that an earlier roster's servers stay seated from one passage to the next."""
+
+
+@dataclass(slots=True)
+class _Poll:
+    passage: Passage
+    asked: dict[Line, int] = field(default_factory=dict)
+    """Each server that was asked, and its firm."""
+    answers: dict[int, Evaluated] = field(default_factory=dict)
+    news: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Evaluations:
+    def __init__(self, links: Links) -> None:
+        self.rosters: Counter[str] = Counter()
+        """Those that need panels."""
+        self._links = links
+        self._polls: dict[int, _Poll] = {}
+        self._numbers = itertools.count()
+        links.on_evaluated = self._hear
+
+    async def run(self, passage: Passage) -> PassageLoss:
+        number, roster = next(self._numbers), Counter([passage.roster])
+        self._polls[number] = poll = _Poll(passage)
+        self.rosters += roster
+        try:
+            return await self._gather(number, poll)
+        finally:
+            del self._polls[number]
+            asyncio.get_running_loop().call_later(_KEEP_PANEL_S, self.rosters.__isub__, roster)
+
+    async def _gather(self, number: int, poll: _Poll) -> PassageLoss:
+        passage, began = poll.passage, time.monotonic()
+        all_there_at, lacking = began, list[str]()
+        while (now := time.monotonic()) < min(all_there_at + _PATIENCE_S, began + _LONGEST_S):
+            if panel := self._links.panels.get(passage.roster):
+                if len(poll.answers) == len(panel.firms):
+                    return _result(poll, panel)
+                lacking = [name for firm, name in enumerate(panel.firms) if firm not in poll.answers]
+                if absent := self._ask(number, poll, panel, now):
+                    lacking = absent
+                else:
+                    all_there_at = now
+            poll.news.clear()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(poll.news.wait(), _POLL_S)
+        return PassageLoss(passage.number, refusal="firm_unavailable", firms=lacking)
+
+    def _ask(self, number: int, poll: _Poll, panel: Panel, now: float) -> list[str]:
+        """See that each firm which owes an answer has a live server at it. Returns those that have none."""
+        passage, absent = poll.passage, []
+        for firm, name in enumerate(panel.firms):
+            seats = [
+                seat
+                for seat in panel.seats.values()
+                if seat.firm == firm and now - seat.line.heard_at < SILENCE_S
+            ]
+            if firm in poll.answers or any(seat.line in poll.asked for seat in seats):
+                continue
+            if not seats:
+                absent.append(name)
+                continue
+            seat = random.choice(seats)
+            poll.asked[seat.line] = firm
+            seat.line.write(encode(Evaluate(number, seat.lane, passage.tokens)))
+        return absent
+
+    def _hear(self, line: Line, answer: Evaluated) -> None:
+        if (poll := self._polls.get(answer.number)) and line in poll.asked:
+            if not answer.refusal and len(answer.codes) + 1 != len(poll.passage.tokens):
+                raise ProtocolError("an evaluation's answer is not one code for each token")
+            poll.answers.setdefault(poll.asked[line], answer)
+            poll.news.set()
+
+
+def _result(poll: _Poll, panel: Panel) -> PassageLoss:
+    number, answers = poll.passage.number, [poll.answers[firm] for firm in range(len(panel.firms))]
+    if refusal := next((answer.refusal for answer in answers if answer.refusal), None):
+        firms = [firm for firm, answer in zip(panel.firms, answers, strict=True) if answer.refusal == refusal]
+        return PassageLoss(number, refusal=refusal, firms=firms)
+    return PassageLoss(number, blended_loss(np.array([each.codes for each in answers]), panel.roster.units()))
