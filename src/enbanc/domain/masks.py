@@ -2,7 +2,7 @@
 
 import functools
 import re
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -11,17 +11,47 @@ from enbanc.domain.turn import Turn
 
 MAX_TERMS = 500
 MAX_MASKS = 2000
+LONGEST_TERM = 200
+RULE: Literal[2] = 2
+"""How a new session's placeholders are read. A session keeps its rule, so its text never changes."""
 
-_KINDS = ("Party", "Person", "Address", "Email", "Website", "Phone", "Amount", "Name")
-_KIND = "|".join(form for kind in _KINDS for form in (kind, kind.upper()))
-_BEGUN = "|".join(kind[:length] for kind in _KIND.split("|") for length in range(1, len(kind) + 1))
-LABEL = re.compile(rf"(?:{_KIND}) [0-9]{{1,5}}(?:-[0-9]{{1,5}})?")
+_KINDS = ("Party", "Person", "Address", "Email", "Website", "Phone", "Amount", "Name", "Identifier")
+_NUMBER = "[0-9]{1,5}(?:-[0-9]{1,5})?"
+_UNIT = (
+    r"(?i: ?%|[a-rt-z]|s[a-z]| (?:per ?cent|thousand|million|billion"
+    r"|(?:(?:business|working|calendar|clear) )?(?:hour|day|week|month|year)s?)\b)"
+)
+"""What shows a bare label's number to be a quantity: "give the other Party 5 days"."""
+_PHRASE = re.compile(r"(?:\b(?!(?i:the|pay|of|for) )[A-Z][A-Za-z]{1,20} (?i:amount)|(?i:third[ -]party))\Z")
+"""A label's word as the end of a phrase, such as Principal Amount."""
+
+
+def _either(kinds: tuple[str, ...]) -> str:
+    return "|".join(form for kind in kinds for form in (kind, kind.upper()))
+
+
+def _unfinished(kinds: tuple[str, ...], sequel: str) -> re.Pattern[str]:
+    """The end of a text that may grow into a placeholder, or whose `sequel` may yet show it to be none."""
+    kind = _either(kinds)
+    begun = "|".join(each[:length] for each in kind.split("|") for length in range(1, len(each) + 1))
+    return re.compile(rf"(?:\[?(?:(?:{kind}) [0-9-]{{0,12}}{sequel}|{begun})|\[)\Z")
+
+
+LABEL = re.compile(rf"(?:{_either(_KINDS)}) {_NUMBER}")
 """A placeholder without its brackets, which models often leave out."""
-_PLACEHOLDER = re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,-]?[0-9])")
-UNFINISHED = re.compile(rf"(?:\[?(?:(?:{_KIND}) [0-9-]{{0,12}}[.,]?|{_BEGUN})|\[)\Z")
-"""The end of a text that may grow into a placeholder."""
+_PLACEHOLDER = {
+    1: re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,-]?[0-9])"),
+    2: re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,/:-]?[0-9]|{_UNIT})"),
+}
+_UNFINISHED = {
+    1: _unfinished(_KINDS[:-1], "[.,]?"),
+    2: _unfinished(_KINDS, "(?:[.,/:]|(?<=[0-9])s?(?: [A-Za-z]{0,8}){0,2})?"),
+}
+_CUT = re.compile(rf"(?:\[[A-Za-z]{{0,10}}(?: [0-9-]{{0,11}})?|{LABEL.pattern}-?)\Z")
+CONTEXT = 40
+"""The characters before a text that can change how it is revealed."""
 
-_Terms = Annotated[tuple[Annotated[str, Meta(max_length=200)], ...], Meta(max_length=MAX_TERMS)]
+_Terms = Annotated[tuple[Annotated[str, Meta(max_length=LONGEST_TERM)], ...], Meta(max_length=MAX_TERMS)]
 
 
 class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -37,22 +67,51 @@ class Mask(msgspec.Struct, frozen=True):
 
 
 class Masking(msgspec.Struct, frozen=True, dict=True):
-    """The `prompt` and `messages` that the firms get, the `masks` that undo them, and the user's `terms`."""
+    """The `prompt` and `messages` that the firms get, the `masks` that undo them, and the user's `terms`.
+
+    `unmatched` has the terms that this request asked to hide, and that hid nothing.
+    """
 
     prompt: str
     messages: tuple[Turn, ...]
     masks: tuple[Mask, ...]
     terms: Terms
+    unmatched: tuple[str, ...] = ()
+    rule: Literal[1, 2] = 1
 
-    def reveal(self, text: str) -> str:
-        """A placeholder that the models made up stays as it is."""
-        return _PLACEHOLDER.sub(lambda found: self._real.get(found[0].strip("[]"), found[0]), text)
+    def reveal(self, text: str, before: str = "") -> str:
+        """`text`, which follows `before`. A placeholder that the models made up stays as it is."""
+
+        def real(found: re.Match[str]) -> str:
+            prose = self.rule > 1 and _is_prose(found, before)
+            return found[0] if prose else self._real.get(found[0].strip("[]"), found[0])
+
+        return _PLACEHOLDER[self.rule].sub(real, text)
+
+    def unfinished(self, text: str) -> str:
+        """The end of `text` that cannot be revealed until more is known."""
+        return tail[0] if (tail := _UNFINISHED[self.rule].search(text)) else ""
+
+    def reveal_end(self, text: str, before: str, *, cut_off: bool) -> str:
+        """The last of a draft. A piece of a placeholder is left out, unless only one term can be meant."""
+        piece = _CUT.search(text) if self.rule > 1 else None
+        if piece is None or _is_prose(piece, before):
+            return self.reveal(text, before)
+        begun = piece[0].removeprefix("[")
+        meant = {label.partition("-")[0] for label in self._real if label.startswith(begun)}
+        if not meant:
+            return self.reveal(text, before)
+        # A bare "Amount 1" may be the start of a figure.
+        doubtful = cut_off and (len(meant) > 1 or piece[0].lower().startswith("amount"))
+        last = "" if doubtful else self._real.get(begun.removesuffix("-"), "")
+        return self.reveal(text[: piece.start()], before) + last
 
     @functools.cached_property
     def _real(self) -> dict[str, str]:
         return {mask.placeholder.strip("[]"): mask.text for mask in self.masks}
 
 
-def fold(term: str) -> str:
-    """What all spellings of a term share."""
-    return " ".join(term.casefold().replace("’", "'").split())
+def _is_prose(label: re.Match[str], before: str) -> bool:
+    """Whether what leads up to a bare label shows it to be ordinary words."""
+    lead = (before + label.string[max(0, label.start() - CONTEXT) : label.start()])[-CONTEXT:]
+    return label[0][0] != "[" and bool(_PHRASE.search(lead + label[0].partition(" ")[0]))

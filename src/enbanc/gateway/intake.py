@@ -62,7 +62,7 @@ class Intake:
         self._sessions = sessions
         self._metrics = metrics
         self._tokenizing = Tokenizing()
-        self._masker = Masker(store)
+        self._masker = Masker(store, catalog)
         self._token_ids: dict[int, int] = {}
         """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
         self._errands: set[asyncio.Task[Any]] = set()
@@ -84,7 +84,7 @@ class Intake:
         async with self._admission.place(user.id):
             if queued and await self._outdated(new):
                 new = await self.draw_up(user, request)
-            while not (started := await self._save(user, replace(new, request_digest=digest), key)):
+            while not (started := await self._save(user, request, replace(new, request_digest=digest), key)):
                 new = await self.draw_up(user, request)
         self._metrics.start_seconds.observe(time.monotonic() - began)
         session, created = started
@@ -112,12 +112,11 @@ class Intake:
         entry = await (self._catalog.get(roster.id) if roster else self._catalog.current())
         if request.roster not in (None, entry.id):
             raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
-        inherited = None
+        parent = None
         if request.parent is not None:
             parent = await self._store.sessions.get(request.parent)
             if parent is None or parent.user != user.id:
                 raise RequestError("parent must be the id of one of your sessions", "parent")
-            inherited = parent.masking
 
         async def tokenize(text: SessionRequest) -> NewSession:
             return await self._tokenizing.run(
@@ -126,8 +125,8 @@ class Intake:
 
         request = dated(request)  # Its masked form must have the same date.
         new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
-        if request.mask or (inherited and request.mask is None):
-            return await self._masker.mask(new, request, inherited, tokenize)
+        if request.mask or (parent and parent.masking and request.mask is None):
+            return await self._masker.mask(new, request, parent, tokenize)
         return new
 
     def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
@@ -163,7 +162,9 @@ class Intake:
     async def _outdated(self, new: NewSession) -> bool:
         return (await self._catalog.current()).id != new.roster
 
-    async def _save(self, user: User, new: NewSession, key: str | None) -> tuple[Session, bool] | None:
+    async def _save(
+        self, user: User, request: SessionRequest, new: NewSession, key: str | None
+    ) -> tuple[Session, bool] | None:
         """None if the roster that `new` was drawn up for cannot serve, and another has replaced it."""
         try:
             owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s)
@@ -174,7 +175,7 @@ class Intake:
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
         # The store's answer may be lost, so even a request with no key is written under one.
         once = key or secrets.token_hex(16)
-        writing = self._errand(self._create(new, once, owner))
+        writing = self._errand(self._create(request, new, once, owner))
         try:
             session, created = await asyncio.shield(writing)
         except RosterRetired:
@@ -185,14 +186,16 @@ class Intake:
             raise
         return session, created or not key
 
-    async def _create(self, new: NewSession, once: str, owner: str) -> tuple[Session, bool]:
+    async def _create(
+        self, request: SessionRequest, new: NewSession, once: str, owner: str
+    ) -> tuple[Session, bool]:
         session, created = await outwait(
             lambda: self._store.sessions.create(new, idempotency_key=once, owner=owner),
             self._config.store_wait_s,
         )
         self._coordinators.feeds.nudge(session, new=created)
-        if masking := session.masking:
-            await outwait(partial(self._masker.remember, session, masking), math.inf)
+        if session.masking:
+            await outwait(partial(self._masker.remember, session, request), math.inf)
         return session, created
 
     async def _undo(self, writing: asyncio.Task[Any], user: User, once: str) -> None:

@@ -1,16 +1,22 @@
-"""Placeholders going in and coming out, with no detection."""
+"""Placeholders going in, with no detection."""
+
+import re
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from enbanc.domain.masks import Mask, Masking, Terms
-from enbanc.domain.settings import Settings
-from enbanc.domain.tokenizer import Tokenizer
+from enbanc.domain.masks import RULE, Mask, Masking, Terms
+from enbanc.domain.request import RequestError
 from enbanc.gateway.masking.hiding import hide
-from enbanc.gateway.masking.revealing import RevealedStream
+from enbanc.gateway.masking.matching import Abandoned, Effort
 
 FOUND = {"Acme": "Party", "Acme Ltd": "Party", "Jo O'Roe": "Person", "Ltd Jo": "Party", "$5": "Amount"}
+WORDS = frozenset(("acme", "cook", "grant", "granted", "her", "on", "other", "one", "project", "street"))
+
+
+def ordinary(word: str) -> bool:
+    return word.lower() in WORDS
 
 
 @pytest.mark.parametrize(
@@ -22,7 +28,7 @@ FOUND = {"Acme": "Party", "Acme Ltd": "Party", "Jo O'Roe": "Person", "Ltd Jo": "
             "[PARTY 1] owes [Party 1]'s agent [Amount 1], not $50",
         ),
         ("Acme Ltd or Acme\nLtd or Acme", Terms(), "[Party 1] or [Party 1-2] or [Party 2]"),
-        ("the acme of Acmes, AcmeCloud", Terms(), "the acme of Acmes, [Party 1]Cloud"),
+        ("the acme of Acmes, AcmeCloud", Terms(), "the acme of [Party 1]s, [Party 1]Cloud"),
         ("Jo O’Roe, but Acme Ltd Jo O'Roe", Terms(), "[Person 1], but [Party 1]"),
         ("[Party 1], Party 2 and Acme", Terms(), "[Party 1], Party 2 and [Party 3]"),
         ("Acme pays $5", Terms(release=("ACME",)), "Acme pays [Amount 1]"),
@@ -34,7 +40,7 @@ FOUND = {"Acme": "Party", "Acme Ltd": "Party", "Jo O'Roe": "Person", "Ltd Jo": "
     ],
 )
 def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expected: str) -> None:
-    assert hide([text], FOUND, terms, ())[0] == [expected]
+    assert hide([text], FOUND, terms, (), ordinary).texts == [expected]
 
 
 @given(
@@ -42,15 +48,75 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
 )
 def test_revealing_gives_the_text_back(parts: list[str]) -> None:
     text = "".join(parts)
-    [masked], masks = hide([text], FOUND, Terms(), [Mask("[Party 2]", "Acme")])
-    assert Masking(masked, (), masks, Terms()).reveal(masked) == text
+    [masked], masks, _ = hide([text], FOUND, Terms(), [Mask("[Party 2]", "Acme")], ordinary)
+    assert Masking(masked, (), masks, Terms(), rule=RULE).reveal(masked) == text
 
 
-@pytest.mark.parametrize("stop", [(), ("] end", "zz")])
-def test_a_stream_only_grows_wherever_commits_fall(tokenizer: Tokenizer, stop: tuple[str, ...]) -> None:
-    masking = Masking("", (), (Mask("[Party 1]", "Énergie [SA]"), Mask("[Party 12]", "Roe")), Terms())
-    tokens = tokenizer.encode("[[Party 1][Party 12] [Party 3] Party 12. Party 1,000 Party [Party 1")[1:]
-    for step in range(1, len(tokens) + 1):
-        stream = RevealedStream(tokenizer, tokenizer.encode("To"), Settings(seed=0, stop=stop), masking)
-        said = "".join(stream.feed(tokens[at : at + step]).text for at in range(0, len(tokens), step))
-        assert (said, stream.held) == (" [Énergie [SA]Roe [Party 3] Roe. Party 1,000 Party ", "[Énergie [SA]")
+@pytest.mark.parametrize(
+    ("term", "text", "expected"),
+    [
+        ("He\xadron", "Heron", "#"),
+        ("Zoe\u0308", "Zoë or Zoe or Zoe\u0308.", "# or # or #."),
+        ("Project Heron", "project_heron.docx, ProjectHeron, Project%20Heron", "#.docx, #, #"),
+        ("heron", "herons, Heron's, heronry, He-\nron, H E R O N", "#s, #'s, #ry, #, #"),
+        ("Herons", "a heron", "a #"),
+        ("Griffin", "Griﬃn, Ｇｒｉｆｆｉｎ, GRIFFIN™, Gr\u200dif\u200efin", "#, #, #™, #"),
+        ("Heron", "Нerоn", "#"),
+        ("Müller", "Mueller, Muller", "#, #"),
+        ("Mueller", "Müller", "#"),
+        ("Søren Weiß", "Soren Weiss", "#"),
+        ("Roe & Sons", "Roe and Sons", "#"),
+        ("EUR 125,000", "EUR\xa0125\u202f000, EUR\n125.000¹", "#, #¹"),
+        ("14 Harbour Street", "14\xa0Harbour\nStreet", "#"),
+        ("Acme Inc.", "Acme Inc. or Acme, Inc", "# or #"),
+        ("C++", "C++ but not C", "# but not C"),
+        ("Grant", "granted to Grant", "granted to #"),
+        ("Heron", "serve her on the other one", "serve her on the other one"),
+    ],
+)
+def test_her_term_is_hidden_however_it_is_spelled(term: str, text: str, expected: str) -> None:
+    [masked] = hide([text], {}, Terms((term,)), (), ordinary).texts
+    assert re.sub(r"\[.*?\]", "#", masked) == expected
+
+
+def test_a_found_name_needs_its_capital_only_if_it_is_an_ordinary_word() -> None:
+    text, found = "quillon may cook for Cook in cook_notes.txt", {"Quillon": "Party", "Cook": "Person"}
+    expected = "[Party 1] may cook for [Person 1] in [Person 1-2]_notes.txt"
+    assert hide([text], found, Terms(), (), ordinary).texts == [expected]
+
+
+@pytest.mark.parametrize(
+    ("terms", "expected"),
+    [
+        (Terms(release=("Ida Marlowe",)), "Ida Marlowe and [Person 1]"),
+        (Terms(release=("Marlowe",)), "[Person 1] and [Person 2]"),
+        (Terms(hide=("Ida",), release=("Ida Marlowe",)), "[Person 1] Marlowe and [Person 2]"),
+    ],
+)
+def test_a_release_frees_the_whole_name_and_no_other(terms: Terms, expected: str) -> None:
+    found = dict.fromkeys(("Ida Marlowe", "Ida", "Marlowe", "Tom Marlowe"), "Person")
+    assert hide(["Ida Marlowe and Tom Marlowe"], found, terms, (), ordinary).texts == [expected]
+
+
+def test_only_the_rest_of_a_term_that_starts_in_published_text_is_hidden() -> None:
+    hidden = hide(
+        ["Roe, Project\nHeron", "Jo"], {}, Terms(("Project Heron", "Roe", "Jo")), (), ordinary, [13]
+    )
+    assert (hidden.texts, hidden.matched) == (["Roe, Project\n[Name 1]", "[Name 2]"], {"Project Heron", "Jo"})
+
+
+def test_overlapping_terms_are_refused_after_bounded_work_and_abandoned_work_stops() -> None:
+    class Counted(Effort):
+        spent, leaves_at = 0, None
+
+        def spend(self, matches: int) -> None:
+            self.spent += matches
+            self.abandoned = self.spent == self.leaves_at
+            super().spend(matches)
+
+    terms, patient, gone = Terms(tuple("-" * length for length in range(1, 201))), Counted(), Counted()
+    gone.leaves_at = 1000
+    for effort, error in (patient, RequestError), (gone, Abandoned):
+        with pytest.raises(error):
+            hide(["-" * 100_000], {}, terms, (), ordinary, effort=effort)
+    assert (patient.spent, gone.spent) == (200_001, 1000)

@@ -2,6 +2,9 @@
 
 import asyncio
 import io
+import re
+import threading
+import time
 from typing import Any
 
 import docx
@@ -9,6 +12,7 @@ import pytest
 
 from enbanc.client import Client as Program
 from enbanc.gateway.masking import recogniser
+from enbanc.gateway.masking.matching import Abandoned, Effort
 from tests.gateway.rig import Client, Rig, joined, until
 
 pytestmark = pytest.mark.heavy
@@ -43,7 +47,7 @@ async def test_everything_that_she_reads_has_the_real_words(rig: Rig) -> None:
     assert (started.prompt, started.masking.prompt) == (PROMPT, MASKED)
     assert rig.puppet.tokenizer.decode(started.prompt_token_ids) == MASKED
     assert "Quillon" not in repr(rig.puppet.heard)
-    text, tokens = " John Roe repays Quillon Ltd [Party", rig.spell("[Person 1] repays [Party 1] [Party")
+    text, tokens = " John Roe repays Quillon Ltd Party", rig.spell("[Person 1] repays [Party 1] Party")
     async with rig.user.stream(started.id) as stream:
         for token in tokens:
             await rig.puppet.commit(started.id, [token])
@@ -107,3 +111,84 @@ async def test_what_cannot_be_masked_is_refused(rig: Rig, monkeypatch: pytest.Mo
         assert (await rig.user.call("POST", "/v1/sessions", status, json=body))["error"]["code"] == code
     await rig.user.create(PROMPT)
     assert len((await rig.user.get("/v1/sessions"))["data"]) == 1
+
+
+async def test_a_precedent_that_ends_in_mid_line_unmasks_nothing(rig: Rig) -> None:
+    text = "Form of Zentara Inc., as agreed.\n" * 8 + "The fee is $"
+    await rig.admin.call("POST", "/v1/admin/precedents", 201, json={"title": "Form", "text": text})
+    assert await preview(rig.user, f"{text}125,000.") == f"{text[:-1]}[Amount 1]."
+    assert await preview(rig.user, text) == text
+
+
+async def test_blanks_do_not_defeat_detection_and_neighbours_stay_apart(rig: Rig) -> None:
+    for text, expected in {
+        "EUR\xa0125,000 or EUR\n7,000 at 14\xa0Harbour\nStreet": "[Amount 1] or [Amount 2] at [Address 1]",
+        "Quillon Ltd has quillon_notes.txt for quillon": "[Party 1] has [Party 2]_notes.txt for [Party 2]",
+        "Pay Ida Marlowe US$900 now": "Pay [Person 1] [Amount 1] now",
+    }.items():
+        assert await preview(rig.user, text) == expected
+    text = "Pay Ida Marlowe now"
+    assert await preview(rig.user, text, mask={"release": ["Ida Marlowe"]}) == text
+
+
+async def test_a_matter_knows_short_forms_under_any_case_of_its_label(rig: Rig) -> None:
+    await rig.user.create("The keys go to Ms Grace Cook at noon", matter="Sale", mask=True)
+    assert await preview(rig.user, "The Cook shall cook", matter="SALE") == "The [Person 1] shall cook"
+    assert await preview(rig.user, "The Cook shall cook") == "The Cook shall cook"
+
+
+async def test_her_latest_choice_holds_over_an_older_parent(rig: Rig) -> None:
+    old = await rig.user.create(PROMPT, matter="Sale", mask={"release": ["Quillon Ltd"]})
+    await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["quillon ltd"]})
+    for matter in ("Sale", "Lease", ""):
+        child = await rig.user.create(PROMPT, matter=matter, parent=old)
+        assert (await rig.user.get(f"/v1/sessions/{child}"))["masking"]["prompt"] == MASKED
+    assert await preview(rig.user, PROMPT, matter="Sale") == MASKED
+    hiding = await rig.user.create(PROMPT, matter="Sale", mask=True)
+    await rig.user.create(PROMPT, matter="Sale", mask={"release": ["Quillon Ltd"]})
+    assert "Quillon Ltd" in await preview(rig.user, PROMPT, matter="Sale", parent=hiding)
+
+
+async def test_a_term_that_hides_nothing_is_named(rig: Rig) -> None:
+    body = {"prompt": PROMPT, "mask": {"hide": ["HERON", "Herron", "\xad"]}}
+    assert (await rig.user.call("POST", "/v1/masks", json=body))["unmatched"] == ["Herron", "\xad"]
+
+
+async def test_a_word_built_on_a_placeholder_stays_hidden_when_it_is_continued(rig: Rig) -> None:
+    parent = await rig.user.create("Ask Mr Roe about", mask=True)
+    await rig.puppet.commit(parent, rig.spell("the [Person 1]s, pro[Person 1] and [Person 1]ish views"))
+    await rig.user.call("POST", f"/v1/sessions/{parent}/cancel")
+    text = (await rig.user.get(f"/v1/sessions/{parent}"))["text"]
+    assert text == " the Roes, proRoe and Roeish views"
+    assert re.fullmatch(
+        r" the \[\w+ \d\]s?, \[\w+ \d\] and \[\w+ \d\] views", await preview(rig.user, text, parent=parent)
+    )
+
+
+async def test_no_term_goes_into_a_cache_that_users_share(rig: Rig) -> None:
+    await preview(rig.user, PROMPT, mask={"hide": ["heron"]})
+    re.purge()
+    await preview(rig.user, PROMPT.replace("Roe", "Vantablack"), mask={"hide": ["for the"]})
+    assert not [key for key in re._cache if "Vantablack" in repr(key) or "the" in repr(key)]
+
+
+async def test_matching_stops_when_the_client_goes(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    began, spend, outcomes = threading.Event(), Effort.spend, []
+
+    def slowly(effort: Effort, matches: int) -> None:
+        began.set()
+        time.sleep(0.001)
+        try:
+            spend(effort, matches)
+        except Exception as error:
+            outcomes.append(type(error))
+            raise
+
+    body = {"prompt": "-" * 100_000, "mask": {"hide": ["-" * length for length in range(1, 201)]}}
+    assert (await rig.user.call("POST", "/v1/masks", 400, json=body))["error"]["param"] == "mask"
+    monkeypatch.setattr(Effort, "spend", slowly)
+    asking = asyncio.create_task(rig.user.call("POST", "/v1/masks", json=body))
+    await until(began.is_set)
+    asking.cancel()
+    await until(lambda: outcomes)
+    assert outcomes == [Abandoned]

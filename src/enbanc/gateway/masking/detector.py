@@ -5,21 +5,40 @@ import hashlib
 import re
 import time
 from collections import OrderedDict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from weakref import WeakValueDictionary
 
 import structlog
 
 from enbanc.gateway.masking import recogniser
-from enbanc.gateway.masking.finding import Found, find
+from enbanc.gateway.masking.finding import find
+from enbanc.gateway.masking.reading import Found
+from enbanc.gateway.masking.words import Ordinary
 from enbanc.gateway.replies import ApiError
 
-_PASSAGE = re.compile(r".{1,2000}(?:\Z|(?<=[a-z]{4}[.;])\s)|.{1,2000}\s|.{1,2000}", re.DOTALL)
-"""A paragraph, or as many of its sentences as take about 0.15 s."""
+_PASSAGE = re.compile(
+    r".{0,2000}?[^\n]{100}[a-z][.;]\n\n|.{1,2000}(?:\Z|(?<=[a-z]{4}[.;])\s)|(?P<cut>.{1000,2000}\s|.{2000})",
+    re.DOTALL,
+)
+"""Up to the end of a paragraph of prose, and at most 2,000 characters. Short lines stay together, since
+a signature block or an address may have a paragraph for each."""
+_OVERLAP = 200
+"""Characters that are read again after a cut inside a sentence, so that no name is read in halves only."""
 _LOADING_S = 20.0
 _RETRY_S = 30
 _REMEMBERED = 20_000
 """Passages. Only a digest and offsets are kept of each, so there is no text to erase."""
+
+
+def passages(text: str) -> Iterator[tuple[int, str]]:
+    """Each with its offset."""
+    at = 0
+    while passage := _PASSAGE.match(text, at):
+        yield at, passage[0]
+        at = passage.end()
+        if passage["cut"]:
+            at = max(text.rfind(" ", at - 2 * _OVERLAP, at - _OVERLAP) + 1, at - 2 * _OVERLAP)
 
 
 class Detector:
@@ -30,15 +49,19 @@ class Detector:
         self._loading: asyncio.Future[recogniser.Recogniser] | None = None
         self._failed_at: float | None = None
 
-    async def terms(self, user: str, text: str) -> dict[str, str]:
-        """The kind of each term that is found in the text."""
+    async def terms(self, user: str, text: str, public: int = 0) -> dict[str, str]:
+        """The kind of each term that is found past the first `public` characters. Those are only context."""
         model, terms = await self._model(), dict[str, str]()
         async with self._turns.setdefault(user, asyncio.Lock()):
-            for paragraph in text.split("\n\n"):
-                for passage in _PASSAGE.findall(paragraph):
+            for offset, passage in passages(text):
+                if offset + len(passage) > public:
                     for start, end, kind in await self._find(user, passage, model):
-                        terms.setdefault(passage[start:end], kind)
+                        if offset + end > public:
+                            terms.setdefault(passage[start:end], kind)
         return terms
+
+    async def ordinary(self) -> Ordinary:
+        return (await self._model()).is_ordinary
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)

@@ -1,36 +1,55 @@
 """Replaces every occurrence of some terms with placeholders."""
 
 import itertools
-import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
-from enbanc.domain.masks import LABEL, Mask, Terms, fold
+from enbanc.domain.masks import LABEL, MAX_MASKS, Mask, Terms
+from enbanc.domain.request import RequestError
+from enbanc.domain.spelling import term_key
+from enbanc.gateway.masking.matching import Effort, Haystack, Term
+from enbanc.gateway.masking.words import Ordinary
 
-_OWN = "Name"
+OWN = "Name"
 """The kind of a term that the user named and that was not detected."""
-_APOSTROPHES = "'’"
 
 _Span = tuple[int, int, str]
 """Start, end and kind."""
 
 
+class Hidden(NamedTuple):
+    texts: list[str]
+    masks: tuple[Mask, ...]
+    matched: set[str]
+    """The user's own terms that hid something."""
+
+
 def hide(
-    texts: Sequence[str], found: Mapping[str, str], terms: Terms, inherited: Sequence[Mask], public: str = ""
-) -> tuple[list[str], tuple[Mask, ...]]:
-    """`found` gives each detected term's kind. `public` is other text of the same prompt, left as it is.
+    texts: Sequence[str],
+    found: Mapping[str, str],
+    terms: Terms,
+    inherited: Sequence[Mask],
+    ordinary: Ordinary,
+    public: Sequence[int] = (),
+    effort: Effort | None = None,
+) -> Hidden:
+    """`found` gives each detected term's kind. The first `public[n]` characters of text n stay as they are.
 
     Each spelling has a placeholder of its own, and none is one that the prompt held already. So revealing
     the masked texts gives back `texts` exactly.
     """
-    taken = {_label(label) for text in (public, *texts) for label in LABEL.findall(text)}
+    taken = {_label(label) for text in texts for label in LABEL.findall(text)}
     placeholders = {
         mask.text: mask.placeholder for mask in inherited if _label(mask.placeholder) not in taken
     }
     kinds = {**found, **{mask.text: kind_of(mask.placeholder) for mask in inherited}}
-    kinds |= {term: _OWN for term in terms.hide if term not in kinds}
-    spans = [_spans(text, kinds, terms) for text in texts]
+    haystack = Haystack(texts, ordinary, effort or Effort())
+    starts = [*public, *[0] * (len(texts) - len(public))]
+    spans, matched = _spans(haystack, kinds, terms, starts)
     spellings = {text[a:b]: kind for text, own in zip(texts, spans, strict=True) for a, b, kind in own}
+    if len(spellings.keys() | placeholders.keys()) > MAX_MASKS:
+        raise RequestError(f"with its parent's, the prompt needs over {MAX_MASKS:,} placeholders", "mask")
     _name(spellings, placeholders, taken)
     masked = []
     for text, own in zip(texts, spans, strict=True):
@@ -39,44 +58,42 @@ def hide(
             parts += [text[at:start], placeholders[text[start:end]]]
             at = end
         masked.append("".join([*parts, text[at:]]))
-    return masked, tuple(Mask(placeholder, text) for text, placeholder in placeholders.items())
+    return Hidden(masked, tuple(Mask(label, text) for text, label in placeholders.items()), matched)
 
 
 def kind_of(placeholder: str) -> str:
     return _label(placeholder).split()[0]
 
 
-def _spans(text: str, kinds: Mapping[str, str], terms: Terms) -> list[_Span]:
-    folded, released, own = fold(text), set(map(fold, terms.release)), set(map(fold, terms.hide))
-    spans = _merged(
-        span
-        for term, kind in kinds.items()
-        if fold(term) not in released and fold(term) in folded
-        for span in _merged(_occurrences(text, term, kind, any_case=fold(term) in own))
-    )
-    return [span for span in spans if fold(text[span[0] : span[1]]) not in released]
-
-
-def _occurrences(text: str, term: str, kind: str, *, any_case: bool) -> Iterator[_Span]:
-    """Whole words only. Without `any_case`, the party Apple does not hide the fruit."""
-    words = (re.sub(f"[{_APOSTROPHES}]", f"[{_APOSTROPHES}]", re.escape(word)) for word in term.split())
-    pattern = re.compile(r"\s+".join(words), re.IGNORECASE)
-    start = 0
-    while found := pattern.search(text, start):
-        whole = not (_inside_word(text, found.start()) or _inside_word(text, found.end()))
-        if whole and (any_case or term.islower() or not found[0].islower()):
-            yield *found.span(), kind
-        start = found.start() + 1
-
-
-def _inside_word(text: str, at: int) -> bool:
-    """A script without case may have no spaces, and "AcmeCloud" gives Acme away, so both count as breaks."""
-    if not 0 < at < len(text):
-        return False
-    before, after = text[at - 1], text[at]
-    if before.isdigit():
-        return after.isdigit()
-    return (before.isupper() and after.isupper()) or (after.islower() and before.swapcase() != before)
+def _spans(
+    haystack: Haystack, kinds: Mapping[str, str], terms: Terms, starts: Sequence[int]
+) -> tuple[list[list[_Span]], set[str]]:
+    """What to hide in each text from its start on. A release frees the detected words inside it too."""
+    released = set(map(term_key, terms.release))
+    freed = [bytearray(len(text)) for text in haystack.texts]
+    for term in terms.release:
+        for number, start, end in haystack.find(Term(term, own=True), whole=True):
+            if term_key(haystack.texts[number][start:end]) in released:
+                freed[number][start:end] = b"\1" * (end - start)
+    spans: list[list[_Span]] = [[] for _ in starts]
+    matched, detected = set(), {term: term_key(term) for term in kinds}
+    for term, kind in kinds.items():
+        if detected[term] not in released:
+            for number, start, end in haystack.find(Term(term, own=False)):
+                if end > starts[number] and 0 in freed[number][start:end]:
+                    spans[number].append((start, end, kind))
+    kinds = {key: kinds[term] for term, key in detected.items()}
+    for term in terms.hide:
+        kind = kinds.get(term_key(term), OWN)
+        for number, start, end in haystack.find(Term(term, own=True)):
+            if end > starts[number]:
+                spans[number].append((start, end, kind))
+                matched.add(term)
+    clipped = [
+        [(max(start, least), end, kind) for start, end, kind in _merged(own)]
+        for own, least in zip(spans, starts, strict=True)
+    ]
+    return clipped, matched
 
 
 def _merged(spans: Iterable[_Span]) -> list[_Span]:
@@ -93,16 +110,17 @@ def _merged(spans: Iterable[_Span]) -> list[_Span]:
 def _name(spellings: Mapping[str, str], placeholders: dict[str, str], used: set[str]) -> None:
     """Give each new spelling a placeholder. Acme is [Party 1], ACME [PARTY 1], and a third [Party 1-2]."""
     taken = set(placeholders.values())
-    labels = {fold(text): _label(placeholder) for text, placeholder in placeholders.items()}
+    labels = {term_key(text): _label(placeholder) for text, placeholder in placeholders.items()}
     used, counts = used | set(map(_label, taken)), Counter[str]()
+    keys = {text: term_key(text) for text in spellings}
     for text, kind in spellings.items():
-        while fold(text) not in labels:
+        while keys[text] not in labels:
             counts[kind] += 1
             if (label := f"{kind} {counts[kind]}") not in used:
-                labels[fold(text)] = label
+                labels[keys[text]] = label
     for text in sorted(spellings, key=str.isupper):
         if text not in placeholders:
-            label = labels[fold(text)]
+            label = labels[keys[text]]
             first = [label, label.upper()] if text.isupper() else [label]
             forms = itertools.chain(first, (f"{label}-{number}" for number in itertools.count(2)))
             placeholders[text] = next(f"[{form}]" for form in forms if f"[{form}]" not in taken)

@@ -1,6 +1,7 @@
-"""The model that tells names from other words: DistilBERT tuned on CoNLL-2003, run by CTranslate2."""
+"""The model that tells names from other words: BERT tuned on CoNLL-2003, run by CTranslate2."""
 
 import functools
+import importlib
 import itertools
 import subprocess
 import sys
@@ -11,16 +12,18 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.files import build_once
+from enbanc.gateway.masking.words import GENERIC, ROLES, stems
 from enbanc.jit import cache_home
 
-MODEL, REVISION = "dslim/distilbert-NER", "dfa2838a127384aabb82ed7719e16dab84c42a2a"
+MODEL, REVISION = "dslim/bert-base-NER", "d1a3e8f13f8c3566299d95fcfc9a8d2382a9affc"
 TOKENIZER, HEAD = "tokenizer.json", "head.npz"
 
-_KINDS = ("PER", "ORG", "LOC", "MISC")
+_KINDS = ("MISC", "PER", "ORG", "LOC")
 """After "no name", the model has two classes for each: a name's first word, and a later one."""
 _WINDOW, _OVERLAP = 128, 16
 """Tokens. The model learned from single sentences, and misses more in longer text."""
 _FETCH_S = 1800
+_EXTRA = ("ctranslate2", "phonenumbers", "stdnum")
 
 
 class RecogniserError(Exception):
@@ -50,6 +53,12 @@ class Recogniser:
         """Whether the word, in this case, is among the 23,000 commonest in English."""
         return self._tokenizer.token_to_id(word) is not None
 
+    def is_ordinary(self, word: str) -> bool:
+        """Whether it is a number, or also a word in lower case."""
+        return word.isdigit() or any(
+            stem in ROLES or stem in GENERIC or self.knows(stem) for stem in stems(word)
+        )
+
     def guess(self, words: Sequence[str]) -> list[Guess]:
         pieces = [self._tokenizer.encode(word, add_special_tokens=False).ids for word in words]
         ids, (first, last) = [piece for word in pieces for piece in word], self._ends
@@ -66,8 +75,10 @@ class Recogniser:
 
 @functools.cache
 def load() -> Recogniser:
-    """The first call on a machine downloads 260 MB."""
+    """The first call on a machine downloads 430 MB."""
     try:
+        for module in _EXTRA:
+            importlib.import_module(module)
         return Recogniser(build_once(cache_home() / f"names-{REVISION[:8]}", _fetch))
     except ImportError as error:
         raise RecogniserError(f"{error}: install enbanc with its `masking` extra") from None
@@ -76,8 +87,6 @@ def load() -> Recogniser:
 
 
 def _fetch(folder: Path) -> None:
-    import ctranslate2  # noqa: F401  # A missing extra is named here, not in the other process.
-
     command = [sys.executable, "-m", f"{__package__}.convert", str(folder)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=_FETCH_S)
     if done.returncode:

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from enbanc.domain.masks import UNFINISHED, Masking
+from enbanc.domain.masks import CONTEXT, Masking
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
 from enbanc.domain.text import Fed, TextStream
@@ -23,14 +23,19 @@ class RevealedStream(TextStream):
     ) -> None:
         super().__init__(tokenizer, prompt, settings)
         self._masking = masking
+        self._before = masking.prompt[-CONTEXT:]
         self._unclosed = ""
+        self._stops_in_numbers = any(stop[:1].isdigit() for stop in settings.stop)
 
     @property
     def held(self) -> str:
-        return self._masking.reveal(self._unclosed + super().held)
+        cut_off = self.finish_reason != "stop" or self._stops_in_numbers
+        return self._masking.reveal_end(self._unclosed + super().held, self._before, cut_off=cut_off)
 
     def feed(self, tokens: Sequence[int]) -> Fed:
         taken, released = super().feed(tokens)
-        text = self._unclosed + released
-        self._unclosed = tail[0] if (tail := UNFINISHED.search(text)) else ""
-        return Fed(taken, self._masking.reveal(text.removesuffix(self._unclosed)))
+        text, before = self._unclosed + released, self._before
+        self._unclosed = self._masking.unfinished(text)
+        text = text.removesuffix(self._unclosed)
+        self._before = (before + text)[-CONTEXT:]
+        return Fed(taken, self._masking.reveal(text, before))

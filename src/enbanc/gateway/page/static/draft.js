@@ -119,7 +119,9 @@ export class Draft {
   async #reseed(session, count) {
     const { id, prompt, clause_start, messages, parent, masking } = session;
     const text = messages.length ? { messages } : { prompt, clause_start };
-    const body = { ...inherited(session), ...text, parent, mask: masking?.terms ?? false };
+    // A matter has her latest choices, which this draft's own would overrule if they were sent again.
+    const mask = masking ? Boolean(session.matter) || masking.terms : false;
+    const body = { ...inherited(session), ...text, parent, mask };
     const signal = this.#signal;
     await this.#stop(session);
     const siblings = await start(this.#api, body, id, count).catch((error) => {

@@ -8,6 +8,10 @@ const TYPING_MS = 400;
 
 const outgoing = ({ prompt, messages }) => messages.map(({ content }) => content).join("\n\n") || prompt;
 
+/** Near enough to the gateway's own folding to tell which of her choices is about which words. */
+const key = (text) => text.normalize("NFKD").replace(/[\p{M}\p{P}\p{C}\s]/gu, "").toLowerCase() || text;
+const without = (terms, others) => terms.filter((term) => !others.some((other) => key(other) === key(term)));
+
 /** The masked text, with each placeholder marked. */
 export function marked(masking) {
   const real = new Map(masking.masks.map(({ placeholder, text }) => [placeholder, text]));
@@ -46,6 +50,14 @@ export class Masking {
     const term = byId("term").value.trim().toWellFormed();
     byId("term").value = "";
     if (term) this.#choose(term, "hide");
+  }
+
+  /** Go on hiding the terms of a parent that has been deleted, but for those that she has just released. */
+  keepHidden(terms) {
+    const { hide = [], release = [] } = JSON.parse(this.#fields.terms.value);
+    const kept = without(terms, [...hide, ...release]);
+    this.#fields.terms.value = JSON.stringify({ hide: [...hide, ...kept], release });
+    this.refresh();
   }
 
   refresh() {
@@ -91,10 +103,13 @@ export class Masking {
     };
     const sent = masking ? outgoing(masking) : "";
     const hidden = masking?.masks.filter(({ placeholder }) => sent.includes(placeholder)) ?? [];
-    const released = masking?.terms.release.filter((term) => sent.toLowerCase().includes(term.toLowerCase())) ?? [];
+    const letters = key(sent);
+    const released = masking?.terms.release.filter((term) => letters.includes(key(term)) || sent.includes(term)) ?? [];
+    const unmatched = masking?.unmatched ?? [];
     byId("masks").replaceChildren(
       ...hidden.map((mask) => chip(mask.text, "release", "Let the firms see this", element("mark", {}, mask.placeholder))),
       ...released.map((term) => chip(term, "hide", "Hide this again", "is sent as it is")),
+      ...unmatched.map((term) => chip(term, "forget", "Take this term back", "hides nothing")),
     );
     byId("outgoing").replaceChildren(...(masking ? marked(masking) : []));
     byId("outgoing-box").hidden = byId("to-masking").hidden = !masking;
@@ -102,16 +117,17 @@ export class Masking {
     // A published precedent comes first and has no placeholder.
     if (!byId("outgoing").scrollTop) byId("outgoing").scrollTop = byId("outgoing").querySelector("mark")?.offsetTop - 40;
     byId("masking").ariaBusy = false;
-    say(byId("masking-problem"));
+    const quoted = unmatched.map((term) => `“${term}”`).join(", ");
+    const notice = `Nothing was hidden for ${quoted}. Check the spelling. A published precedent is always sent as it is.`;
+    say(byId("masking-problem"), quoted && notice, "wait");
   }
 
-  /** Put `term` on one list, and take it off the other. */
+  /** Put `term` on one list and take it off the other. To forget it takes it off both. */
   #choose(term, list) {
     const { terms } = this.#fields;
     const { hide = [], release = [] } = JSON.parse(terms.value);
-    const without = (others) => others.filter((other) => other.toLowerCase() !== term.toLowerCase());
-    const chosen = { hide: without(hide), release: without(release) };
-    chosen[list].push(term);
+    const chosen = { hide: without(hide, [term]), release: without(release, [term]) };
+    chosen[list]?.push(term);
     terms.value = JSON.stringify(chosen);
     if (byId("masks").contains(document.activeElement)) byId("masks").focus({ preventScroll: true });
     terms.dispatchEvent(new Event("input", { bubbles: true }));

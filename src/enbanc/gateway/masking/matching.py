@@ -1,0 +1,169 @@
+"""Finds every spelling of a term that a reader would call the same word.
+
+A term is never compiled into a pattern: `re` has one cache for all users, and a hit in it can be timed.
+"""
+
+import bisect
+import itertools
+import re
+import unicodedata
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from enbanc.domain.request import RequestError
+from enbanc.domain.spelling import View, letters, plain, signs
+from enbanc.gateway.masking.words import CALENDAR, GRAMMAR, Ordinary
+
+MOST_MATCHES = 200_000
+"""Places where a term may be, in one request. Looking at so many takes about a second."""
+_TELLING = 4
+"""The letters from which a term is recognised inside a longer word."""
+_LONGEST_WORD = 30
+_WORD = re.compile(r"[^\W_]+")
+_PLURAL = re.compile("(?i:e?s)")
+_UMLAUTS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa"})
+_SPELLED_OUT = re.compile("(?<=[aou])e")
+_IN_A_PATH = frozenset("_@/\\")
+_BETWEEN_TEXTS = "\n¤¤\n"
+
+
+class Abandoned(Exception):
+    """Nobody waits for the answer any longer."""
+
+
+class Effort:
+    """Bounds one request's matching, and lets another thread end it."""
+
+    def __init__(self) -> None:
+        self.abandoned = False
+        self._left = MOST_MATCHES
+
+    def spend(self, matches: int) -> None:
+        self._left -= matches
+        if self.abandoned:
+            raise Abandoned
+        if self._left < 0:
+            raise RequestError(f"the terms to hide or release occur over {MOST_MATCHES:,} times", "mask")
+
+
+class Term(NamedTuple):
+    text: str
+    own: bool
+    """Whether the user chose it. If not, a name that is an ordinary word needs its capital, as Cook does."""
+
+
+class Haystack:
+    """All the texts of a prompt, folded once."""
+
+    def __init__(self, texts: Sequence[str], ordinary: Ordinary, effort: Effort) -> None:
+        self.texts = texts
+        self._ordinary, self._effort = ordinary, effort
+        self._starts = [0, *itertools.accumulate(len(text) + len(_BETWEEN_TEXTS) for text in texts)]
+        self._plain = plain(_BETWEEN_TEXTS.join(texts))
+        self._letters, self._signs = letters(self._plain.text), signs(self._plain.text)
+
+    def find(self, term: Term, *, whole: bool = False) -> Iterator[tuple[int, int, int]]:
+        """The text's number, start and end of each occurrence. With `whole`, none that is inside a word."""
+        self._effort.spend(0)
+        shown, text = plain(term.text).text.strip(), self._plain.text
+        words = _WORD.findall(shown)
+        unmistakable = term.own or not all(map(self._ordinary, words))
+        any_case = unmistakable or len(words) != 1 or shown.islower()
+        any_case &= term.own or letters(shown).text not in GRAMMAR
+        if len(letters(shown).text) > 1:
+            view, needles = self._letters, _needles(term.text, inflected=unmistakable)
+        else:
+            view, needles = self._signs, [signs(shown).text]
+        for needle in filter(None, needles):
+            inside = unmistakable and not whole and len(needle) >= _TELLING and not needle.isdigit()
+            for start, end in self._places(view, needle):
+                if not (any_case or not text[start:end].islower() or _is_in_a_path(text, start, end)):
+                    continue
+                if not term.own and _is_date(text, start, end):
+                    continue
+                if self._is_other_words(text[start:end], len(words)):
+                    continue
+                if _is_whole(text, start, end) or (inside and self._is_inside_odd_word(start, end)):
+                    yield from self._located(*self._plain.original(*_with_edges(text, start, end, shown)))
+
+    def _places(self, view: View, needle: str) -> Iterator[tuple[int, int]]:
+        at = view.text.find(needle)
+        while at >= 0:
+            self._effort.spend(1)
+            yield view.original(at, at + len(needle))
+            at = view.text.find(needle, at + 1)
+
+    def _is_other_words(self, found: str, words: int) -> bool:
+        """Heron's letters are also those of "her on". H E R O N is still the name."""
+        parts = found.split(" ")
+        spaced_out = len(parts) > max(words, 1) and max(map(len, parts)) > 1
+        return (
+            spaced_out
+            and not found.istitle()
+            and all(part.isalpha() and self._ordinary(part) for part in parts)
+        )
+
+    def _is_inside_odd_word(self, start: int, end: int) -> bool:
+        """Heron shows in heronry and myheron. Grant does not in granted, nor Heron in "her onboarding"."""
+        text = self._plain.text
+        if " " in text[start:end] and end - start <= 2 * _TELLING:
+            return False
+        first, last = start, end
+        while start - first < _LONGEST_WORD and not _is_break(text, first):
+            first -= 1
+        while last - end < _LONGEST_WORD and not _is_break(text, last):
+            last += 1
+        return not all(map(self._ordinary, _WORD.findall(text[first:last])))
+
+    def _located(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:
+        number = bisect.bisect(self._starts, start) - 1
+        offset = self._starts[number]
+        if end - offset <= len(self.texts[number]):
+            yield number, start - offset, end - offset
+
+
+def _needles(term: str, *, inflected: bool) -> list[str]:
+    """Müller is also Mueller and the reverse, Holdings is Holding, and Tilbury has Tilburies."""
+    spelled_out = unicodedata.normalize("NFC", term).lower().translate(_UMLAUTS)
+    needles = [letters(plain(each).text).text for each in (term, spelled_out)]
+    if inflected and len(first := needles[0]) > _TELLING:
+        needles.append(_SPELLED_OUT.sub("", first) if len(first) > _TELLING + 1 else first)
+        needles.append(first[:-1] + "ies" if first.endswith("y") else first.removesuffix("s"))
+    return list(dict.fromkeys(needles))
+
+
+def _is_whole(text: str, start: int, end: int) -> bool:
+    plural = _PLURAL.match(text, end)
+    return _is_break(text, start) and (_is_break(text, end) or bool(plural and _is_break(text, plural.end())))
+
+
+def _is_break(text: str, at: int) -> bool:
+    """A script without case may have no spaces, and AcmeCloud and ACMECloud give Acme away."""
+    if not 0 < at < len(text):
+        return True
+    before, after = text[at - 1], text[at]
+    if before.isdigit():
+        return not after.isdigit()
+    if before.isupper() and after.isupper():
+        return text[at + 1 : at + 2].islower()
+    return not (after.islower() and before.swapcase() != before)
+
+
+def _is_date(text: str, start: int, end: int) -> bool:
+    """Hiding June Bell's first name in 30 June would spoil the date, and give her name away."""
+    around = text[max(start - 2, 0) : start] + text[end : end + 2]
+    return text[start:end].lower() in CALENDAR and bool(re.search(r"^\d | \d$", around))
+
+
+def _is_in_a_path(text: str, start: int, end: int) -> bool:
+    return not _IN_A_PATH.isdisjoint(text[max(start - 1, 0) : start] + text[end : end + 1])
+
+
+def _with_edges(text: str, start: int, end: int, term: str) -> tuple[int, int]:
+    """Takes in the punctuation that the term starts or ends with, such as the stop of "Inc."."""
+    kept = letters(term)
+    if len(kept.text) < 2:
+        return start, end
+    first, last = kept.original(0, len(kept.text))
+    lead, trail = term[:first], term[last:]
+    return start - len(lead) * text.endswith(lead, 0, start), end + len(trail) * text.startswith(trail, end)

@@ -1,0 +1,76 @@
+"""Scores masking on labelled passages: `python -m enbanc.lab.study.masking FILE [--show]`.
+
+Each line is `{"text": ..., "spans": [{"text": ..., "kind": ...}]}`, and is masked alone. Every occurrence of
+a span's text is a mention. It counts as hidden only if none of its words is readable, titles and "the" aside.
+"""
+
+import asyncio
+import json
+import re
+import sys
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from enbanc.domain.masks import Terms
+from enbanc.gateway.masking.detector import Detector
+from enbanc.gateway.masking.hiding import hide, kind_of
+from enbanc.gateway.masking.masker import with_short_forms
+from enbanc.gateway.masking.words import HONORIFICS
+
+_WORD = re.compile(r"[^\W_]+")
+_SAYS_NOTHING = HONORIFICS | {"the"}
+
+
+async def score(passages: list[dict[str, Any]], *, show: bool = False) -> dict[str, tuple[int, int]]:
+    """How many are hidden, and of how many: mentions of each kind, and the other words."""
+    detector, hidden, total = Detector(), Counter[str](), Counter[str]()
+    ordinary = await detector.ordinary()
+    for passage in passages:
+        text = passage["text"]
+        found = with_short_forms((await detector.terms("", text)).items(), ordinary)
+        [masked], masks, _ = hide([text], found, Terms(), (), ordinary)
+        covers = _covers(masked, {mask.placeholder: mask.text for mask in masks})
+        for what, words, is_hidden in _counted(text, passage["spans"], covers):
+            total[what] += 1
+            hidden[what] += is_hidden
+            if show and what in ("name", "address", "identifier", "other") and is_hidden == (what == "other"):
+                print(f"{what:10} {words!r}")
+    detector.close()
+    return {what: (hidden[what], total[what]) for what in sorted(total)}
+
+
+def _covers(masked: str, real: dict[str, str]) -> list[str]:
+    """For each character of the real text, the kind of placeholder that hides it, if any."""
+    parts = re.split(r"(\[[^][]*\])", masked)
+    return [kind_of(part) if part in real else "" for part in parts for _ in real.get(part, part)]
+
+
+def _counted(text: str, spans: list[dict[str, str]], covers: list[str]) -> Iterator[tuple[str, str, bool]]:
+    mentions = {
+        found.span(): span["kind"]
+        for span in spans
+        for found in re.finditer(rf"(?<![^\W_]){re.escape(span['text'])}(?![^\W_])", text)
+    }
+    for (start, end), kind in mentions.items():
+        if not any(a <= start and end <= b and b - a > end - start for a, b in mentions):
+            words = [
+                word for word in _WORD.finditer(text, start, end) if word[0].lower() not in _SAYS_NOTHING
+            ]
+            gone = [all(covers[word.start() : word.end()]) for word in words]
+            yield kind, text[start:end], all(gone)
+            yield f"{kind}, at least in part", text[start:end], any(gone)
+    for word in _WORD.finditer(text):
+        if not any(start < word.end() and word.start() < end for start, end in mentions):
+            kinds = set(covers[word.start() : word.end()]) - {""}
+            yield "other, with amounts", word[0], bool(kinds)
+            if "Amount" not in kinds:  # Amounts are hidden on purpose, and have no label.
+                yield "other", word[0], bool(kinds)
+
+
+if __name__ == "__main__":
+    lines = Path(sys.argv[1]).read_text(encoding="utf-8").split("\n")
+    scores = asyncio.run(score([json.loads(line) for line in lines if line], show="--show" in sys.argv))
+    for counted, (part, whole) in scores.items():
+        print(f"{counted:30} {part:5} of {whole:5} hidden {part / whole:6.1%}")

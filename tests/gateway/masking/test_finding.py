@@ -1,0 +1,67 @@
+"""Detection, with the real model."""
+
+import json
+import random
+import re
+from pathlib import Path
+
+import pytest
+
+from enbanc.gateway.masking import recogniser
+from enbanc.gateway.masking.detector import passages
+from enbanc.gateway.masking.finding import find
+from enbanc.lab.study.masking import score
+
+pytestmark = pytest.mark.heavy
+TUNING = [json.loads(line) for line in (Path(__file__).parent / "passages/tuning.jsonl").open("rb")]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("Name: MARK PRICE\nTitle: Managing Director", {"MARK PRICE": "Person"}),
+        ("Margaret Court and Jude Law agree.", {"Margaret Court": "Person", "Jude Law": "Person"}),
+        ("Notices go to Prairie Teachers Credit Union.", {"Prairie Teachers Credit Union": "Party"}),
+        ("New York Law, the High Court and the European Union's Regulation (EU) 2016/679", {}),
+        ("Under Section 12.3.1, pay by 12/03/2025 at 09:00 for 1,200,000 Shares under ISO 27001.", {}),
+        (
+            "Write to Am Markt 1\n\n28195 Bremen\n\nGermany",
+            {"Am Markt 1\n\n28195 Bremen\n\nGermany": "Address"},
+        ),
+        ("on 01 42 68 53 00 or (02) 9876 5432", {"01 42 68 53 00": "Phone", "(02) 9876 5432": "Phone"}),
+        ("company number 04471923, BIC HRLDGBLL", {"04471923": "Identifier", "HRLDGBLL": "Identifier"}),
+        ("pay gb82 west 1234 5698 7654 32 now", {"gb82 west 1234 5698 7654 32": "Identifier"}),
+        ("Nordlys AS, of somewhere, and Ruiz, S.L. agree", {"Nordlys AS": "Party", "Ruiz, S.L.": "Party"}),
+    ],
+)
+def test_each_is_found_whole(text: str, expected: dict[str, str]) -> None:
+    assert {text[start:end]: kind for start, end, kind in find(text, recogniser.load())} == expected
+
+
+async def test_the_passages_that_detection_was_tuned_on_stay_hidden() -> None:
+    shares = {what: part / whole for what, (part, whole) in (await score(TUNING)).items()}
+    assert min(shares["name"], shares["address"], shares["identifier"]) > 0.97
+    assert shares["other"] < 0.02
+
+
+def test_any_jumble_of_such_text_gives_spans_within_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    rng, model = random.Random(0), recogniser.load()
+    pieces = [*re.findall(r"\w+|\W", " ".join(each["text"] for each in TUNING)), *"\n\t\0ﬃ½\u0301\u200d会٣ǅ¹"]
+    guesses = [recogniser.Guess(chance, kind) for chance in (0, 0.7, 1) for kind in ("PER", "ORG", "LOC")]
+    monkeypatch.setattr(model, "guess", lambda words: rng.choices(guesses, k=len(words)))
+    for _ in range(3000):
+        starts = [rng.randrange(len(pieces)) for _ in range(rng.randrange(6))]
+        text = "".join(
+            piece
+            for at in starts
+            for piece in [*pieces[at : at + rng.randrange(9)], rng.choice(pieces[-11:] + [""] * 20)]
+        )
+        assert all(0 <= start < end <= len(text) for start, end, _ in find(text, model))
+
+
+def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
+    for lead in range(1980, 2000):
+        assert any(
+            "Ida Marlowe" in passage
+            for _, passage in passages("a " * 500 + "b" * (lead - 1000) + " Ida Marlowe" + " c" * 50)
+        )
