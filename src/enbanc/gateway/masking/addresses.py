@@ -27,7 +27,10 @@ _STREET_SUFFIX = (
     "strasse|str|weg|platz|allee|gasse|ring|damm|ufer|straat|laan|gracht|plein|kade|singel|gatan|gata|gade|vagen|veien"
     "|vej|katu|tie|utca|caddesi|sokak"
 )
-_UNIT = "flat|suite|ste|apartment|apt|unit|floor|level|room|plot|lot|block|building|villa|shop|office|tower"
+_UNIT = (
+    "flat|suite|ste|apartment|apt|unit|floor|level|room|plot|lot|block|building|villa|shop|office|tower"
+    "|studio"
+)
 _BOX = r"p\.? ?o\.? box|(?-i:Box)|post office box|gpo box|private bag|locked bag|postfach|postbus|apartado"
 _US_STATE = (
     "A[KLRZ]|C[AOT]|D[CE]|FL|GA|HI|I[ALN]|K[SY]|LA|M[ADEINOST]|N[CDEHJMVY]|O[HKR]|PA|RI|S[CD]|T[NX]|UT|V[AT]"
@@ -197,8 +200,10 @@ def _continues(reading: Reading, at: int, step: int) -> bool:
     if word.text.islower() and not word.text[0].isdigit():
         if lower in ("and", "at", "of", "on", "the") and word.gap != "-":
             return lower == "of" and at > 0 and reading.words[at - 1].text in _BEFORE_OF
-        return lower in _LINKS or (
-            len(lower) < 3 and lower not in GRAMMAR and reading.text[word.end :][:1] == "."
+        return (
+            lower in _LINKS
+            or lower in _UNIT.split("|")
+            or (len(lower) < 3 and lower not in GRAMMAR and reading.text[word.end :][:1] == ".")
         )
     if lower in GRAMMAR:  # ON, IN, OR and ME are also provinces and states.
         opens_a_name = lower == "the" and word.gap != ". "

@@ -18,6 +18,13 @@ _LIKELY, _SURE, _CERTAIN = 0.2, 0.6, 0.98
 one does in a clause that is all capitals."""
 _LEADING = re.compile(rf"\b(?:{PARTICLE} |(?:al|el|d)['-]){{1,2}}\Z")
 _TRAILING = re.compile(r",? (?:Jr|Sr|JR|SR|II|III|IV)\b|-[a-z]{2,5}\b")
+_UNCASED = re.compile(
+    r"(?:(?=\w)[\u05d0-\u0e7f\u1100-\u11ff\u3040-\ud7ff][\u0900-\u0e7f\u3099\u309a]{0,3}){2,30}"
+)
+"""A word in a script that has no capitals. Within English text it is nearly always a name."""
+_BUILDING = re.compile(
+    r"(?i)(?:house|court|park|towers?|cent(?:re|er)|estate|buildings?|place|hall|farm|road|street)$"
+)
 _NO_FORM = re.compile(r"(?i) (?:liab|partner|warrant|to\b)")
 """What shows "Limited" to be an adjective."""
 _PERSON_BEFORE = re.compile(
@@ -63,6 +70,8 @@ class Name(NamedTuple):
 
 def names(reading: Reading) -> Iterator[Name]:
     text = reading.flat
+    if len(re.findall("[A-Za-z]", text)) > len(text) / 2:
+        yield from (Name((*found.span(), "Party"), sure=False) for found in _UNCASED.finditer(text))
     for run in runs(reading):
         form = FORMS.search(text, run[0].end, run[-1].end + 40)
         if form and form.start() <= run[-1].end and not _NO_FORM.match(text, form.end()):
@@ -150,12 +159,13 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
     if not telling:
         is_party = (is_body or (introduced and previous not in ("of", "in"))) and len(words) > 1
         return (kind, False) if is_person or (is_party and not _OF_A_PLACE.search(text)) else None
+    sure = guessed == "ORG" and chance >= _CERTAIN and len(words) > 1 and not _BUILDING.search(text)
     is_concrete = guessed == "ORG" or not all(is_abstract(word.text) for word in telling)
     if is_body and is_concrete and (chance >= _LIKELY or previous not in DETERMINERS):
-        return kind, is_firm
+        return kind, is_firm or sure
     if introduced and previous not in DETERMINERS:
         return kind, False
-    return (kind, False) if any(_is_named(reading, word, run) for word in telling) else None
+    return (kind, sure) if any(_is_named(reading, word, run) for word in telling) else None
 
 
 def _is_named(reading: Reading, word: Word, run: Run) -> bool:

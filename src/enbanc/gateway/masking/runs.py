@@ -19,12 +19,14 @@ FORMS = re.compile(rf"(?:(?:,? (?:& )?|-)\(?{_FORM}(?:\.(?=[ ,;)]|$))?(?:\)(?= L
 """A company's legal form, or several, as in GmbH & Co. KG."""
 PARTICLE = (
     r"(?:d[aeiou]|d[aeo]s|del|della|de[nr]|l[ae]|van|von|te[nr]|zu|bin"
-    r"|bint[ie]?|ibn|al|el|y|e|et|'t|wa|ap|af|[sd]/o)"
+    r"|bint[ie]?|ibn|al|el|y|e|et|'t|wa|ap|af|ben|mac|[sd]/o)"
 )
 
 _LINK = re.compile(rf"[ '-]| ?[&+] ?|[sS]' | (?:{PARTICLE} ){{1,2}}| (?:al|el|d|l)['-]")
 _JOINER = re.compile(r"(?i) (?:and|of|for)(?: the)? ")
 _FORM_AHEAD = re.compile(rf"(?: (?:of )?[A-Z]\w+){{0,2}},? {_FORM}")
+_SHORT_WORDS = re.compile(r"(?: [a-z]{1,4}){1,2} ")
+_YEAR = re.compile(r" (?:19|20)\d\d ")
 _DAY = re.compile(r"\d(?:st|nd|rd|th)?(?: day of| of)? \Z")
 _HAS_A_SEAT = ("bank", "university", "college", "institute", "society", "school", "church", "estate")
 _LONGEST = 12
@@ -50,6 +52,8 @@ def _may_be_named(reading: Reading, word: Word, *, adjoins: bool) -> bool:
     if reading.kind_at(word.start):
         return False
     if word.text.isdigit():
+        if (adjoins and word.gap == "-") or re.match("-[A-Z][a-z]", after):  # A-1 and 7-Eleven
+            return len(word.text) < 3
         return len(word.text) > 2 and bool(re.match(rf"(?: [A-Z]\w+){{0,2}} {_FORM}", after))
     if word.text.islower():
         return is_person and len(lower) > 3 and not reading.model.is_ordinary(lower)
@@ -59,7 +63,7 @@ def _may_be_named(reading: Reading, word: Word, *, adjoins: bool) -> bool:
         if opens and after.startswith(". "):
             return is_person or bool(re.match(r"\. [A-Z]\.", after))
         return (
-            after.lstrip()[:1] in (".", "'", "&")
+            after.lstrip()[:1] in (".", "'", "&", "-")
             or "&" in word.gap
             or (lower not in "ai" and word.gap != "'")
         )
@@ -105,4 +109,8 @@ def _is_linked(reading: Reading, run: Run, word: Word) -> bool:
         is_seat = last.text.lower() in _HAS_A_SEAT and "and" not in gap.lower()
         is_firm = "and" in gap.lower() and re.match(r"(?i)(?:sons?|co|company|partners|associates)\b", ahead)
         return is_seat or bool(is_firm) or (joiner.kind == "ORG" and joiner.chance > 0.6)
+    if _YEAR.fullmatch(gap):
+        return bool(re.match(r"(?:[A-Z]\w+ ){0,2}(?:Trust|Fund|Settlement)\b", ahead))
+    if _SHORT_WORDS.fullmatch(gap) and joiner.chance > 0.6 and gap.strip() not in GRAMMAR - {"an"}:
+        return True
     return bool(_LINK.fullmatch(gap) or _LINK.fullmatch(last.text[-1] + gap))

@@ -37,21 +37,22 @@ HONORIFICS = listed(
 ROLES = listed(
     """
     accountant administrator advertiser adviser advisor affiliate agent appellant applicant arbitrator
-    architect assignee assignor assistant attention attn attorney auditor author authorised authorized
-    barrister beneficiary borrower broker buyer carrier cc ceo cfo chair chairman chairperson chief claimant
-    clerk client consultant contractor contributor controller coo counsel counterparty creditor cto customer
-    date dated dealer debtor decedent defendant deponent deputy developer director disclosee discloser
-    distributor donee donor email employee employer engineer esq everyone executed executive executor
-    executrix expert exporter ext facsimile fax founder franchisee franchisor grantee grantor guarantor
-    guardian holder husband importer indemnitee indemnitor insured insurer investor issuer kc landlord lender
-    lessee lessor licensee licensor liquidator manager managing manufacturer mediator member mobile mortgagee
-    mortgagor name notary observer occupation offeree offeror officer operator owner paralegal parent party
-    payee payer petitioner phd phone plaintiff pledgee pledgor president print printed processor producer
-    promisee promisor provider publisher purchaser qc receiver recipient representative reseller respondent
-    secretary seller servicer settlor shareholder shipper signatory signature signed solicitor sponsor spouse
-    stockholder subcontractor sublicensee subprocessor subscriber subsidiary supplier surety surveyor tel
-    telephone tenant testator testatrix title trainee transferee transferor treasurer trustee undersigned
-    underwriter user vendor vice wife witness witnessed
+    architect artist assignee assignor assistant attention attn attorney auditor author authorised authorized
+    barrister beneficiary borrower broker buyer carrier caterer cc ceo cfo chair chairman chairperson
+    charterer chief claimant clerk client consultant contractor contributor controller coo counsel
+    counterparty creditor cto customer date dated dealer debtor decedent defendant deponent deputy developer
+    director disclosee discloser distributor donee donor email employee employer engineer esq everyone
+    executed executive executor executrix expert exporter ext facsimile fax founder franchisee franchisor
+    grantee grantor guarantor guardian hirer holder husband importer indemnitee indemnitor insured insurer
+    intern investor issuer kc landlord lender lessee lessor licensee licensor liquidator manager managing
+    manufacturer mediator member mobile mortgagee mortgagor name notary observer occupation offeree
+    offeror officer operator owner paralegal parent party patient payee payer petitioner phd phone physician
+    plaintiff pledgee pledgor president print printed processor producer promisee promisor provider publisher
+    purchaser qc receiver recipient representative reseller resident respondent secretary seller servicer
+    settlor shareholder shipper signatory signature signed solicitor sponsor spouse stockholder student
+    subcontractor sublicensee subprocessor subscriber subsidiary supplier surety surveyor tel telephone tenant
+    testator testatrix title trainee transferee transferor treasurer trustee undersigned underwriter user
+    vendor vice volunteer wife witness witnessed
     """
 )
 """What contracts call a person in place of her name, and the labels of a signature block."""
@@ -83,34 +84,34 @@ GENERIC = listed(
     high holding hour human identification identity implied improvement incentive income incorporated
     indebtedness indemnification indemnified indemnify indemnifying indemnity indenture independent index
     indicator information infringe initial injury insolvency instruction instrument insurance intellectual
-    interest interim internal international interpretation invention inventory investment invoice irrevocable
-    issue item joint judgment judicial jurisdiction jury justice key labor labour land last law lead lease
-    leased leave legal legislation letter level liability liable licence license licensed licensing lien limit
-    limitation limited liquidated list litigation loan local loss magistrate maintenance majeure majority
-    management market marketing master material materials matter maturity maximum meeting memorandum merchant
-    merchantability merger milestone minimum minute miscellaneous module monies month monthly mortgage mutual
-    national negligence net network new non notary note notice number objective obligation offer office
-    official online open operating operation opinion option order ordinance ordinary original output
-    outstanding overview package paragraph parcel part participant particular partner partnership passport
-    patent payable payment payroll pension people performance period permit permitted person personal
-    personnel phase plan platform pledge policy practice practitioner pre preference preferred premise premium
-    present price pricing primary principal privacy private probate procedure proceeding process processing
-    procurement product professional profit program programme project promissory proof property proposal
-    proprietary protection protocol provision public purchase purchased purpose qualified quality quarter
-    quarterly query rate real receipt receivable receiving recipient recital record recovery ref reference
-    regard regional register registered registrar registration registry regulation regulatory related relation
-    release relevant remedy renew renewal rent report representation republic request required requirement
-    research reserve reserved residential resolution resource response restated restricted restriction
-    retention return revenue review revolving right risk routing royalty rule safety salary sale sanction
-    schedule scheme scope seal sealed second secret section secured security senior separation series server
-    service settlement sever severance share sheet sincerely site social software solicit sort source special
-    specification staff standard start state statement statute statutory steering stock sub subscription sum
-    summary superior supervisory supplement supply support supreme survival sworn system target tax team
-    technical technology tenancy term terminate termination terms territory test testament third tier time
-    tool tort total trade trademark trading training transaction transfer transition treasury treaty trial
-    tribunal trust type undertaking union unit united update upgrade uptime use value variation venture
-    version vesting voting wage waive waiver warrant warranty website week wire work worker working workplace
-    written year
+    intent interest interim internal international interpretation invention inventory investment invoice
+    irrevocable issue issuing item joint judgment judicial jurisdiction jury justice key labor labour land
+    last law lead lease leased leave legal legislation letter level liability liable licence license licensed
+    licensing lien limit limitation limited liquidated list litigation loan local loss magistrate maintenance
+    majeure majority management market marketing master material materials matter maturity maximum meeting
+    memorandum merchant merchantability merger milestone minimum minute miscellaneous module monies month
+    monthly mortgage mutual national negligence net network new non notary note notice number objective
+    obligation offer office official online open operating operation opinion option order ordinance ordinary
+    original output outstanding overview package paragraph parcel part participant particular partner
+    partnership passport patent payable payment payroll pension people performance period permit permitted
+    person personal personnel phase plan platform pledge policy practice practitioner pre preference preferred
+    premise premium present price pricing primary principal privacy private probate procedure proceeding
+    process processing procurement product professional profit program programme project promissory proof
+    property proposal proprietary protection protocol provision public purchase purchased purpose qualified
+    quality quarter quarterly query rate real receipt receivable receiving recipient recital record recovery
+    ref reference regard regional register registered registrar registration registry regulation regulatory
+    related relation release relevant remedy renew renewal rent report representation republic request
+    required requirement research reserve reserved residential resolution resource response restated
+    restricted restriction retention return revenue review revolving right risk routing royalty rule safety
+    salary sale sanction schedule scheme scope seal sealed second secret section secured security senior
+    separation series server service settlement sever severance share sheet sincerely site social software
+    solicit sort source special specification staff standard start state statement statute statutory steering
+    stock sub subscription sum summary superior supervisory supplement supply support supreme survival sworn
+    system target tax team technical technology tenancy term terminate termination terms territory test
+    testament third tier time tool tort total trade trademark trading training transaction transfer transition
+    treasury treaty trial tribunal trust type undertaking union unit united update upgrade uptime use value
+    variation venture version vesting voting wage waive waiver warrant warranty website week wire work worker
+    working workplace written year
     """
 )
 """What defined terms and headings are made of. A name that holds no other word needs a sign."""
@@ -136,15 +137,15 @@ CALENDAR = listed(
 PLACES = listed(
     """
     africa african alabama alaska america american arab arizona arkansas asia australia australian austria
-    belgian belgium brazil brazilian britain british california canada canadian carolina cayman china chinese
-    colorado columbia connecticut dakota danish delaware denmark dutch eastern emirates england english europe
-    european finland florida france french georgia german germany hampshire hawaii hong idaho illinois india
-    indian indiana iowa ireland irish islands israel italian italy japan japanese jersey kansas kentucky
-    kingdom kong korea korean london louisiana luxembourg maine maryland massachusetts mexican mexico michigan
-    minnesota mississippi missouri montana nebraska netherlands nevada nigeria northern norway norwegian ohio
-    oklahoma ontario oregon pennsylvania poland polish portugal quebec scotland scots scottish singapore
-    southern spain spanish sweden swedish swiss switzerland tennessee texas utah vermont virginia wales
-    washington welsh western wisconsin wyoming york zealand
+    belgian belgium benelux brazil brazilian britain british california canada canadian carolina cayman china
+    chinese colorado columbia connecticut dakota danish delaware denmark dutch eastern emirates england
+    english europe european finland florida france french georgia german germany hampshire hawaii hong idaho
+    illinois india indian indiana iowa ireland irish islands israel italian italy japan japanese jersey kansas
+    kentucky kingdom kong korea korean london louisiana luxembourg maine maryland massachusetts mexican mexico
+    michigan minnesota mississippi missouri montana nebraska netherlands nevada nigeria northern norway
+    norwegian ohio oklahoma ontario oregon pennsylvania poland polish portugal quebec russia scotland scots
+    scottish singapore southern spain spanish sweden swedish swiss switzerland tennessee texas utah vermont
+    virginia wales washington welsh western wisconsin wyoming york zealand
     """
 )
 """Jurisdictions, since a clause needs its governing law."""
