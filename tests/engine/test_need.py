@@ -71,10 +71,16 @@ def test_the_forecast_is_of_lengths_between_what_is_written_and_the_limit():
     assert (lengths * chances).sum(axis=1) == pytest.approx([60 / 3 + 3000 * 2 / 3, 3000, 30], rel=0.01)
 
 
+def test_one_users_many_slow_sessions_do_not_set_the_usual_speed():
+    market = Market(Tuning())
+    market.note(np.repeat([60, 8], [100, 340]), np.repeat([1, 0.01], [100, 340]), 40_000, 1)
+    assert market.speed == pytest.approx(60, rel=0.05)
+
+
 def test_the_price_follows_the_load_and_what_nodes_yield():
     market, wasteful = Market(Tuning()), Market(Tuning())
-    market.note(5000, 10_000, 50, 1)
-    wasteful.note(2500, 10_000, 50, 1)
+    market.note(np.full(50, 100), np.ones(50), 10_000, 1)
+    wasteful.note(np.full(50, 50), np.ones(50), 10_000, 1)
     assert market.price(50, 0.1, 0.08) < market.price(50, 0.1, 0.06) / 2
     assert wasteful.price(50, 0.1, 0.06) == pytest.approx(market.price(50, 0.1, 0.06) / 2, rel=0.01)
     assert market.price(50, 0.1, 0.2) > 0

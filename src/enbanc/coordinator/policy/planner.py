@@ -51,7 +51,8 @@ class Planner(Policy):
         self._clock, self._market = Clock(setting.shares, setting.tuning), Market(setting.tuning)
         self._sessions, self._lengths = np.zeros(0, _SESSION), Lengths()
         self._planned_at = self._decided_at = -math.inf
-        self._gained, self._asked, self._price = 0.0, 0, 0.0
+        self._asked, self._price = 0, 0.0
+        self._gains = self._voices = np.zeros(0)
 
     def admit(self, slot: int, started: float, now: float) -> None:
         sizes = self.setting.trees.trunks.size
@@ -103,11 +104,11 @@ class Planner(Policy):
         need *= standing["need"]
         price_slow_servers(self.setting.sources, self._price, passed_s, tuning)
         if now < self._decided_at + STUCK_S:
-            self._market.note(self._gained, self._asked, len(live), min(passed_s, STUCK_S))
+            self._market.note(self._gains, self._voices, self._asked, min(passed_s, STUCK_S))
             self._set_bars(live, need)
             self.setting.drafts.grow()
             front = progress.written + self.setting.drafts.shapes["ahead"][live]
-            self._gained, self._asked = float((front - progress.front).sum()), 0
+            self._gains, self._voices, self._asked = front - progress.front, progress.voice, 0
             self._sessions["front"][live] = front
         urgency = np.zeros(len(slots))
         urgency[live] = urgencies(progress, need, tuning) * standing["urgency"]

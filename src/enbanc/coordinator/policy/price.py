@@ -8,6 +8,7 @@ node has lately yielded, times the load. Nothing describes the hardware: both ar
 
 import math
 
+from enbanc.decoding.arrays import F64
 from enbanc.tuning import Tuning
 
 _YIELD_S, _SPEED_S = 2.0, 8.0
@@ -48,10 +49,12 @@ class Market:
         """The tokens a second that a session has lately got."""
         return self._speed.value
 
-    def note(self, tokens: float, nodes: int, sessions: int, passed_s: float) -> None:
-        """`tokens` counts drafts by their chance. Decided ones alone would stop with every stalled firm."""
-        self._yield.add(tokens, nodes, passed_s)
-        self._speed.add(tokens, sessions * passed_s, passed_s)
+    def note(self, gains: F64, voices: F64, nodes: int, passed_s: float) -> None:
+        """`gains` are each session's tokens, with drafts counted by their chance: decided ones alone would
+        stop with every stalled firm. By `voices`, one user's many slow sessions do not set the usual speed.
+        """
+        self._yield.add(float(gains.sum()), nodes, passed_s)
+        self._speed.add(float(gains @ voices), float(voices.sum()) * passed_s, passed_s)
 
     def price(self, sessions: int, latency_s: float, fixed_s: float) -> float:
         tuning, load = self._tuning, load_of(latency_s, fixed_s)
