@@ -86,3 +86,25 @@ follow it, but etcd has no majority with which to admit a new member. That cure 
 **Left open.** If Patroni's leader key is ever vacant, a deposed primary that wakes in that instant could take it before the nodes call an election. Patroni
 refuses once it has recorded the newer timeline, about a second after a promotion, and the lease is an hour so that the key is not left vacant by expiry. This was
 reasoned about and not reproduced.
+
+## A damaged disk
+
+After a power cut one node had an empty `pg_control`. A cold start needs three votes, and a node whose database does not open cast none,
+so the other two waited 204 s, until its folder was emptied by hand. A node that lacked the file altogether had the opposite fault: it voted as
+empty, and two such nodes would have elected the third and lost commits without anybody deciding to.
+
+| What counts as damage | Why not, or why |
+| --- | --- |
+| Any start that keeps failing | A port in use would then spend the one disk that the store may lose. With an old disk elsewhere, that loses commits. |
+| Checks of our own on the control file and the log | They miss catalogues, settings and missing folders, and repeat PostgreSQL's logic. |
+| The error code of the failed start | The postmaster gives `XX000` both for a bad control file and for a port in use. |
+| `postgres -C` for what the postmaster reads, then a second start whose log names the process and the code | Chosen. `-C` needs no port, no shared memory and none of our settings. |
+
+Two kinds raise no error at the start. A standby whose log ends before its tables are consistent waits for more, for ever. And with a bad catalogue the server
+runs but lets nobody in. So each start is followed by one login, and a database that has kept an election waiting for 10 s is examined, once for each election.
+`tests/replica/test_damage.py` does twelve harms to a real database, and all are found.
+
+A damaged node's vote counts only while no other is empty. The files stay where they are until a copy has replaced them, so a wrong verdict can be undone by a restart.
+
+**Left open.** A bad page in a table is not looked for, since that means reading the whole database before each vote. A former primary whose log is cut
+short after its last checkpoint opens, and is taken for an old disk.

@@ -41,6 +41,17 @@ def test_a_database_is_created_only_when_all_three_have_none() -> None:
     assert not winners(RECESS, dict.fromkeys(range(3), nothing))
 
 
+def test_a_damaged_disk_counts_as_empty_only_while_no_other_is_lost() -> None:
+    damaged, empty = Vote("now", EMPTY, proven=False, damaged=True), Vote("now", EMPTY, proven=False)
+    ahead, behind = vote(2, 20, proven=False), vote(2, 10, proven=False)
+    assert winners(RECESS, {0: damaged, 1: behind, 2: ahead}) == {2}
+    assert not winners(RECESS, {0: damaged, 1: behind, 2: None})
+    assert not winners(RECESS, {0: damaged, 1: behind, 2: damaged})
+    assert not winners(RECESS, {0: damaged, 1: behind, 2: empty})
+    assert winners(RECESS, {0: empty, 1: behind, 2: empty}) == {1}
+    assert not all_empty(RECESS, {0: empty, 1: empty, 2: damaged})
+
+
 @dataclass
 class Node:
     log: list[tuple[int, float]] = field(default_factory=lambda: [(1, 0.0)])

@@ -29,6 +29,7 @@ class Disk:
         self.etcd = scratch / "etcd"
         self.settings = scratch / "settings"
         """PostgreSQL's, which Patroni rewrites for each election."""
+        self.config = f"--config-file={self.settings / 'postgresql.conf'}"
         self.identity = self.run / "identity"
         self.revoked_pem = self.run / "crl.pem"
         self.revoked_der = self.run / "crl.der"
@@ -37,6 +38,8 @@ class Disk:
         self.pulse = self.run / "pulse"
         self.permit = scratch / "permit"
         """Patroni must remove this file to promote, and only winning an election creates it."""
+        self.set_aside = folder / "postgres.damaged"
+        """The last database that was found damaged. Nothing reads it again."""
         self._incoming = folder / "postgres.new"
         self._rewinding = folder / "rewinding"
         self._rewind_failed = self.run / "rewind-failed"
@@ -47,6 +50,10 @@ class Disk:
     @property
     def exists(self) -> bool:
         return (self.data / "global" / "pg_control").exists()
+
+    @property
+    def has_remains(self) -> bool:
+        return any(self.data.glob("*"))
 
     @property
     def rewinding(self) -> bool:
@@ -113,7 +120,7 @@ class Disk:
         values |= {key: self.identity / name for key, name in files.items()}
         return " ".join(f"{key}={quoted(value)}" for key, value in values.items())
 
-    async def start_as_standby(self) -> None:
+    async def start_as_standby(self, node: str) -> None:
         """Starts PostgreSQL for Patroni to adopt, so that recovery need not wait for etcd or Patroni.
 
         A crashed primary must recover in this way, which adds nothing to its log. Patroni would recover it
@@ -124,14 +131,24 @@ class Disk:
         (self.data / "postmaster.pid").unlink(missing_ok=True)
         was_primary = _LEFT_BY_A_PRIMARY.search(await self._postgres("pg_controldata", self.data))
         await self.programs.run("touch", self.data / "standby.signal")
-        options = shlex.quote(f"--config-file={self.settings / 'postgresql.conf'}")
-        start = "start", "-D", self.data, "-t", "3600" if was_primary else "5", "-o", options
+        start = "start", "-D", self.data, "-t", "3600" if was_primary else "5", "-o", shlex.quote(self.config)
         try:
             await self.programs.run(self.programs.postgres / "pg_ctl", "--silent", *start, capture=False)
         except ProgramFailed:
-            if was_primary:
+            if was_primary or not (self.data / "postmaster.pid").exists():
                 raise
             await self._stop_postgres()  # it may need log that only a primary has, so Patroni must start it
+        else:
+            if "FATAL" in (refusal := await self.refusal(node)) and "the database system is" not in refusal:
+                raise ProgramFailed(refusal)
+
+    async def refusal(self, node: str) -> str:
+        """Why the node's PostgreSQL lets nobody in, if it does not."""
+        try:
+            await self._postgres("psql", "-Xw", "-c", "SELECT 1", self.login(node))
+        except ProgramFailed as error:
+            return str(error)
+        return ""
 
     async def shut_down(self, *, sparing: Process | None = None) -> None:
         """Ends every program. Patroni goes first, or it would start PostgreSQL again."""
@@ -159,18 +176,20 @@ class Disk:
             await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
             await self._postgres("initdb", "--sync-only", folder)
 
-    async def copy(self, primary: str) -> None:
-        async with self._replacing() as folder:
+    async def copy(self, primary: str, *, damaged: bool) -> None:
+        async with self._replacing(self.set_aside if damaged else None) as folder:
             options = "--checkpoint=fast", "--no-manifest", "--no-password"
             await self._postgres("pg_basebackup", *options, "-d", self.login(primary), "-D", folder)
 
     @contextlib.asynccontextmanager
-    async def _replacing(self) -> AsyncIterator[Path]:
+    async def _replacing(self, set_aside: Path | None = None) -> AsyncIterator[Path]:
         """What was there stays until its replacement is complete."""
         await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
         yield self._incoming
+        if set_aside:
+            await asyncio.to_thread(shutil.rmtree, set_aside, ignore_errors=True)
         if self.data.exists():
-            self.data.rename(self.run / "discarded")
+            self.data.rename(set_aside or self.run / "discarded")
         self._incoming.rename(self.data)
         self._rewinding.unlink(missing_ok=True)
         self._rewind_failed.unlink(missing_ok=True)

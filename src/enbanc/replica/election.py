@@ -45,6 +45,8 @@ class Vote(msgspec.Struct, frozen=True):
     """Whether the node has caught up with a primary since it started. If not, its disk may be an old one."""
     system: str = ""
     """The identifier that a database gets when it is created."""
+    damaged: bool = False
+    """Whether it votes as empty because its database does not open."""
 
 
 def winners(recess: Term, ballots: Mapping[int, Vote | None]) -> set[int]:
@@ -75,5 +77,16 @@ def _majority_suffices(recess: Term, votes: Mapping[int, Vote], best: Position) 
     return len(proven) > NODES // 2 and (recess.appointee in proven or best.timeline > recess.timeline)
 
 
+def too_much_damage(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
+    return _counted(recess, ballots) != _cast(recess, ballots)
+
+
 def _counted(recess: Term, ballots: Mapping[int, Vote | None]) -> dict[int, Vote]:
+    """A damaged disk counts as empty only if no other is. Giving up two disks is the operator's decision."""
+    votes = _cast(recess, ballots)
+    several = sum(vote.position == EMPTY for vote in votes.values()) > 1
+    return {node: vote for node, vote in votes.items() if not (vote.damaged and several)}
+
+
+def _cast(recess: Term, ballots: Mapping[int, Vote | None]) -> dict[int, Vote]:
     return {node: vote for node, vote in ballots.items() if vote and vote.recess == recess.id}

@@ -37,7 +37,7 @@ def postgres_for(data: Path) -> Path:
     marker = data / "PG_VERSION"
     wanted = marker.read_bytes().strip() if marker.exists() else b""
     for major, folder in _postgres_folders():
-        if not wanted.isdigit() or major == int(wanted):
+        if not wanted.isdigit() or int(wanted) < OLDEST_POSTGRES or major == int(wanted):
             return folder
     raise StoreError(
         f"the database in {data} needs PostgreSQL {wanted.decode()}, which is not installed. Install it: "

@@ -38,6 +38,8 @@ class Member:
         self.reading: Reading | None = None
         self.empty = False
         """Set by the keeper of the database while there is none, and none is on its way."""
+        self.damaged = False
+        """Set by the keeper from when the database is found damaged until it has been replaced."""
         self._config = config
         self._disk = disk
         self._etcd = etcd
@@ -62,7 +64,7 @@ class Member:
             position=reading.position if reading else EMPTY,
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
-            disk=self._pulse.state,
+            disk="damaged" if self.damaged else self._pulse.state,
             flush_s=self._pulse.flush_s,
             hears=tuple(self._peers.current()),
             resent=self._losses.shares,
@@ -91,6 +93,10 @@ class Member:
 
     def all_empty(self) -> bool:
         return bool(self.term and election.all_empty(self.term, self._ballots()))
+
+    @property
+    def disk_takes_writes(self) -> bool:
+        return self._pulse.state == "sound" and not self._pulse.full
 
     def distrust_disk(self) -> None:
         self._proven, self._target, self._vote, self._won = False, None, None, ""
@@ -189,7 +195,13 @@ class Member:
 
     async def _cast(self, recess: Term, probe: Probe) -> None:
         if self.empty:
-            self._vote = Vote(recess.id, EMPTY, proven=False)
+            self._vote = Vote(recess.id, EMPTY, proven=False, damaged=self.damaged)
+            if self.damaged and election.too_much_damage(recess, self._ballots()):
+                log.error(
+                    "another store node has lost its database too, so the last commits may be only here; "
+                    "repair this one and restart it, or give them up by emptying its data_dir"
+                )
+                await asyncio.sleep(5)
         elif self._vote is None or self._vote.recess != recess.id:
             proven = [node for node, peer in self._peers.current().items() if peer.proven]
             if len(proven) == NODES - 1 and self._yields_to(proven):

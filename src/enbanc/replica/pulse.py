@@ -11,7 +11,8 @@ from collections import deque
 from pathlib import Path
 from typing import Literal
 
-DiskState = Literal["sound", "full", "stuck"]
+DiskState = Literal["sound", "full", "stuck", "damaged"]
+"""A pulse cannot see the last."""
 
 _PERIOD_S = 0.25
 _REMEMBERED = 32
@@ -28,7 +29,7 @@ class Pulse:
         self._patience_s = patience_s
         self._flushed_at = time.monotonic()
         self._lapsed_at = -math.inf
-        self._full = False
+        self.full = False
         self._took_s = deque([0.0], maxlen=5)
         self._medians_s = deque([0.0], maxlen=_REMEMBERED)
 
@@ -36,7 +37,7 @@ class Pulse:
     def state(self) -> DiskState:
         if time.monotonic() - self._flushed_at <= 2 * self._patience_s:
             return "sound"
-        return "full" if self._full else "stuck"
+        return "full" if self.full else "stuck"
 
     @property
     def flush_s(self) -> float:
@@ -61,7 +62,7 @@ class Pulse:
 
     def _flush(self) -> bool:
         """Rewrites one byte in place, which costs the file system's journal nothing. False if full."""
-        self._full = shutil.disk_usage(self._path.parent).free < _LEAST_FREE
+        self.full = shutil.disk_usage(self._path.parent).free < _LEAST_FREE
         began, file = time.monotonic(), os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
             os.write(file, b"\n")
@@ -70,4 +71,4 @@ class Pulse:
             os.close(file)
         self._took_s.append(time.monotonic() - began)
         self._medians_s.append(statistics.median_low(self._took_s))
-        return not self._full
+        return not self.full

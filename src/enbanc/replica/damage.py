@@ -1,0 +1,51 @@
+"""Tells a damaged database from one that only its machine keeps from starting.
+
+A damaged one counts as a lost disk, of which the store survives only one at a time. So it takes evidence
+in the files: a port that is in use, a full disk or a lack of memory is no damage.
+"""
+
+import asyncio
+import re
+from typing import NamedTuple
+
+from enbanc.replica.disk import Disk
+from enbanc.replica.programs import ProgramFailed
+from enbanc.replica.status import POLL_S
+
+_PREFIX = "--log_line_prefix=%b|%e|"
+_BAD_FILES = re.compile(
+    r"^(?:startup|client backend|not initialized)\|"
+    r"(?:XX...|58P01|58030|3D000|22023|28000(?=.*does not exist))\|(?:FATAL|PANIC): +(.*)",
+    re.MULTILINE,
+)
+"""Recovery or a login met corrupt, missing or unreadable files. The postmaster is left out, since it gives
+the same codes for the machine's troubles."""
+_CONSISTENT, _OUT_OF_LOG = "consistent recovery state reached", "waiting for WAL to become available"
+
+
+class Damage(NamedTuple):
+    cause: str
+    lacks_only_log: bool = False
+    """Whether a primary could still send what is missing."""
+
+
+async def examine(disk: Disk, node: str) -> Damage | None:
+    """Starts the database once more, and reads its log. The caller must then end every program."""
+    postgres, log = disk.programs.postgres / "postgres", disk.write(disk.scratch / "examination.log", "")
+    try:  # This reads the control file, and needs none of our settings, no port and no shared memory.
+        await disk.programs.run(postgres, "-C", "data_checksums", "-D", disk.data, "--config-file=/dev/null")
+    except ProgramFailed as error:
+        return None if "lock file" in str(error) else Damage(str(error))
+    with log.open("ab") as output:
+        server = disk.programs.start(postgres, "-D", disk.data, disk.config, _PREFIX, output=output.fileno())
+    text = ""
+    while True:
+        await asyncio.sleep(POLL_S)
+        over = server.poll() is not None or _OUT_OF_LOG in text  # before the login, which is then a fair try
+        refusal, text = await disk.refusal(node), log.read_text(errors="replace")
+        if found := _BAD_FILES.search(text):
+            return Damage(found[1])
+        if _OUT_OF_LOG in text and _CONSISTENT not in text:
+            return Damage("its log ends before its tables are consistent", lacks_only_log=True)
+        if over or not refusal:
+            return None
