@@ -67,7 +67,7 @@ One fault of each kind for each role would not fit in a quarter of an hour, beca
 several roles at once. That is harsher for safety, and makes the pauses a poor guide to single faults. Two of the cuts leave an island
 with a store node, a coordinator, a gateway and one server of every firm: all that it takes to write, except a second disk.
 
-[The guarantees](../docs/guarantees.md#result) list the machines and the faults. Each run had 24 firms, 400 clients and the same 23 faults.
+[The last of these runs](#the-first-releases-last-run) lists the machines and the faults. Each run had 24 firms, 400 clients and the same 23 faults.
 
 | Commit | Seed | Sessions | Tokens | Rules held, of 15 | Forgeries caught |
 | --- | --- | --- | --- | --- | --- |
@@ -168,5 +168,20 @@ for as long as the firm was kept away, so no session was read back in time.
 
 ## With the planner
 
-[Guarantees](../docs/guarantees.md#result) has the three runs. The first held. In the other two, a frozen coordinator's sessions stood still, in 97 and 186 cases.
+Three runs were on 13 virtual machines with default settings: three coordinators, two gateways, three store nodes, one machine for 400 clients,
+and four for 24 firms with two servers each. The firms had the reference pass times and stalls, and were 10 or 40 ms away with no cap.
+
+| Commit | Faults | Sessions | Rules that held | Forgeries caught |
+| --- | --- | --- | --- | --- |
+| `9fb75d1` | 16 | 10,444 | 15 of 15 | 15 |
+| `7394872` | 18: kills, freezes, cuts and power loss of every role, and old or empty disks | 7,371 | 14 | 15 |
+| `90f4a4a` | 11: a coordinator is killed or frozen every 15 to 20 s | 5,039 | 14 | Not run |
+
+No token was lost, changed or wrong. The rule that failed is that sessions carry on through a fault that the cluster can survive. Under that load, healthy coordinators
+took each other for silent and so grew patient. A frozen one's sessions then stood until it woke, for up to 12 s. The longer wait was then confined to
+silences that begin within 10 s of such a move. That covered the second run's case and not all of the third's, and the check was not repeated.
+
+Nothing could be read back while both standbys were frozen, so that fault proves little about lost tokens.
+
+The two failures had 97 and 186 breaches.
 [Ownership](ownership.md) has the cause as far as we know it. The single-machine suites never showed it: their coordinators are not busy enough to miss heartbeats.
