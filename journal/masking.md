@@ -1,7 +1,7 @@
 # Masking clients' names
 
-Every precedent went to 23 rival firms word for word. Masking landed in 172aa39; docs/masking.md has the figures
-on held-out contracts. This is how it was chosen.
+Every precedent went to 23 rival firms word for word. Masking landed in 172aa39, and its matching and detection were rebuilt in
+23f82e9. The first sections say how the first design was chosen; those from "One folded view" on say what replaced it.
 
 ## What finds the names
 
@@ -51,3 +51,72 @@ They have a table, and a trigger empties it with the matter's last session.
 
 A gateway without the model refuses to mask. Falling back to patterns would have looked like masking while 98% of company names went through.
 Detection's cache is by user, or its speed would tell one lawyer what another had pasted.
+
+## One folded view
+
+Users found a dozen spellings that went out in clear: a soft hyphen in the term, `project_heron.docx`, a plural, a ligature, a no-break space. Each term was
+a regular expression on the raw text, and prompts were tidied while terms were not. Now the text is folded twice, with offsets back. The plain view keeps case
+and punctuation, for detection and word breaks. The other keeps only letters, digits and currency signs, and terms are found in it with `str.find`.
+
+Dropping separators has a price that I had not expected: Heron is in "serve her on". So a match that splits a term into more words, all ordinary, is no match.
+Matching inside words has the same trouble (Grant in "granted"), and counts only inside a word that the vocabulary lacks. A word that the models glue
+to a placeholder (`[Name 1]ish`) fits no such rule, so a continuation reads its parent's tokens and hides exactly those words.
+
+With no pattern per term, the shared cache of `re` is gone as a channel. Guessing which of two sets of eight names had been masked before, from the time of
+`hide` alone, was right 118 times in 120 at 5b9b6e0, and 58 at 2b9bdf1. Aho-Corasick was considered and not built: it would still report
+20 million overlaps for 100,000 dashes and 200 terms. A budget of 200,000 matches refuses that in 1.7 s of a busy core, and each match checks whether the client has gone.
+
+## Her latest choice
+
+The page sent an old draft's whole `terms` again, and the gateway wrote every settled term back to the matter, so a retry undid a later Hide. Now only
+what a request itself chooses can overwrite a choice, and a matter overrules a parent. Timestamps on terms would have needed a migration, and rows that are already stored have none.
+
+Labels that differ in case are merged when read, and each label in use gets a copy of the rows. A folded column would be neater, but SQLite cannot fold
+Unicode in a migration or in the trigger that erases a matter's terms. A label whose sessions are all unmasked gets its copy with the matter's next masked session.
+
+## Two rules for revealing
+
+A draft cut off inside `[Party 10]` showed Party 1's name, and "Principal Amount 1%" became "Principal $900%". Changing how every session is revealed would have changed stored
+drafts, and the text of a stream resumed across an upgrade. So a masking names its rule. The new kind is Identifier and not Number, because "Number 1" is ordinary prose.
+
+## Detection, again
+
+The first figures (3% of companies missed, on 565 passages of CUAD, MAUD, ContractNLI and Common Paper's agreements) hid the problem: those passages held 8 people and no address.
+Signature blocks and notices are where names are. Now every run of capitals is a candidate, judged by its legal form, the labels around it, a list of contract words and
+the model. An address grows from one sure part over its neighbours, in place of one pattern for each layout.
+
+I wrote 114 passages in five sets, and scored each of the last four before tuning on it:
+
+| Set | Names | Addresses | Identifiers | Other words |
+| --- | --- | --- | --- | --- |
+| 2, with DistilBERT | 81 of 93 | 21 of 25 | 39 of 39 | 7.6% |
+| 3 | 57 of 64 | 14 of 15 | 25 of 25 | 2.5% |
+| 4 | 44 of 48 | 12 of 12 | 16 of 16 | 6.3% |
+| 5 | 64 of 69 | 9 of 10 | 21 of 21 | 2.7% |
+
+The model was chosen on sets 1 and 2. Of 406 capitalised words of names, DistilBERT gave 12 a chance under 0.5, uncased BERT-base 15, and cased BERT-base 1.
+The table has all four under nearly the final rules, which were tuned with cased BERT-base. Speeds are on short passages and a machine at full load.
+
+| dslim's model | Names in the tuning sets, of 382 | Words a second | Held out, after the choice: names, addresses, other words |
+| --- | --- | --- | --- |
+| distilbert-NER | 373 | 610 | 122, 37, 2.6% |
+| **bert-base-NER** | 378 | 350 | 122, 38, 2.5% |
+| bert-base-NER-uncased | 373 | 380 | 121, 38, 1.5% |
+| bert-large-NER | 379 | 100 | Not run |
+
+So the rules gave nearly all of the gain, and the held-out passages cannot tell the models apart. If detection's speed matters, DistilBERT is the first thing to try.
+GLiNER and a RoBERTa tagger could not be fetched. A spelling dictionary (Hunspell's, 50 MB resident) knew most of the defined terms that were taken for names, but also
+Heron and Meridian; a test for endings such as -tion took its place.
+
+Checksums cannot decide what to hide, since a mistyped number tells as much as a right one. Shape and label do nearly all the work. `python-stdnum` adds IBANs in lower case and bank codes with no label,
+and `phonenumberslite` only tells a phone number from an identifier.
+
+The 45 held-out passages were scored once the design was fixed, at 2b9bdf1:
+
+| | Names, of 122 | Addresses, of 41 | Identifiers, of 71 | Other words, of 1,345 |
+| --- | --- | --- | --- | --- |
+| 5b9b6e0 | 100 | 20 | 23 | 52 |
+| 2b9bdf1 | 122 | 38 | 70 | 33 |
+
+One rule changed after that, for a case from outside them: the model took Grace Cook for a firm in "between Quillon Ltd and Grace Cook", so Cook was not remembered. A party of two or three
+plain words now has a person's short forms. All four figures stayed the same. In 14,383 words of 60 software licences, real names included, the share hidden went from 3.5% to 3.7%.

@@ -134,6 +134,10 @@ async def test_blanks_do_not_defeat_detection_and_neighbours_stay_apart(rig: Rig
 async def test_a_matter_knows_short_forms_under_any_case_of_its_label(rig: Rig) -> None:
     await rig.user.create("The keys go to Ms Grace Cook at noon", matter="Sale", mask=True)
     assert await preview(rig.user, "The Cook shall cook", matter="SALE") == "The [Person 1] shall cook"
+    await rig.user.create("This Agreement is between Quillon Ltd and Grace Cook.", matter="Lease", mask=True)
+    assert re.fullmatch(
+        r"The \[.*\] shall cook", await preview(rig.user, "The Cook shall cook", matter="Lease")
+    )
     assert await preview(rig.user, "The Cook shall cook") == "The Cook shall cook"
 
 
@@ -155,14 +159,12 @@ async def test_a_term_that_hides_nothing_is_named(rig: Rig) -> None:
 
 
 async def test_a_word_built_on_a_placeholder_stays_hidden_when_it_is_continued(rig: Rig) -> None:
-    parent = await rig.user.create("Ask Mr Roe about", mask=True)
-    await rig.puppet.commit(parent, rig.spell("the [Person 1]s, pro[Person 1] and [Person 1]ish views"))
+    parent = await rig.user.create("Ask about the elk and", mask={"hide": ["elk"]})
+    await rig.puppet.commit(parent, rig.spell("the [Name 1]s, pro[Name 1] and [Name 1]ish views"))
     await rig.user.call("POST", f"/v1/sessions/{parent}/cancel")
     text = (await rig.user.get(f"/v1/sessions/{parent}"))["text"]
-    assert text == " the Roes, proRoe and Roeish views"
-    assert re.fullmatch(
-        r" the \[\w+ \d\]s?, \[\w+ \d\] and \[\w+ \d\] views", await preview(rig.user, text, parent=parent)
-    )
+    assert text == " the elks, proelk and elkish views"
+    assert await preview(rig.user, text, parent=parent) == " the [Name 1]s, [Name 2] and [Name 3] views"
 
 
 async def test_no_term_goes_into_a_cache_that_users_share(rig: Rig) -> None:

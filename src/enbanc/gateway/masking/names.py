@@ -92,7 +92,9 @@ def short_forms(name: str, kind: str, ordinary: Ordinary) -> list[str]:
     words = list(WORD.finditer(text, 0, form.start() if form else len(text)))
     named = [word[0] for word in words if len(word[0]) > 1 and word[0][0].isupper()]
     telling = [word for word in named if not is_generic(word)]
-    if kind == "Person":
+    # The model often takes a person who is a party to a contract for a firm.
+    may_be_person = not form and len(named) in (2, 3) and not any(word.lower() in BODIES for word in named)
+    if kind == "Person" or (kind == "Party" and may_be_person and telling == named):
         parts = [word for word in named if word in telling or word == named[-1]]
         return [word for word in parts if len(word) > 2 or not (ordinary(word) or word in ("Jr", "JR", "II"))]
     if kind != "Party" or not telling:

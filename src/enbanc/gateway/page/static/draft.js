@@ -3,7 +3,7 @@
 import { persist, sessionPath } from "./api.js";
 import { byId, counted, dateTime, element, say, whileBusy } from "./dom.js";
 import { announceDeleted } from "./kept.js";
-import { marked } from "./masking.js";
+import { hidNothing, marked } from "./masking.js";
 import { countWords, isRevision, split } from "./prompt.js";
 import { report } from "./refusals.js";
 import { notice, stop, watch } from "./session.js";
@@ -54,7 +54,7 @@ export class Draft {
     byId("draft-title").textContent = session.matter || "Draft clause";
     byId("draft-facts").textContent = `${dateTime(session.created_at)} · seed ${session.seed}`;
     Object.assign(byId("parent"), { hidden: !session.parent, href: `#/draft/${session.parent}` });
-    say(this.#problem, remark, "plain");
+    say(this.#problem, [remark, hidNothing(session.masking)].filter(Boolean).join(" "), "plain");
     byId("draft").hidden = false;
     byId("draft-title").focus({ preventScroll: true });
     this.#sources.open(session, signal);

@@ -19,6 +19,12 @@ export function marked(masking) {
   return parts.map((part) => (real.has(part) ? element("mark", { title: real.get(part) }, part) : part));
 }
 
+/** A warning about the terms that she asked to hide and that matched nothing, or "". */
+export function hidNothing(masking) {
+  const quoted = (masking?.unmatched ?? []).map((term) => `“${term}”`).join(", ");
+  return quoted && `Nothing was hidden for ${quoted}. Check the spelling. A published precedent is always sent as it is.`;
+}
+
 export class Masking {
   #api;
   #request;
@@ -117,9 +123,7 @@ export class Masking {
     // A published precedent comes first and has no placeholder.
     if (!byId("outgoing").scrollTop) byId("outgoing").scrollTop = byId("outgoing").querySelector("mark")?.offsetTop - 40;
     byId("masking").ariaBusy = false;
-    const quoted = unmatched.map((term) => `“${term}”`).join(", ");
-    const notice = `Nothing was hidden for ${quoted}. Check the spelling. A published precedent is always sent as it is.`;
-    say(byId("masking-problem"), quoted && notice, "wait");
+    say(byId("masking-problem"), hidNothing(masking), "wait");
   }
 
   /** Put `term` on one list and take it off the other. To forget it takes it off both. */

@@ -1,0 +1,51 @@
+"""Her choices, made in a real browser."""
+
+import pytest
+from playwright.async_api import Page, expect
+
+from tests.gateway.page.browser import NEEDS_BROWSER, button, press, sign_in
+from tests.gateway.page.conftest import page  # noqa: F401
+from tests.gateway.rig import Rig
+
+pytestmark = NEEDS_BROWSER
+OPENING = "Ida Marlowe sends project_heron.docx to"
+
+
+async def hide(page: Page, term: str) -> None:  # noqa: F811
+    await page.get_by_label("Another name or phrase to hide").fill(term)
+    await page.keyboard.press("Enter")
+
+
+async def test_she_is_told_of_a_term_that_hides_nothing(page: Page, rig: Rig) -> None:  # noqa: F811
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("Opening words").fill(OPENING)
+    await hide(page, "Project Herron")
+    await expect(page.locator("#masking-problem")).to_contain_text("Nothing was hidden for “Project Herron”")
+    await hide(page, "Project Heron")
+    await expect(page.locator("#outgoing")).to_have_text("[Person 1] sends [Name 1].docx to")
+    await button(page, "Project Herron hides nothing").click()
+    await expect(page.locator("#masking-problem")).to_be_hidden()
+    await page.locator("#masks button", has_text="project_heron").click()
+    await expect(page.locator("#outgoing")).to_have_text("[Person 1] sends project_heron.docx to")
+    await page.get_by_label("Another name or phrase to hide").fill("Kestrel")
+    await press(page, "Start drafting")
+    await expect(page.locator("#draft-problem")).to_contain_text("Nothing was hidden for “Kestrel”")
+
+
+@pytest.mark.parametrize("again", ["Try another seed"])
+async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, again: str) -> None:  # noqa: F811
+    await sign_in(page, rig.url, rig.user.key)
+    await page.locator("[name=matter]").fill("Sale")
+    await page.get_by_label("Opening words").fill(OPENING)
+    await page.locator("#masks button", has_text="Ida Marlowe").click()
+    await expect(page.locator("#outgoing")).to_have_text(OPENING)
+    old = await press(page, "Start drafting")
+    await rig.puppet.commit(old, rig.spell("her."))
+    await rig.user.call("POST", f"/v1/sessions/{old}/cancel")
+    await rig.user.create(OPENING, matter="Sale", mask={"hide": ["Ida Marlowe"]})
+    if again == "Edit and continue":
+        await page.goto(f"{rig.url}/#/edit/{old}")
+        again = "Continue drafting"
+    new = await rig.store.sessions.get(await press(page, again))
+    assert new.masking.prompt.startswith("[Person 1] sends")
+    assert (await rig.store.terms.get(new.user, "Sale"))["Ida Marlowe"] == "hide"
