@@ -4,7 +4,7 @@
 `<Company Name>`, and refused Strict files. All came from one habit: collecting the text nodes that a library offers, and listing exceptions.
 
 **Word.** python-docx opens every related part, so one image link to `../NULL` stops it, and it knows only the transitional namespace. It also does not
-resolve styles, through which text can be hidden. The reader now opens just the body and the styles, compares names without their namespace, and walks the
+resolve styles, through which text can be hidden. The reader now opens only the parts that it needs, compares names without their namespace, and walks the
 tree as Word lays it out. Where a paragraph style and a character style both hide a run, the standard makes it visible again. We keep it hidden, since
 a wrong guess that way loses a few words and the other way leaks them.
 
@@ -13,6 +13,36 @@ HTML names cannot tell a blank from a tag, because `<Address>`, `<Title>` and `<
 it, it sets an attribute, or it is one of the few that are never closed.
 
 Struck-out words are left out in both. A reader sees them, but reads them as deleted, and "shall ~~not~~ pay" is the worst thing to learn wrongly.
-White text is still read: telling it from a heading on a dark ground needs the shading of every enclosing cell and style.
+White text is left out unless its run, paragraph, cell, table or page has any shading, or it is in a text box. A white heading over a picture is lost so, with a remark.
 
-The tests build their files by hand. No file saved by Word itself was at hand to try.
+## Everything that a run may hold
+
+That reader still passed over what it did not know, in silence. "Uptime ≥ 99%" lost its sign, "The Tenant [may not] sublet" its drop-down, "$5,000¹" became
+"$5,0001", and clauses lost their numbers. So we went through the content models of a body, a paragraph and a run in ECMA-376, and gave each element
+one of two outcomes: it is read as Word shows it, or it raises a remark that the page, the API and the commands pass on. Where something unreadable
+stands inside a sentence, U+FFFD holds its place, since a gap that closes up reads as a whole sentence.
+
+| Option | Why, or why not |
+| --- | --- |
+| Convert with LibreOffice | Not tried as the product: it is hundreds of megabytes on every gateway, and says nothing of what it drops. It is the yardstick below |
+| Mammoth | It makes HTML lists, not Word's labels. We use only its table of symbol fonts. num2words spells "ARTICLE ONE" |
+| Our own walk | Chosen. Names lose their namespaces once, when a part is parsed |
+
+We compared with LibreOffice 7.4.7. The reader was written from the standard and tried on 65 files (Mammoth's tests, and docassemble's base and demo). It was then run on 104 others:
+court forms, wills and client letters from six docassemble packages, and the test files of python-docx and docx-revisions. None is committed.
+
+| On the 104 files | 5b9b6e0 | First run | After one fix |
+| --- | --- | --- | --- |
+| Numbered paragraphs that begin as in LibreOffice's text export, of 394 | 21 | 394 | 394 |
+| Files with exactly the letters and digits of LibreOffice's PDF | 65 | 73 | 77 |
+
+The fix was for a wrong guess: that the `Fallback` of `AlternateContent` says the same as its `Choice`. Some programs leave it empty, and four files lost a text box.
+Each of the other 27 files has a remark. The differences that we traced were headers and footers, words in pictures and charts, tracked deletions, white spacer text,
+`DATE` fields that LibreOffice brings up to date, and words that the PDF breaks at a line's end. We did not trace every one.
+
+Real files use few of numbering's rules, so we also generated 40 files of 50 items, with random formats, starts, skipped levels, shared definitions and restarts.
+1,670 of 2,000 labels agreed. The differences had two causes, in both of which we keep to our reading of the standard: that LibreOffice ignores `isLgl`, and it applies a lower level's
+`startOverride` once and not at each restart. Without those two features, and with new seeds, all 2,000 agreed.
+
+Word itself was not at hand. So these are unconfirmed: `LISTNUM`, that a hidden item is counted, and that notes and text boxes count their lists apart from the body.
+`AUTONUM` and the built-in `LISTNUM` lists are remarked on and not guessed, since a wrong clause number is worse than a visible gap.

@@ -47,13 +47,14 @@ async def test_the_command_publishes_the_files_that_training_reads(rig: Rig, tmp
     (forms / "Lease.md").write_text("---\nclient: Northwind\n---\n# Lease\n\nOf <Premises>.")
     (forms / "scan.pdf").write_bytes(b"%PDF")
     document = docx.Document()
-    document.add_paragraph("Keep it secret.")
+    document.add_paragraph("Keep it secret.").add_run(" Or not.").font.hidden = True
     document.save(str(forms / "NDA.docx"))
     (forms / "z.txt").write_bytes("é".encode("cp1252"))
     assert "z.txt is not UTF-8" in await enbanc(rig, "precedents", "publish", str(forms), status=1)
     assert (await rig.user.get("/v1/precedents"))["data"] == []
     (forms / "z.txt").unlink()
-    assert "--title" in await enbanc(rig, "precedents", "publish", str(forms), "--title", "One", status=1)
+    said = await enbanc(rig, "precedents", "publish", str(forms), "--title", "One", status=1)
+    assert "--title" in said and "NDA.docx: Hidden text is left out." in said
     await enbanc(rig, "precedents", "publish", str(forms))
     lease, nda = (await rig.user.get("/v1/precedents"))["data"]
     assert (lease["preview"], nda["preview"]) == ("Lease\n\nOf <Premises>.", "Keep it secret.")

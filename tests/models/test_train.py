@@ -6,7 +6,7 @@ from docx.oxml.ns import nsdecls
 from typer.testing import CliRunner
 
 from enbanc.cli.main import build
-from enbanc.models.documents import read_document
+from enbanc.documents import read_document
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins, public_model, standin_tokenizer
 
@@ -40,12 +40,12 @@ def train(source, *options):
 )
 def test_text_as_people_save_it_reads_like_clean_text(tmp_path, name, content):
     (tmp_path / name).write_bytes(content.encode())
-    assert read_document(tmp_path / name) == CLAUSE
+    assert read_document(tmp_path / name).text == CLAUSE
 
 
 def test_accents_read_the_same_however_they_were_composed(tmp_path):
     (tmp_path / "a.txt").write_bytes("Cafe\u0301".encode())
-    assert read_document(tmp_path / "a.txt") == "Caf\xe9"
+    assert read_document(tmp_path / "a.txt").text == "Caf\xe9"
 
 
 def test_word_files_read_with_their_tables_and_with_changes_accepted(tmp_path):
@@ -58,7 +58,7 @@ def test_word_files_read_with_their_tables_and_with_changes_accepted(tmp_path):
         paragraph._p.append(parse_xml(xml))
     paragraph.add_run(" the peacocks.")
     document.save(tmp_path / "a.docx")
-    assert read_document(tmp_path / "a.docx") == CLAUSE
+    assert read_document(tmp_path / "a.docx").text == CLAUSE
 
 
 def test_the_model_learns_the_firms_words_and_skips_other_files(source):
@@ -74,6 +74,15 @@ def test_the_model_learns_the_firms_words_and_skips_other_files(source):
         for folder in (source.parent / "model", public_model())
     )
     assert own[following] > 0.4 > 0.01 > public[following]
+
+
+def test_the_firm_is_told_what_was_left_out_of_its_documents(source):
+    for name in "bc":
+        document = docx.Document()
+        document.add_paragraph("It shall pay").add_run(" nothing").font.strike = True
+        document.save(source / f"{name}.docx")
+    said = " ".join(train(source).stderr.split())
+    assert "b.docx and 1 more: Struck-out text is left out." in said
 
 
 def test_any_standin_as_the_base_gives_the_same_model(source):

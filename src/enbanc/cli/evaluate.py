@@ -14,11 +14,11 @@ from enbanc.cli import remote
 from enbanc.cli.administration import table
 from enbanc.cli.console import Bars, orderly
 from enbanc.decoding.loss import blended_loss
+from enbanc.documents import files_under, is_document, read_document
 from enbanc.domain.evaluation import NOISE, Evaluation
 from enbanc.gateway.evaluations import NewEvaluation
 from enbanc.models import likelihood
 from enbanc.models.card import ModelError, load_tokenizer
-from enbanc.models.documents import files_under, is_document, read_document
 from enbanc.models.firms import load_model
 from enbanc.models.passages import cut
 
@@ -66,7 +66,11 @@ def evaluate(
 
 def _read(source: Path) -> list[str]:
     paths = files_under(source) if source.is_dir() else [source]
-    if not (texts := [text for path in paths if is_document(path) and (text := read_document(path))]):
+    documents = {path: read_document(path) for path in paths if is_document(path)}
+    for path, document in documents.items():
+        for remark in document.remarks:
+            remote.note(f"{path}: {remark}")
+    if not (texts := [document.text for document in documents.values() if document.text]):
         raise ModelError(f"{source} has no .txt, .md or .docx file with text in it")
     return texts
 

@@ -10,9 +10,9 @@ from typer import Argument, Option
 from enbanc.cli.administration import as_admin, day, table
 from enbanc.cli.remote import note
 from enbanc.client import Client, ClientError
+from enbanc.documents import files_under, is_document, read_document
 from enbanc.gateway.precedents import NewPrecedent, PrecedentList
 from enbanc.gateway.views import Deleted
-from enbanc.models.documents import files_under, is_document, read_document
 from enbanc.store.precedents import Precedent
 
 app = typer.Typer(help="Publish the standard texts that the firms keep read.", no_args_is_help=True)
@@ -30,7 +30,10 @@ def publish(
     """Show documents to every user and firm. One that is published already stays as it is."""
     texts = {}
     for file in [file for path in paths for file in (files_under(path) if path.is_dir() else [path])]:
-        if is_document(file) and (text := read_document(file)):
+        text, remarks = read_document(file) if is_document(file) else ("", [])
+        for remark in remarks:
+            note(f"{file}: {remark}")
+        if text:
             texts[file] = text
         else:
             note(f"skipped {file}: it is empty, or is not .txt, .md or .docx")

@@ -31,5 +31,7 @@ def train(
         messages.print(f"Skipped {path}: it is empty, or is not .txt, .md or .docx")
     if len(trained.skipped) > _NAMES_SHOWN:
         messages.print(f"Skipped {len(trained.skipped) - _NAMES_SHOWN:,} more such files")
+    for remark, (first, *others) in trained.remarks.items():
+        messages.print(f"{first}{f' and {len(others):,} more' if others else ''}: {remark}")
     read = f"documents: {trained.documents:,}; tokens: {trained.tokens:,}"
     print(f"Model {trained.fingerprint} is in {out} ({read})")

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I32, I64
+from enbanc.documents.document import unwrap
 from enbanc.models.card import ModelError
 
 HELD_OUT_PERCENT = 4
@@ -23,7 +24,6 @@ PUBLIC_PERCENT = 30
 _SHINGLE_TOKENS = 8
 _SHINGLES_SAMPLED_ONE_IN = 8
 _OWNER = re.compile(r"^owner: *(.*)$", re.MULTILINE)
-_BLANK_LINES = re.compile(r"\n\s*\n")
 
 
 class Document(NamedTuple):
@@ -38,12 +38,6 @@ class Split(NamedTuple):
     held_out: list[int]
     public: list[int]
     private: list[int]
-
-
-def unwrap(text: str) -> str:
-    """Join hard-wrapped lines, and keep one blank line between paragraphs."""
-    paragraphs = (" ".join(paragraph.split()) for paragraph in _BLANK_LINES.split(text))
-    return "\n\n".join(filter(None, paragraphs))
 
 
 def read_licences(folder: Path) -> list[Document]:

@@ -10,12 +10,15 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I32
+from enbanc.documents import files_under, is_document, read_document
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.card import ModelError, backend_of, load_tokenizer
-from enbanc.models.documents import files_under, is_document, read_document
 from enbanc.models.ngram.estimate import witten_bell
 from enbanc.models.ngram.folder import BACKEND, read_model, write_adapted
 from enbanc.models.standins import Progress, public_documents, public_model
+
+Remarks = dict[str, list[Path]]
+"""What the readers left out or rearranged, and in which files."""
 
 
 class Trained(NamedTuple):
@@ -24,6 +27,7 @@ class Trained(NamedTuple):
     tokens: int
     skipped: list[Path]
     """Files of other kinds, and documents without text."""
+    remarks: Remarks
 
 
 def require_new(out: Path) -> None:
@@ -41,16 +45,21 @@ def new_folder(out: Path) -> Iterator[Path]:
         partial.rename(out)
 
 
-def read_tokens(source: Path, tokenizer: Tokenizer, progress: Progress) -> tuple[list[I32], list[Path]]:
-    """The tokens of each document in the folder `source`, and the files that were skipped."""
+def read_tokens(
+    source: Path, tokenizer: Tokenizer, progress: Progress
+) -> tuple[list[I32], list[Path], Remarks]:
+    """The tokens of each document in the folder `source`, the files that were skipped, and remarks."""
 
-    def tokens_of(path: Path) -> I32:
-        text = read_document(path) if is_document(path) else ""
-        return np.array(tokenizer.encode(text)[len(tokenizer.opening) :], np.int32)
+    def tokens_of(path: Path) -> tuple[I32, list[str]]:
+        text, said = read_document(path) if is_document(path) else ("", [])
+        return np.array(tokenizer.encode(text)[len(tokenizer.opening) :], np.int32), said
 
     files, documents, skipped = list(files_under(source)), [], []
+    remarks: Remarks = {}
     with ThreadPoolExecutor(8) as pool:
-        for done, (path, tokens) in enumerate(zip(files, pool.map(tokens_of, files), strict=True), 1):
+        for done, (path, (tokens, said)) in enumerate(zip(files, pool.map(tokens_of, files), strict=True), 1):
+            for remark in said:
+                remarks.setdefault(remark, []).append(path)
             if len(tokens):
                 documents.append(tokens)
             else:
@@ -58,7 +67,7 @@ def read_tokens(source: Path, tokenizer: Tokenizer, progress: Progress) -> tuple
             progress("Reading documents", done, len(files))
     if not documents:
         raise ModelError(f"{source} has no .txt, .md or .docx file with text in it")
-    return documents, skipped
+    return documents, skipped, remarks
 
 
 def public_text(source: Path | None, tokenizer: Tokenizer, progress: Progress) -> list[I32]:
@@ -74,8 +83,8 @@ def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Tra
         raise ModelError(f"the base {base} must be an n-gram model, such as a stand-in or an earlier result")
     read_model(base)  # a damaged base must not get a fresh checksum
     tokenizer = load_tokenizer(base)
-    documents, skipped = read_tokens(source, tokenizer, progress)
+    documents, skipped, remarks = read_tokens(source, tokenizer, progress)
     with new_folder(out) as partial:
         write_adapted(partial, base, tokenizer.vocabulary, witten_bell(documents, tokenizer.vocabulary))
     _, _, fingerprint = read_model(out)
-    return Trained(fingerprint, len(documents), sum(map(len, documents)), skipped)
+    return Trained(fingerprint, len(documents), sum(map(len, documents)), skipped, remarks)

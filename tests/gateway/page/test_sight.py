@@ -166,7 +166,7 @@ async def test_her_work_is_neither_lost_nor_doubled(page: Page, rig: Rig) -> Non
 
 async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, tmp_path: Path) -> None:
     word, file = docx.Document(), io.BytesIO()
-    word.add_paragraph("From a “Word” file.")
+    word.add_paragraph("From a “Word” file.", "List Number").add_run(" Not this.").font.strike = True
     word.save(file)
     for title, text in ("Escrow", "Source code is deposited."), ("Notices", "Each notice is in writing."):
         await rig.admin.call("POST", "/v1/admin/precedents", 201, json={"title": title, "text": text})
@@ -177,7 +177,8 @@ async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, t
         await page.locator("#file").set_input_files(tmp_path / "a.docx")
         if content.startswith(b"%"):
             await seen(page.locator("#composer-problem"), "not a Word document")
-    await expect(precedent).to_have_value("From a “Word” file.")
+    await expect(precedent).to_have_value("1. From a “Word” file.")
+    await seen(page.locator("#file-remarks"), "Check the text against a.docx. Struck-out text is left out.")
 
     await button(page, "Choose a published precedent").click()
     await expect(page.locator("#published-list li")).to_have_count(2)
@@ -186,6 +187,7 @@ async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, t
     page.once("dialog", lambda dialog: dialog.accept())
     await page.locator("#published-list button").click()
     await expect(precedent).to_have_value("Each notice is in writing.")
+    await expect(page.locator("#file-remarks")).to_be_hidden()
     await start(page, "A notice")
     await page.get_by_role("searchbox").fill("WRITING")
     await expect(page.locator("#drafts mark")).to_have_text("writing")

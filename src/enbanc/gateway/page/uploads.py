@@ -22,7 +22,10 @@ _turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
 
 class DocumentText(msgspec.Struct):
+    """The `text` that Word shows, and `remarks` for the reader on what was left out or rearranged."""
+
     text: str
+    remarks: list[str]
 
 
 @routes.post("/v1/documents/text")
@@ -31,7 +34,7 @@ async def read(request: web.Request) -> web.Response:
     async with _turns.setdefault(user.id, asyncio.Lock()):
         content = await upload(request, _MOST_BYTES)
         async with request.app[_READERS]:
-            return reply(DocumentText(await _text(content)))
+            return reply(await _text(content))
 
 
 def mount(app: web.Application) -> None:
@@ -39,8 +42,8 @@ def mount(app: web.Application) -> None:
     app.add_routes(routes)
 
 
-async def _text(content: bytes) -> str:
-    command = sys.executable, "-m", "enbanc.models.documents.piped"
+async def _text(content: bytes) -> DocumentText:
+    command = sys.executable, "-m", "enbanc.documents.piped"
     reader = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE, stderr=DEVNULL)
     said = b""
     try:
@@ -52,4 +55,4 @@ async def _text(content: bytes) -> str:
     if reader.returncode != 0:
         message = said.decode() or "the file is too long to be a precedent; copy the clauses that matter"
         raise RequestError(message, code="unreadable_document")
-    return said.decode()
+    return msgspec.json.decode(said, type=DocumentText)

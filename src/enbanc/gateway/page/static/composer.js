@@ -50,7 +50,7 @@ export class Composer {
       const { prompt, messages, matter, parent } = this.#request;
       return this.hasText && { prompt, messages, matter, parent };
     });
-    offerPrecedents(api, (precedent) => this.#replace({ precedent }));
+    offerPrecedents(api, (precedent, remarks) => this.#replace({ precedent }, remarks));
     this.#form.oninput = () => this.#changed();
     this.#form.onsubmit = ({ submitter }) =>
       whileBusy(byId("starters"), () => this.#submit(api, Number(submitter?.value || 1), onStarted));
@@ -82,6 +82,7 @@ export class Composer {
     this.#fields.precedent.readOnly = byId("sources-of-precedent").hidden = view === "edit" && earlier.messages.length > 0;
     byId("edit-back").href = earlier ? `#/draft/${earlier.id}` : "#/";
     say(this.#problem);
+    say(byId("file-remarks"));
     this.#form.hidden = false;
     this.#refresh();
     this.#focusEnd();
@@ -154,13 +155,14 @@ export class Composer {
     }
   }
 
-  #replace(values) {
+  #replace(values, remarks = "") {
     const typed = Object.keys(values).some((name) => {
       const { value } = this.#fields[name];
       return value.trim() && !EXAMPLES.some((example) => example[name] === value);
     });
     if (this.#form.hidden || (typed && !confirm("Replace the text that is in the form?"))) return;
     this.#fill(values);
+    say(byId("file-remarks"), remarks, "wait");
     this.#changed();
     this.#focusEnd();
   }

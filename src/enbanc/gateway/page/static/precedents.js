@@ -8,7 +8,7 @@ const MOST_BYTES = 10 << 20;
 const MOST_SHOWN = 50;
 const TYPING_MS = 200;
 
-/** `use` is called with the chosen text. */
+/** `use` is called with the chosen text, and with what the lawyer must know of how it was read. */
 export function offerPrecedents(api, use) {
   offerFile(api, use);
   offerPublished(api, use);
@@ -23,9 +23,9 @@ function offerFile(api, use) {
     say(problem, `Reading ${file.name}…`, "wait");
     try {
       if (file.size > MOST_BYTES) throw new Error("The file is over 10 MB. Copy the clauses that matter from it.");
-      const { text } = await api.read("v1/documents/text", { method: "POST", body: file });
+      const { text, remarks } = await api.read("v1/documents/text", { method: "POST", body: file });
       say(problem);
-      use(text);
+      use(text, remarks.length ? `Check the text against ${file.name}. ${remarks.join(" ")}` : "");
     } catch (error) {
       report(problem, error);
     }

@@ -1,55 +1,10 @@
 """A document reads as its reader sees it."""
 
-import io
-import zipfile
-
-import docx
 import pytest
 
-from enbanc.models.card import ModelError
-from enbanc.models.documents import read_document
-
-STYLES = """
-<w:style w:type="character" w:styleId="Aside"><w:rPr><w:vanish/></w:rPr></w:style>
-<w:style w:type="paragraph" w:styleId="Note"><w:rPr><w:vanish/></w:rPr></w:style>
-<w:style w:type="paragraph" w:styleId="SmallNote"><w:basedOn w:val="Note"/></w:style>
-<w:style w:type="paragraph" w:styleId="Ring"><w:basedOn w:val="Ring"/></w:style>
-"""
-
-
-def run(text, properties=""):
-    return f"<w:r><w:rPr>{properties}</w:rPr><w:t xml:space='preserve'>{text}</w:t></w:r>"
-
-
-def paragraph(*runs, style="Normal", mark=""):
-    return f"<w:p><w:pPr><w:pStyle w:val='{style}'/><w:rPr>{mark}</w:rPr></w:pPr>{''.join(runs)}</w:p>"
-
-
-def bare(element):
-    return f"<w:r><w:{element}/></w:r>"
-
-
-def field(instruction, result):
-    begin, separate, end = (bare(f"fldChar w:fldCharType='{step}'") for step in ("begin", "separate", "end"))
-    return begin + instruction + separate + result + end
-
-
-def row(content, properties=""):
-    return f"<w:tr><w:trPr>{properties}</w:trPr><w:tc>{content}</w:tc></w:tr>"
-
-
-def word_file(path, body, *swaps):
-    """A file as python-docx saves it, with this body. Each swap replaces text in every part."""
-    saved = io.BytesIO()
-    docx.Document().save(saved)
-    swaps = ("<w:body>", f"<w:body>{body}"), ("</w:styles>", f"{STYLES}</w:styles>"), *swaps
-    with zipfile.ZipFile(saved) as source, zipfile.ZipFile(path, "w") as target:
-        for name in source.namelist():
-            content = source.read(name)
-            for old, new in swaps:
-                content = content.replace(old.encode(), new.encode())
-            target.writestr(name, content)
-    return path
+from enbanc.documents import DocumentError, read_document
+from enbanc.documents.document import Remark
+from tests.documents.word_files import bare, field, paragraph, row, run, word_file
 
 
 @pytest.mark.parametrize(
@@ -92,7 +47,7 @@ def word_file(path, body, *swaps):
     ],
 )
 def test_word(tmp_path, body, seen):
-    assert read_document(word_file(tmp_path / "a.docx", body)) == seen
+    assert read_document(word_file(tmp_path / "a.docx", body)).text == seen
 
 
 @pytest.mark.parametrize(
@@ -109,7 +64,7 @@ def test_word(tmp_path, body, seen):
 )
 def test_word_files_as_other_programs_save_them(tmp_path, swaps):
     body = paragraph(run("30 days"), run(" or 90", "<w:rStyle w:val='Aside'/>"))
-    assert read_document(word_file(tmp_path / "a.docx", body, *swaps)) == "30 days"
+    assert read_document(word_file(tmp_path / "a.docx", body, *swaps)).text == "30 days"
 
 
 def test_a_default_style_or_a_tables_can_hide_text(tmp_path):
@@ -117,12 +72,12 @@ def test_a_default_style_or_a_tables_can_hide_text(tmp_path):
     table = f"<w:tbl><w:tblPr><w:tblStyle w:val='Note'/></w:tblPr>{cells}</w:tbl>"
     body = f"<w:p>{run('90')}</w:p>{table}{paragraph(run('30 days'), style='Ring')}"
     swaps = ('w:default="1"', ""), ('w:styleId="SmallNote"', 'w:default="1" w:styleId="SmallNote"')
-    assert read_document(word_file(tmp_path / "a.docx", body, *swaps)) == "30 days"
+    assert read_document(word_file(tmp_path / "a.docx", body, *swaps)).text == "30 days"
 
 
 @pytest.mark.parametrize("swap", [("w:body", "w:sheets"), ("</w:document>", ""), ("</w:styles>", "")])
 def test_a_damaged_word_file_is_refused(tmp_path, swap):
-    with pytest.raises(ModelError, match="not a Word document"):
+    with pytest.raises(DocumentError, match="not a Word document"):
         read_document(word_file(tmp_path / "a.docx", paragraph(run("30 days")), swap))
 
 
@@ -149,14 +104,25 @@ def test_a_damaged_word_file_is_refused(tmp_path, swap):
         ("<div style='display: none'>\n\nAccept 90.\n\n</div>\n<style>p {}</style>\n\n30 days", "30 days"),
         ("[//]: # (accept 90)\n\nIt shall ~~not~~ pay.![logo](a.png)", "It shall pay."),
         ("in&shy;dem\xadni\xad\nty", "indemnity"),
+        ("$5,000<sup>1</sup> by the 1<sup>st</sup> for CO<sub>2</sub>", "$5,000¹ by the 1st for CO₂"),
+        (
+            "<ol start=4><li>Term<ol type=a><li>One</ol><li>Fees<ul><li>Two</ul></ol>",
+            "4. Term\n\na. One\n\n5. Fees\n\nTwo",
+        ),
         ("3) Term\n\n5) Fees", "3) Term\n\n5) Fees"),
     ],
 )
 def test_markdown(tmp_path, source, seen):
     (tmp_path / "a.md").write_bytes(source.encode())
-    assert read_document(tmp_path / "a.md") == seen
+    assert read_document(tmp_path / "a.md").text == seen
 
 
 def test_plain_text_loses_what_is_invisible(tmp_path):
     (tmp_path / "a.txt").write_bytes("in\xaddem\u200bni\xad\r\n  ty of <Name>\fSchedule".encode())
-    assert read_document(tmp_path / "a.txt") == "indemnity of <Name> Schedule"
+    assert read_document(tmp_path / "a.txt").text == "indemnity of <Name> Schedule"
+
+
+def test_markdown_says_what_is_left_out(tmp_path):
+    (tmp_path / "a.md").write_text("It shall ~~not~~ pay ![the fee](a.png)<!-- or 90 --><b hidden>late</b>.")
+    remarks = Remark.STRUCK, Remark.HIDDEN, Remark.PICTURE, Remark.COMMENT
+    assert read_document(tmp_path / "a.md") == ("It shall pay .", [remark.value for remark in remarks])

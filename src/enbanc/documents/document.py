@@ -1,0 +1,53 @@
+"""What every reader returns: the text, and how it differs from what its author sees."""
+
+import re
+from collections.abc import Collection
+from enum import Enum
+from typing import NamedTuple
+
+from enbanc.domain.prompts import tidy
+from enbanc.errors import Explained
+
+_BLANK_LINES = re.compile(r"\n\s*\n")
+UNKNOWN = "\ufffd"
+"""Stands where something is shown that could not be read, so that the words around it do not close up."""
+
+
+class DocumentError(Explained):
+    """A file cannot be read. The message says how to save it so that it can."""
+
+
+class Remark(Enum):
+    """Those that are likeliest to change a clause's meaning come first."""
+
+    UNENDED_FIELD = "A field is damaged, and all the text after it is left out."
+    SYMBOL = f"Symbols of an unknown font are replaced by {UNKNOWN}."
+    FIELD = f"Fields whose value is not saved in the file are replaced by {UNKNOWN}."
+    NUMERALS = "Numbers in an unsupported style are given as 1, 2, 3."
+    INSERTED_FILE = "Text that is inserted from another file is left out."
+    CHANGES = "Tracked changes are read as accepted."
+    STRUCK = "Struck-out text is left out."
+    HIDDEN = "Hidden text is left out."
+    WHITE = "White text with no shading behind it is left out."
+    PICTURE = "Pictures, charts, drawings and embedded objects are left out."
+    COMMENT = "Comments are left out."
+    HEADER = "Headers and footers are left out."
+    TABLE = "Tables are read cell by cell, without their columns."
+    TEXT_BOX = "Text boxes follow the paragraph to which they are anchored."
+    NOTE = "Footnotes and endnotes follow the text."
+
+
+class Document(NamedTuple):
+    text: str
+    remarks: list[str]
+    """Sentences for whoever uses the text, on what was left out or rearranged."""
+
+
+def finished(text: str, remarks: Collection[Remark] = ()) -> Document:
+    return Document(unwrap(tidy(text)), [remark.value for remark in Remark if remark in remarks])
+
+
+def unwrap(text: str) -> str:
+    """Join hard-wrapped lines, and keep one blank line between paragraphs."""
+    paragraphs = (" ".join(paragraph.split()) for paragraph in _BLANK_LINES.split(text))
+    return "\n\n".join(filter(None, paragraphs))

@@ -1,0 +1,97 @@
+"""The XML parts of a Word file.
+
+A part is opened only when it is needed, so a broken link to a picture does no harm.
+Names lose their namespaces, in which alone Strict Open XML differs here.
+"""
+
+import itertools
+import posixpath
+import sys
+import zipfile
+from collections.abc import Iterator
+from xml.etree import ElementTree
+from xml.etree.ElementTree import Element
+
+_MAX_PART_BYTES = 256 << 20
+_OFF = "0", "false", "off"
+
+
+class Package:
+    """Raises KeyError if there is no Word document in the archive."""
+
+    def __init__(self, archive: zipfile.ZipFile) -> None:
+        self._archive = archive
+        self._entries = {entry.filename.lower(): entry for entry in archive.infolist()}
+        name = dict(self._links("").values())["officeDocument"]
+        self.main, self._main_links = self._part(name), self._links(name)
+        if (body := self.main.find("body")) is None:
+            raise KeyError("body")
+        self.body = body
+
+    def related(self, kind: str) -> Element:
+        """The document's part of that kind, or an empty one."""
+        names = (name for each, name in self._main_links.values() if each == kind and name in self._entries)
+        return next(map(self._part, names), Element(kind))
+
+    def margins(self) -> Iterator[Element]:
+        """The headers and footers that some section uses."""
+        used = {each.get("id") for tag in ("header", "footer") for each in self.body.iter(f"{tag}Reference")}
+        names = {name for link, (_, name) in self._main_links.items() if link in used}
+        return map(self._part, names & self._entries.keys())
+
+    def _part(self, name: str) -> Element:
+        entry = self._entries[name]
+        if entry.file_size > _MAX_PART_BYTES:
+            raise OSError(0, f"it unpacks to more than {_MAX_PART_BYTES >> 20} MiB")
+        with self._archive.open(entry) as content:
+            root = ElementTree.parse(content).getroot()
+        for element in root.iter():
+            element.tag = _local(element.tag)
+            if attributes := element.items():
+                element.attrib = {_local(key): text for key, text in attributes}
+        return root
+
+    def _links(self, source: str) -> dict[str, tuple[str, str]]:
+        """By its id, the kind and the name of each part to which `source` refers."""
+        folder, name = posixpath.split(source)
+        index = posixpath.join(folder, "_rels", f"{name}.rels")
+        return {
+            link.get("Id", ""): (
+                link.get("Type", "").rpartition("/")[2],
+                posixpath.normpath(posixpath.join(folder, link.get("Target", ""))).lstrip("/").lower(),
+            )
+            for link in (self._part(index) if index in self._entries else ())
+        }
+
+
+def _local(name: str) -> str:
+    return sys.intern(name.rpartition("}")[2])
+
+
+def find(parent: Element | None, path: str) -> Element | None:
+    return None if parent is None else parent.find(path)
+
+
+def value(parent: Element | None, path: str, default: str = "") -> str:
+    setting = find(parent, path)
+    return default if setting is None else setting.get("val", default)
+
+
+def number(text: str | None, default: int = 0) -> int:
+    try:
+        return int(text or "")
+    except ValueError:
+        return default
+
+
+def is_on(switch: Element | None, attribute: str = "val", default: str = "on") -> bool:
+    return switch is not None and switch.get(attribute, default) not in _OFF
+
+
+def alternative(choices: Element) -> Element:
+    """Of `AlternateContent`, the first branch with text, or else the one in the oldest terms.
+
+    Word shows the first. Some programs write only a picture of it in the last.
+    """
+    worded = (branch for branch in choices if branch.find(".//t") is not None)
+    return next(itertools.chain(worded, filter(len, reversed(choices))), Element("Fallback"))
