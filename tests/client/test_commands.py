@@ -42,6 +42,29 @@ def test_an_argument_a_windows_file_and_stdin_give_the_same_text(
     )
 
 
+def test_a_word_file_is_read_first_and_is_no_part_of_the_clause(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    word = docx.Document()
+    word.add_paragraph("Fees 🙂", "List Number").add_run(" or less").font.hidden = True
+    word.save(str(tmp_path / "a.docx"))
+    result = run(
+        shared_cluster,
+        "generate",
+        "It shall",
+        "--precedent",
+        tmp_path / "a.docx",
+        "--json",
+        "--max-tokens",
+        1,
+    )
+    session = json.loads(result.stdout)
+    assert (session["prompt"], session["clause_start"]) == ("1. Fees 🙂\n\nIt shall", 11)
+    assert b"a.docx: Hidden text is left out." in result.stderr
+    assert b"no chat template" in run(shared_cluster, "generate", "Draft a lease", "--instruct").stderr
+    assert b"--precedent" in run(shared_cluster, "generate", "Make it mutual", "--revise").stderr
+
+
 def test_a_failure_is_one_line(shared_cluster: Cluster, tmp_path: Path) -> None:
     for arguments, cause in [
         (["--file", tmp_path / "gone.txt"], b"gone.txt"),

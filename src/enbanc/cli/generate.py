@@ -4,6 +4,7 @@ import re
 import sys
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import quote
 
 import msgspec
 import typer
@@ -11,6 +12,7 @@ from typer import Argument, Option
 
 from enbanc.cli import remote
 from enbanc.client import Client, ClientError, Done, Paused, Resumed, Session, prompts
+from enbanc.domain.layouts import lay_out
 
 app = typer.Typer()
 
@@ -24,10 +26,20 @@ _ENDINGS = {
 }
 
 
+class _Published(msgspec.Struct):
+    text: str
+
+
 @app.command()
 def generate(
     prompt: Annotated[str | None, Argument(help="The text to continue.", show_default="stdin")] = None,
     file: Annotated[Path | None, Option("--file", "-f", help="Read the prompt from this UTF-8 file.")] = None,
+    instruct: Annotated[bool, Option("--instruct", help="The prompt says what to draft.")] = False,
+    revise: Annotated[bool, Option("--revise", help="The prompt says what to change.")] = False,
+    precedent: Annotated[
+        Path | None, Option(help="A .txt, .md or .docx file that the models read first.")
+    ] = None,
+    published: Annotated[str | None, Option(metavar="ID", help="A published precedent, likewise.")] = None,
     resume: Annotated[str | None, Option(metavar="SESSION", help="Print an earlier session instead.")] = None,
     max_tokens: Annotated[int | None, Option(help="About 1.6 tokens make a word.")] = None,
     seed: Annotated[int | None, Option(help="The same seed and prompt give the same text.")] = None,
@@ -47,9 +59,16 @@ def generate(
     ca_file: remote.CaFile = None,
     directory: remote.Directory = None,
 ) -> None:
-    """Continue a prompt, and print the committed text as it arrives. Ctrl-C cancels the session."""
+    """Continue a prompt or follow an instruction, and print the text as it arrives. Ctrl-C cancels it."""
     if sum(source is not None for source in (prompt, file, resume)) > 1:
         raise typer.BadParameter("give only one of a prompt, --file and --resume")
+    if instruct and revise:
+        raise typer.BadParameter("give only one of --instruct and --revise")
+    sources = sum(source is not None for source in (precedent, published))
+    if sources > 1 or (revise and not sources):
+        raise typer.BadParameter("give the precedent with one of --precedent and --published")
+    if resume is not None and (instruct or sources):
+        raise typer.BadParameter("--resume takes no instruction or precedent")
     client = remote.connect(url, key, ca_file, directory)
     if resume is not None:
         session = client.get(resume)
@@ -57,8 +76,12 @@ def generate(
         text = _read(prompt, file)
         if not text.strip():
             raise ClientError(f"{file or 'the prompt'} is empty; give the models some words to continue")
+        text, first = prompts.tidy(text) if tidy else text, _precedent(client, precedent, published)
+        layout = "revise" if revise else "instruct" if instruct else None
+        lead = f"{first.rstrip()}\n\n" if first and not layout else ""
         session = client.start(
-            prompts.tidy(text) if tidy else text,
+            lay_out(layout, first, text) if layout else lead + text,
+            clause_start=len(lead),
             max_tokens=max_tokens,
             seed=seed,
             temperature=temperature,
@@ -96,6 +119,21 @@ def _read(prompt: str | None, file: Path | None) -> str:
     if sys.stdin.isatty():
         remote.note("type the prompt, then Ctrl-D")
     return prompts.decode(sys.stdin.buffer.read(), "standard input")
+
+
+def _precedent(client: Client, file: Path | None, published: str | None) -> str:
+    if published is not None:
+        return client.call("GET", f"/v1/precedents/{quote(published, safe='')}", _Published).text
+    if file is None:
+        return ""
+    from enbanc.documents import read_document  # It takes longer to import than the rest of the command.
+
+    text, remarks = read_document(file)
+    for remark in remarks:
+        remote.note(f"{file}: {remark}")
+    if not text:
+        raise ClientError(f"{file} has no text")
+    return text
 
 
 def _follow(client: Client, session: Session, *, quiet: bool) -> Done:

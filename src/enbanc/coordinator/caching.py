@@ -1,54 +1,27 @@
 """Tells the firms' prefix caches what to keep, who may reuse it, and what to erase."""
 
 import asyncio
-import contextlib
 import secrets
 import time
-from dataclasses import dataclass, field
 from weakref import WeakSet
 
 import numpy as np
 
+from enbanc.coordinator.catalogue import Catalogue
 from enbanc.coordinator.kinship import Kinship
 from enbanc.coordinator.links import Downlink, Links
 from enbanc.coordinator.panel import Panel
-from enbanc.decoding.arrays import I32
-from enbanc.domain.prompts import for_models
-from enbanc.domain.turn import Turn
 from enbanc.store import Store
 from enbanc.wire import varint
 from enbanc.wire.channel import encode
-from enbanc.wire.prefixes import Prefixes
 from enbanc.wire.reuse import IDLE_S, Erased, Published, handle_of
 
 _SECRET = "prefix-cache-secret"
 _TOKENS_A_REVIEW = 32_768
 """Of published text to one server, so that a long list never holds up the sessions on its link."""
-_LONGEST_PRECEDENT = 1 << 18
-"""Tokens. So many fit in one message."""
 _CLOCK_SLACK_S = 60.0
 """A tombstone has the time of the gateway that wrote it."""
 _MOST_ERASED = 20_000
-
-
-@dataclass(slots=True)
-class _Catalogue:
-    """The published texts in one roster's tokens."""
-
-    common: Prefixes[str] = field(default_factory=Prefixes)
-    texts: dict[str, I32] = field(default_factory=dict)
-    sent: dict[int, set[str]] = field(default_factory=dict)
-    """For each seat, the texts that its server has been sent."""
-
-
-def _new_catalogue(panel: Panel) -> _Catalogue:
-    """What a chat template puts before the first message is as common as any published text."""
-    catalogue = _Catalogue()
-    for turns in [Turn("user", "?")], [Turn("system", "?"), Turn("user", "?")]:
-        with contextlib.suppress(ValueError):  # there is no template, or it takes no such conversation
-            opening = panel.tokenizer.encode_messages(turns)
-            catalogue.common.add(np.array(opening, np.int32), "chat template")
-    return catalogue
 
 
 class Caching:
@@ -56,7 +29,9 @@ class Caching:
         self._store = store
         self._links = links
         self._kinship = kinship
-        self._catalogues: dict[Panel, _Catalogue] = {}
+        self._catalogues: dict[Panel, Catalogue] = {}
+        self._sent: dict[Catalogue, dict[int, set[str]]] = {}
+        """For each seat, the texts that its server has been sent."""
         self._erased: dict[int, float] = {}
         """When we learnt of each recent deletion, oldest first, for servers that were away."""
         self._informed: WeakSet[Downlink] = WeakSet()
@@ -102,27 +77,21 @@ class Caching:
             self._kinship.secret = await self._store.registry.put_once(_SECRET, secrets.token_bytes(32))
         published = await self._store.precedents.ids()
         panels = list(self._links.panels.values())
-        self._catalogues = {panel: self._catalogues.get(panel) or _new_catalogue(panel) for panel in panels}
+        self._catalogues = {
+            panel: self._catalogues.get(panel) or Catalogue(panel.tokenizer, panel.roster.context)
+            for panel in panels
+        }
+        self._sent = {catalogue: self._sent.get(catalogue, {}) for catalogue in self._catalogues.values()}
         for panel, catalogue in self._catalogues.items():
-            await self._update(catalogue, panel, published)
+            await catalogue.update(self._store.precedents, published)
             self._send_precedents(catalogue, panel)
         self._kinship.set_common({panel.id: each.common for panel, each in self._catalogues.items()})
         self.send_tags()
 
-    async def _update(self, catalogue: _Catalogue, panel: Panel, published: list[str]) -> None:
-        for withdrawn in catalogue.texts.keys() - set(published):
-            catalogue.common.remove(catalogue.texts.pop(withdrawn), withdrawn)
-        for name in published:
-            if name not in catalogue.texts and (precedent := await self._store.precedents.get(name)):
-                tokens = await asyncio.to_thread(panel.tokenizer.encode, for_models(precedent.text))
-                longest = min(panel.roster.context - 1, _LONGEST_PRECEDENT)
-                catalogue.texts[name] = np.array(tokens[:longest], np.int32)
-                catalogue.common.add(catalogue.texts[name], name)
-
-    def _send_precedents(self, catalogue: _Catalogue, panel: Panel) -> None:
-        known, catalogue.sent = catalogue.sent, {}
+    def _send_precedents(self, catalogue: Catalogue, panel: Panel) -> None:
+        known, self._sent[catalogue] = self._sent[catalogue], {}
         for link, seat in list(panel.seats.items()):
-            sent = catalogue.sent[link] = known.get(link, set())
+            sent = self._sent[catalogue][link] = known.get(link, set())
             news = [] if link in known else [*map(encode, self._kinship.tagged(panel))]
             news += [encode(Published(seat.lane, name)) for name in sent - catalogue.texts.keys()]
             sent.intersection_update(catalogue.texts)

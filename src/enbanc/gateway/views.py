@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from enbanc.domain.layouts import own_words
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
@@ -137,7 +138,7 @@ def session_view(
 
 def summary(session: Session, waiting_for: list[str], match: Match | None) -> Summary:
     instructions = [message.content for message in session.messages if message.role == "user"]
-    text = instructions[-1] if instructions else session.prompt_text[session.clause_start :]
+    text = own_words(instructions[-1]) if instructions else session.prompt_text[session.clause_start :]
     return Summary(**_overview(session, waiting_for), preview=text[:_PREVIEW], match=match)
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import docx
 from playwright.async_api import Page, expect
 
+from enbanc.domain.layouts import lay_out
 from enbanc.domain.roster import Roster
 from enbanc.models.card import load_tokenizer
 from tests.gateway.page.browser import NEEDS_BROWSER, button, clause_is, press, sign_in
@@ -15,13 +16,34 @@ from tests.models.tiny import add_conventions, save_tokenizer
 pytestmark = NEEDS_BROWSER
 
 
-async def test_an_instruction_a_continuation_and_a_revision(page: Page, rig: Rig, tmp_path: Path) -> None:
+async def serve_chat(rig: Rig, tmp_path: Path) -> None:
     add_conventions(folder := save_tokenizer(tmp_path / "instruct"))
     puppet, tokenizer = rig.puppet, load_tokenizer(folder)
     puppet.tokenizer, puppet.roster = tokenizer, Roster(puppet.roster.members, tokenizer.vocabulary, 4096)
     await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
     await rig.store.rosters.add(puppet.roster)
     puppet.report([])
+
+
+async def test_a_published_precedent_comes_before_the_instruction(
+    page: Page, rig: Rig, tmp_path: Path
+) -> None:
+    await serve_chat(rig, tmp_path)
+    form, words = "Quillon Ltd pays {words} and $& in EUR 5,000.", "Adapt it for {precedent} Marlowe Ltd"
+    await rig.admin.call("POST", "/v1/admin/precedents", 201, json={"title": "Fees", "text": form})
+    await sign_in(page, rig.url, rig.user.key)
+    await button(page, "Choose a published precedent").click()
+    await page.locator("#published-list button").click()
+    await page.get_by_label("What to draft").fill(words)
+    session = await rig.store.sessions.get(await press(page, "Start drafting"))
+    assert list(session.messages) == lay_out("instruct", form, words)
+    assert session.masking.messages[0].content.startswith(f"{form}\n")
+    assert "Marlowe" not in session.masking.messages[0].content
+
+
+async def test_an_instruction_a_continuation_and_a_revision(page: Page, rig: Rig, tmp_path: Path) -> None:
+    await serve_chat(rig, tmp_path)
+    puppet, tokenizer = rig.puppet, rig.puppet.tokenizer
 
     async def write(button_name: str, text: str) -> str:
         session = await press(page, button_name)

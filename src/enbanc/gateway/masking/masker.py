@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
 
+from enbanc.domain.layouts import precedent_at
 from enbanc.domain.masks import LABEL, LONGEST_TERM, RULE, Masking, Terms
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession, Session
@@ -49,15 +50,16 @@ class Masker:
         terms = choices.settled(asked, remembered, inherited.terms if inherited else Terms(), since)
         masks = inherited.masks if inherited else ()
         texts = [message.content for message in new.messages] or [new.prompt_text]
-        public = await self._published(texts[0])
-        found = await self.detector.terms(new.user, "\n\n".join(texts), public)
+        at = precedent_at(new.messages)  # Only the layout's own words come before it.
+        public = await self._published(texts[at])
+        found = await self.detector.terms(new.user, "\n\n".join(texts[at:]), public)
         found |= {term: kind for term, kind in remembered.items() if kind not in (HIDE, RELEASE)}
         found |= {mask.text: kind_of(mask.placeholder) for mask in masks}
         joined, ordinary, effort = await self._joined(parent), await self.detector.ordinary(), Effort()
 
         def work() -> Hidden:
             kinds = joined | with_short_forms(found.items(), ordinary)
-            return hide(texts, kinds, terms, masks, ordinary, [public], effort)
+            return hide(texts, kinds, terms, masks, ordinary, [*[0] * at, public], effort)
 
         try:
             hidden = await asyncio.to_thread(work)

@@ -5,7 +5,10 @@ import hashlib
 from importlib import resources
 from pathlib import PurePath
 
+import msgspec
 from aiohttp import web
+
+from enbanc.domain.layouts import LAYOUTS
 
 routes = web.RouteTableDef()
 
@@ -38,6 +41,7 @@ def _files() -> dict[str, tuple[bytes, str]]:
     """Each file's content and entity tag, by name. A request never names a path on the disk."""
     folder = resources.files(__package__) / "static"
     contents = {file.name: file.read_bytes() for file in folder.iterdir() if _suffix(file.name) in _TYPES}
+    contents["layouts.js"] = b"export const LAYOUTS = %s;\n" % msgspec.json.encode(LAYOUTS)
     return {name: (content, hashlib.sha256(content).hexdigest()[:16]) for name, content in contents.items()}
 
 

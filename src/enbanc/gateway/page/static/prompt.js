@@ -1,5 +1,7 @@
 // How the two fields become a prompt or messages, and how a session's prompt comes apart again. The gateway tidies it.
 
+import { LAYOUTS } from "./layouts.js"; // The gateway writes it, from domain/layouts.py.
+
 const GAP = "\n\n";
 
 const user = (content) => ({ role: "user", content: content.toWellFormed() });
@@ -8,17 +10,16 @@ const assistant = (content) => ({ role: "assistant", content: content.toWellForm
 /** A session's messages, without a last one of the assistant's, which the clause continues. */
 const instructions = ({ messages }) => (messages.at(-1)?.role === "assistant" ? messages.slice(0, -1) : messages);
 
+function layOut(layout, slots) {
+  if (!slots.precedent) return [user(slots.words)];
+  const filled = (content) => content.replace(/\{(\w+)\}/g, (_, slot) => slots[slot]).toWellFormed();
+  return layout.map(({ role, content }) => ({ role, content: filled(content) }));
+}
+
 /** The text of a request in one of the form's modes. `earlier` is the session that is being edited. */
 export function join(mode, precedent, words, earlier) {
+  if (mode in LAYOUTS) return { messages: layOut(LAYOUTS[mode], { precedent: precedent.trim(), words: words.trim() }) };
   const lead = precedent.trim() && precedent.trimEnd() + GAP;
-  if (mode === "instruct") {
-    return { messages: [user(words.trim() + (lead && `${GAP}Follow this precedent:\n${lead.trim()}`))] };
-  }
-  if (mode === "revise") {
-    // The gateway draws a redline against the assistant's earlier message.
-    const ask = user(`${words.trim()}${GAP}Reply with the revised clause only.`);
-    return { messages: [user("Give me the clause to revise."), assistant(precedent.trim()), ask] };
-  }
   if (earlier?.messages.length) return { messages: [...instructions(earlier), assistant(words)] };
   // The gateway counts `clause_start` in code points, which a string's length is not.
   return { prompt: (lead + words).toWellFormed(), clause_start: [...lead].length };

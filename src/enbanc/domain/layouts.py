@@ -1,0 +1,38 @@
+"""How the page and `enbanc generate` put a precedent and a lawyer's words to models that follow instructions.
+
+Nothing of hers comes before the precedent, so the firms can keep a published one read in each layout.
+A session stores its messages, so a change here leaves earlier drafts as they were.
+"""
+
+from collections.abc import Sequence
+
+from enbanc.domain.turn import Turn
+
+_AFTER_PRECEDENT = "\n\nFollow the precedent above.\n"
+LAYOUTS = {
+    "instruct": (Turn("user", "{precedent}" + _AFTER_PRECEDENT + "{words}"),),
+    # A redline is drawn against the assistant's earlier message.
+    "revise": (
+        Turn("user", "Give me the clause to revise."),
+        Turn("assistant", "{precedent}"),
+        Turn("user", "{words}\n\nReply with the revised clause only."),
+    ),
+}
+
+
+def lay_out(layout: str, precedent: str, words: str) -> list[Turn]:
+    """Without a precedent, the words are the only message."""
+    if not precedent.strip():
+        return [Turn("user", words.strip())]
+    slots = {"precedent": precedent.strip(), "words": words.strip()}
+    return [Turn(turn.role, turn.content.format_map(slots)) for turn in LAYOUTS[layout]]
+
+
+def precedent_at(messages: Sequence[Turn]) -> int:
+    """The index of the message at whose start a precedent would be."""
+    return int(len(messages) > 1 and messages[0] == LAYOUTS["revise"][0])
+
+
+def own_words(content: str) -> str:
+    """A user's message without the precedent before it."""
+    return content.rpartition(_AFTER_PRECEDENT)[2]

@@ -1,0 +1,32 @@
+"""The published texts that a roster's servers are told to keep read."""
+
+from pathlib import Path
+
+import numpy as np
+
+from enbanc.coordinator.catalogue import Catalogue
+from enbanc.domain.layouts import LAYOUTS, lay_out
+from enbanc.models.card import load_tokenizer
+from enbanc.store import open_store
+from tests.models.tiny import add_conventions, save_tokenizer
+
+FORM = "The Tenant shall keep the Premises in good repair.\n\nThe Landlord shall insure them."
+
+
+async def test_each_layout_is_common_up_to_the_lawyers_words_until_it_is_withdrawn(tmp_path: Path) -> None:
+    plain = load_tokenizer(save_tokenizer(tmp_path / "plain"))
+    add_conventions(folder := save_tokenizer(tmp_path / "chat"))
+    chat = load_tokenizer(folder)
+    async with await open_store(tmp_path / "store.db") as store:
+        name = (await store.precedents.publish("Lease", FORM)).id
+        await (catalogue := Catalogue(plain, 4096)).update(store.precedents, [name])
+        assert list(catalogue.texts) == [name]
+        await (catalogue := Catalogue(chat, 4096)).update(store.precedents, [name])
+        prompts = [
+            np.array(chat.encode_messages(lay_out(each, FORM, "Shorten it")), np.int32) for each in LAYOUTS
+        ]
+        for prompt in prompts:
+            assert chat.decode(prompt[catalogue.common.longest(prompt)[0] :]).startswith("Shorten it")
+        await catalogue.update(store.precedents, [])
+        assert not catalogue.texts
+        assert not any("Tenant" in chat.decode(each[: catalogue.common.longest(each)[0]]) for each in prompts)
