@@ -129,14 +129,13 @@ class Pulse:
             await store.registry.remove(name, beats=beats)
 
     def _diagnose(self, others: list[Note], owned: set[str]) -> None:
-        before = self._diagnosis.complaints
+        ailing = bool(self._diagnosis.complaints)
         self._diagnosis.review(self._probe.latest, others, owned)
-        if (complaints := self._diagnosis.complaints) != before:
-            if complaints:
-                _log.warning("handing sessions over", because=", ".join(complaints))
-            else:
-                _log.info("taking sessions again")
-            self._hurry.set()
+        if (complaints := self._diagnosis.complaints) and not ailing:
+            _log.warning("handing sessions over", because=", ".join(complaints))
+            self._hurry.set()  # only once: a hurried heartbeat shortens the silence that others are allowed
+        elif ailing and not complaints:
+            _log.info("taking sessions again")
 
     def _check_name(self, listed: list[Coordinator]) -> None:
         for peer in listed:
