@@ -8,12 +8,12 @@ import numpy as np
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
-from enbanc.decoding.arrays import F64, I64, Flags, Records
+from enbanc.decoding.arrays import F64, I32, I64, Flags, Records
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import well_formed, within
 from enbanc.domain.roster import Roster
-from enbanc.jit import kernel, lean_kernel
+from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
 from enbanc.wire.arena import Arena
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import asked
@@ -22,6 +22,9 @@ from enbanc.wire.work import MAX_NAMED
 
 _INTERIM, _STALE, _CONTRADICTS = range(-3, 0)
 """What an answer can be besides an event. An interim list may help a proof, but the firm still owes one."""
+_FAULTS = {1: "a list is not part of a distribution", 2: "a list does not answer what was asked"}
+_AHEAD = 8
+_NO_SLOTS = np.zeros(0, np.int64)
 
 
 class Taken(NamedTuple):
@@ -37,7 +40,7 @@ class Taken(NamedTuple):
     """The slots for which it contradicts the firm's earlier answer."""
 
 
-@lean_kernel
+@inline_kernel
 def _answers_the_question(scores: Columns, index: int, slot: np.void, cap: int, words: int) -> bool:
     """Where tokens are proven, a list may be as short as its firm likes. A plain one is the whole top K."""
     ends, listed, cutoffs = scores.lists
@@ -56,7 +59,7 @@ def _answers_the_question(scores: Columns, index: int, slot: np.void, cap: int, 
     return bool(cutoffs[index] == 0 or count == slot["k"] < words)
 
 
-@kernel
+@lean_kernel
 def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, slot: np.void, size: int) -> bool:
     """Whether a list and the one in the table can both be true of one row."""
     ends, listed, cutoffs = scores.lists
@@ -64,12 +67,15 @@ def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, slot: np.v
     if cell["missing"] != scores.remarks[index]["missing"]:
         return False
     if len(old) == len(new) and cell["level"] == scores.levels[index] == 1:
-        return bool((old == new).all() and cell["cutoff"] == cutoffs[index])
+        for at in range(len(old)):
+            if old[at] != new[at]:
+                return False
+        return bool(cell["cutoff"] == cutoffs[index])
     key, heat = mix(slot["key"], size), slot["heat"]
     return within(old, new, cutoffs[index], key, heat) and within(new, old, cell["cutoff"], key, heat)
 
 
-@kernel
+@lean_kernel
 def _classify(
     trees: Trees,
     entries: I64,
@@ -83,6 +89,8 @@ def _classify(
 ) -> bool:
     """Say what each list is to the table. False if any does not answer what its node asked."""
     for index in range(len(kinds)):
+        # One firm's cells lie a row apart, so none is in the processor's cache.
+        prefetch(trees.cells, scores.nodes[min(index + _AHEAD, len(kinds) - 1)] * trees.cells.shape[1] + firm)
         number, level, outcome = scores.nodes[index], scores.levels[index], scores.remarks[index]["outcome"]
         if not 0 <= number < len(trees.nodes):
             return False
@@ -133,6 +141,36 @@ def _file(
     return decisive
 
 
+@lean_kernel
+def _take(
+    trees: Trees,
+    entries: I64,
+    start: int,
+    scores: Columns,
+    sender: tuple[int, int, int],
+    limits: tuple[tuple[int, int], tuple[bool, bool]],
+    size: int,
+    banned: I32,
+    kinds: I64,
+    first: Flags,
+) -> tuple[int, bool, int, int]:
+    """All the work on an answer's columns, in one call because each costs as much as a few dozen lists.
+
+    Returns its fault or 0, `Taken.decisive`, and how many lists were stale and how many contradict.
+    """
+    (firm, server, serial), (caps, outranked), listed = sender, limits, scores.lists.entries
+    if not well_formed(scores.lists, size, banned):
+        return 1, False, 0, 0
+    if not _classify(trees, entries, scores, serial, firm, caps, outranked, size - len(banned), kinds):
+        return 2, False, 0, 0
+    room, stale, contradictions = entries[start:], 0, 0
+    for at in range(len(listed)):
+        room[at] = listed[at]
+    for kind in kinds:
+        stale, contradictions = stale + (kind == _STALE), contradictions + (kind == _CONTRADICTS)
+    return 0, _file(trees, scores, kinds, start, firm, server, first), stale, contradictions
+
+
 @kernel
 def _oldest_debts(slots: Records, marks: Records, cells: Records) -> F64:
     oldest = np.full(cells.shape[1], np.inf)
@@ -152,7 +190,6 @@ class Answers:
         self._size = roster.vocabulary.size
         self._banned = np.array(roster.vocabulary.banned, np.int32)
         self._models = [model_tag(member.model) for member in roster.members]
-        self._words = self._size - len(self._banned)
         self._arena = Arena(np.int64)
 
     @property
@@ -172,23 +209,29 @@ class Answers:
             raise ProtocolError("the answer is from another model")
         if (head.mirror, head.number) != (server.mirror, server.answers + 1) or head.serial >= editor.serial:
             raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
-        if not well_formed(scores.lists, self._size, self._banned):
-            raise ProtocolError("a list is not part of a distribution")
-        trees, outranked = editor.trees(), server.outranked(servers)
-        if not _classify(
-            trees, self.entries, scores, head.serial, firm, server.caps, outranked, self._words, kinds
-        ):
-            raise ProtocolError("a list does not answer what was asked")
+        total, first = len(scores.lists.entries), np.zeros(len(kinds), np.bool_)
+        start = self._arena.take(total, self._runs)
+        sender, limits = (firm, server.server, head.serial), (server.caps, server.outranked(servers))
+        fault, decisive, stale, contradictions = _take(
+            editor.trees(),
+            self.entries,
+            start,
+            scores,
+            sender,
+            limits,
+            self._size,
+            self._banned,
+            kinds,
+            first,
+        )
+        if fault:
+            raise ProtocolError(_FAULTS[fault])
         server.answers = head.number
-        listed = scores.lists.entries
-        start = self._arena.take(len(listed), self._runs)
-        self.entries[start : start + len(listed)] = listed
-        first = np.zeros(len(kinds), np.bool_)
-        decisive = _file(trees, scores, kinds, start, firm, server.server, first)
         self._counters["lists"] += len(kinds)
-        self._counters["entries"] += len(listed)
-        self._counters["stale"] += int(np.count_nonzero(kinds == _STALE))
-        contradicted = editor.forest.nodes["slot"][scores.nodes[kinds == _CONTRADICTS]]
+        self._counters["entries"] += total
+        self._counters["stale"] += stale
+        slots = editor.forest.nodes["slot"]
+        contradicted = slots[scores.nodes[kinds == _CONTRADICTS]] if contradictions else _NO_SLOTS
         return Taken(head, scores, first, decisive, contradicted)
 
     def oldest_debts(self) -> F64:
