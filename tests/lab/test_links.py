@@ -42,7 +42,7 @@ async def links(folder: Path, conditions: Conditions, serve: Serve) -> AsyncIter
     with contextlib.closing(Ports()) as ports, contextlib.closing(server):
         target = server.sockets[0].getsockname()[1]
         routes = [Route(firm, ports.reserve(), target) for firm in range(len(conditions.firms))]
-        config = LinksConfig(conditions, routes, ports.reserve(), "key")
+        config = LinksConfig(conditions, routes, ports.reserve(), "key", processes=min(len(routes), 3))
         (folder / "links.json").write_bytes(msgspec.json.encode(config))
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-m", "enbanc.lab.links", folder / "links.json"
@@ -97,14 +97,19 @@ class Meter:
 async def assert_capped(
     folder: Path, conditions: Conditions, firms: list[int], cap: int, *, upward: bool = True
 ) -> None:
-    """A busy machine can only slow a transfer, so this waits for it to reach the cap."""
+    """A busy machine can only slow a transfer, or let a reader that lagged catch up for a moment.
+
+    So this waits for a steady reading, and holds the whole transfer to the cap with no tolerance.
+    """
     meter = Meter()
     near, far = (pour, meter.drain) if upward else (meter.drain, pour)
     async with links(folder, conditions, far) as rig:
+        began = time.monotonic()
         transfers = [asyncio.ensure_future(near(*await rig.dial(firm))) for firm in firms]
         deadline = time.monotonic() + PATIENCE_S
-        while (rate := await meter.mbit_s()) < 0.95 * cap and time.monotonic() < deadline:
+        while abs((rate := await meter.mbit_s()) - cap) > 0.05 * cap and time.monotonic() < deadline:
             pass
+        assert meter.received * 8e-6 <= cap * (time.monotonic() - began)
         for transfer in transfers:
             transfer.cancel()
     print(f"{rate:.1f} Mbit/s")

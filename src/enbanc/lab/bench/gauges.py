@@ -81,10 +81,10 @@ def _read_processes(cluster: Cluster, counters: dict[_Series, float]) -> dict[st
     """Add each node's CPU seconds to `counters`, and return the resident megabytes by role."""
     nodes = cluster.manifest.processes
     roles = {node.pid: node.role for node in nodes}
-    # All that nodes start belongs to the store: SQLite's executors, or PostgreSQL and its managers.
+    # The link emulator forks. All else that nodes start is the store's: SQLite's executors, or PostgreSQL.
     parents = {process.pid: process.info["ppid"] for process in psutil.process_iter(["ppid"])}
     while children := [pid for pid, parent in parents.items() if parent in roles and pid not in roles]:
-        roles |= dict.fromkeys(children, "store")
+        roles |= {pid: "link" if roles[parents[pid]] == "link" else "store" for pid in children}
     resident = Counter[str]()
     for pid, role in roles.items():
         with contextlib.suppress(psutil.Error):

@@ -1,20 +1,24 @@
 """Every firm's link, and the controls over them."""
 
 import asyncio
-import contextlib
 import hmac
-from collections.abc import AsyncIterator
+import multiprocessing
+import socket
 from functools import partial
 
 import msgspec
+import uvloop
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.lab.conditions import Conditions
 from enbanc.lab.links.relay import Caller
-from enbanc.lab.links.shaping import Cap, Path, Timetable
+from enbanc.lab.links.shaping import Cap, Path, SharedCap, Timetable
+from enbanc.lab.topology import usable_cores
 
 HOST = "127.0.0.1"
+_FIRMS_A_PROCESS = 6
+_CORES_A_PROCESS = 8
 
 
 class Route(msgspec.Struct, frozen=True):
@@ -30,29 +34,60 @@ class LinksConfig(msgspec.Struct, frozen=True):
     routes: list[Route]
     control_port: int
     key: str
+    processes: int | None = None
+    """By default, as many as the firms and the cores make useful."""
 
 
 class Emulator:
+    """One core relays some 25,000 messages a second, which 24 firms of four servers can exceed.
+
+    So the firms are dealt out to several processes, which share only the ingress and the controls.
+    """
+
     def __init__(self, config: LinksConfig) -> None:
         self._config = config
         firms, ingress_mbit_s = config.conditions.firms, config.conditions.ingress_mbit_s
-        ingress = None if ingress_mbit_s is None else Cap(ingress_mbit_s)
+        ingress = None if ingress_mbit_s is None else SharedCap(ingress_mbit_s)
         self._up = [Path(Cap(firm.link_mbit_s), firm.rtt_ms / 2000, ingress) for firm in firms]
         self._down = [Path(Cap(firm.link_mbit_s), firm.rtt_ms / 2000) for firm in firms]
 
-    @contextlib.asynccontextmanager
-    async def serving(self) -> AsyncIterator[None]:
-        loop, timetable = asyncio.get_running_loop(), Timetable()
-        async with contextlib.AsyncExitStack() as stack:
-            for route in self._config.routes:
-                paths = self._up[route.firm], self._down[route.firm]
-                accept = partial(Caller, *paths, timetable, (HOST, route.target))
-                stack.callback((await loop.create_server(accept, HOST, route.port)).close)
-            controls = web.AppRunner(self._controls(), access_log=None)
-            await controls.setup()
-            stack.push_async_callback(controls.cleanup)
-            await web.TCPSite(controls, HOST, self._config.control_port).start()
-            yield
+    def run(self) -> None:
+        """Serve until any of the processes ends. The first also has the controls."""
+        useful = min(len(self._up) // _FIRMS_A_PROCESS, usable_cores() // _CORES_A_PROCESS)
+        count = self._config.processes or max(useful, 1)
+        forking, children = multiprocessing.get_context("fork"), []
+        for number in range(1, count):
+            listeners = self._listen(number, count)
+            children.append(forking.Process(target=self._run_child, args=[listeners], daemon=True))
+            children[-1].start()
+            for listener in listeners:
+                listener.close()
+        uvloop.run(self._serve(self._listen(0, count), [child.sentinel for child in children], controls=True))
+
+    def _listen(self, number: int, count: int) -> dict[socket.socket, Route]:
+        routes = (route for route in self._config.routes if route.firm % count == number)
+        return {socket.create_server((HOST, route.port)): route for route in routes}
+
+    def _run_child(self, listeners: dict[socket.socket, Route]) -> None:
+        parent = multiprocessing.parent_process()
+        assert parent is not None
+        uvloop.run(self._serve(listeners, [parent.sentinel], controls=False))
+
+    async def _serve(
+        self, listeners: dict[socket.socket, Route], others: list[int], *, controls: bool
+    ) -> None:
+        """`others` become readable when those processes end."""
+        loop, timetable, ended = asyncio.get_running_loop(), Timetable(), asyncio.Event()
+        for sentinel in others:
+            loop.add_reader(sentinel, ended.set)
+        for listener, route in listeners.items():
+            paths = self._up[route.firm], self._down[route.firm]
+            await loop.create_server(partial(Caller, *paths, timetable, (HOST, route.target)), sock=listener)
+        if controls:
+            runner = web.AppRunner(self._controls(), access_log=None)
+            await runner.setup()
+            await web.TCPSite(runner, HOST, self._config.control_port).start()
+        await ended.wait()
 
     def _controls(self) -> web.Application:
         @web.middleware
@@ -69,17 +104,17 @@ class Emulator:
         return app
 
     async def _traffic(self, _: web.Request) -> web.Response:
-        up, down = ([path.carried for path in paths] for paths in (self._up, self._down))
+        up, down = ([path.switch.carried for path in paths] for paths in (self._up, self._down))
         return web.json_response({"up": up, "down": down})
 
     async def _cut(self, request: web.Request) -> web.Response:
         for path in self._paths(request):
-            path.cut = True
+            path.switch.cut = True
         return web.Response(status=204)
 
     async def _heal(self, request: web.Request) -> web.Response:
         for path in self._paths(request):
-            path.heal()
+            path.switch.cut = False
         return web.Response(status=204)
 
     def _paths(self, request: web.Request) -> list[Path]:

@@ -33,15 +33,16 @@ class End(asyncio.Protocol):
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER)
 
     def data_received(self, data: bytes) -> None:
-        now, view, size = time.monotonic(), memoryview(data), self._path.segment
+        now, size = time.monotonic(), self._path.segment
         for start in range(0, len(data), size):
-            self._send(view[start : start + size], now)
+            self._send(data[start : start + size], now)
         self._in_flight += len(data)
-        self._regulate()
+        if self._in_flight >= self._path.window:
+            self._regulate()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
-        self._send(memoryview(b""), time.monotonic())
+        self._send(b"", time.monotonic())
 
     def pause_writing(self) -> None:
         self._full = True
@@ -51,23 +52,30 @@ class End(asyncio.Protocol):
         self._full = False
         self.peer._regulate()
 
-    def _send(self, segment: memoryview, now: float) -> None:
+    def _send(self, segment: bytes, now: float) -> None:
         """An empty segment is the end of the connection."""
         path = self._path
         arrival = path.cap.send(len(segment), now) + path.delay
-        land = partial(path.arrive, partial(self._deliver, segment))
-        if (shared := path.shared) is None:
-            self._timetable.at(arrival, land)
-        else:
-            self._timetable.at(arrival, lambda: self._timetable.at(shared.send(len(segment), arrival), land))
+        self._timetable.at(arrival, self._arrive if path.shared is None else self._queue, segment)
 
-    def _deliver(self, segment: memoryview) -> None:
-        self._path.carried += len(segment)
+    def _queue(self, segment: bytes, now: float) -> None:
+        assert self._path.shared is not None
+        self._timetable.at(self._path.shared.send(len(segment), now), self._arrive, segment)
+
+    def _arrive(self, segment: bytes, _: float) -> None:
+        if self._path.blocked:
+            self._path.hold(partial(self._deliver, segment))
+        else:
+            self._deliver(segment)
+
+    def _deliver(self, segment: bytes) -> None:
+        self._path.switch.carried += len(segment)
         self._in_flight -= len(segment)
         self.peer._write(segment)
-        self._regulate()
+        if not self._reading:
+            self._regulate()
 
-    def _write(self, segment: memoryview) -> None:
+    def _write(self, segment: bytes) -> None:
         if self._transport is None or self._transport.is_closing():
             return
         if segment:
@@ -90,11 +98,11 @@ class Caller(End):
         self.peer = End(down, timetable)
         self.peer.peer = self
         self._target = target
-        self._early: list[memoryview] | None = []
+        self._early: list[bytes] | None = []
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self._path.arrive(self._start_dialling)
+        self._path.hold(self._start_dialling)
 
     def _start_dialling(self) -> None:
         self._dialling = asyncio.ensure_future(self._dial())
@@ -108,7 +116,7 @@ class Caller(End):
         for segment in early:
             self._deliver(segment)
 
-    def _deliver(self, segment: memoryview) -> None:
+    def _deliver(self, segment: bytes) -> None:
         if self._early is None:
             super()._deliver(segment)
         else:
