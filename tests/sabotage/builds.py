@@ -69,6 +69,28 @@ def coordinator_is_not_fenced(patch: Patch) -> None:
     patch(ledger, "_APPEND", ledger._APPEND.replace(fence, ""))
 
 
+def coordinator_settles_an_append_without_its_epoch(patch: Patch) -> None:
+    """An append whose outcome was unknown counts as saved if anybody has brought the session that far."""
+    from enbanc.store import ledger
+
+    reflects = ledger._reflects
+    patch(ledger, "_reflects", lambda session, append: reflects(replace(session, epoch=append.epoch), append))
+
+
+def coordinator_heeds_stale_receipts(patch: Patch) -> None:
+    """A refusal from before a session was adopted again counts against the new epoch."""
+    from enbanc.coordinator.sessions import Sessions
+
+    saved = Sessions.saved
+
+    def heedless(self: Sessions, receipt: Any) -> Any:
+        epochs = self.epochs()
+        refused = [replace(each, epoch=epochs.get(each.session, each.epoch)) for each in receipt.refused]
+        return saved(self, replace(receipt, refused=refused))
+
+    patch(Sessions, "saved", heedless)
+
+
 def store_never_flushes(patch: Patch) -> None:
     """SQLite runs in a child process that no patch reaches, so that is started from an edited copy."""
     from enbanc.store.sqlite import executor

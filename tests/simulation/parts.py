@@ -2,9 +2,10 @@
 
 import functools
 import sqlite3
-from collections.abc import Coroutine, Sequence
+import types
+from collections.abc import Callable, Coroutine, Generator, Sequence
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.panel import Panel
@@ -12,7 +13,7 @@ from enbanc.coordinator.sessions import Sessions
 from enbanc.decoding.arrays import F32, I32
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
-from enbanc.store import Append, Receipt, Store
+from enbanc.store import Append, Receipt, Store, Unavailable
 from enbanc.store.database import Batch, Definition, Row, Value
 from enbanc.store.schema import migrate
 from enbanc.store.sqlite.database import _statements, definition
@@ -53,6 +54,37 @@ class Memory:
     read = write
 
 
+Loss = Literal["request", "reply"] | None
+
+
+@types.coroutine
+def _next_move() -> Generator[None, None, None]:
+    yield
+
+
+class Distant:
+    """The same database, as a coordinator's ledger reaches it. Each statement takes a move of its own."""
+
+    def __init__(self, memory: Memory, on_write: Callable[[Batch, Sequence[Row]], None]) -> None:
+        self._memory, self._on_write = memory, on_write
+        self.loss: Loss = None
+        """What becomes of the next write."""
+
+    async def write(self, sql: str, *arguments: Value, batch: Batch, **_: bool) -> Sequence[Row]:
+        loss, self.loss = self.loss, None
+        rows: Sequence[Row] = []
+        if loss != "request":
+            self._on_write(batch, rows := await self._memory.write(sql, *arguments, batch=batch))
+        if loss:
+            await _next_move()
+            raise Unavailable(f"the {loss} was lost")
+        return rows
+
+    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        await _next_move()
+        return await self._memory.read(sql, *arguments, batch=batch)
+
+
 @functools.cache
 def _migrated() -> bytes:
     database = Memory()
@@ -83,7 +115,7 @@ class Letters(Tokenizer):
 class Server:
     """One of a firm's servers. It remembers, through crashes, every prefix that it really scored."""
 
-    def __init__(self, firm: int, number: int, model: Model) -> None:
+    def __init__(self, firm: int, number: int, model: Model, cap: int) -> None:
         self.firm, self.number = firm, number
         self.scored: set[tuple[int, ...]] = set()
 
@@ -92,10 +124,12 @@ class Server:
             return model.probabilities(0, prefix)
 
         self.model = Toy(model.fingerprint, model.vocabulary.size, row)
-        self.restart()
+        self.least_cap = cap
+        self.restart(cap)
 
-    def restart(self) -> None:
-        self.scorer = Scorer(max_entries=1 << 24, audits=True)
+    def restart(self, cap: int) -> None:
+        self.cap, self.least_cap = cap, min(self.least_cap, cap)
+        self.scorer = Scorer(max_entries=cap, audits=True)
         self.running: Pass | None = None
 
 
@@ -133,4 +167,6 @@ class Write:
 
     coordinator: Coordinator
     appends: list[Append]
+    loss: Loss
+    call: Coroutine[Any, Any, Receipt] | None = None
     receipt: Receipt | None = None

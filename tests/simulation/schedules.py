@@ -7,6 +7,7 @@ from tests.simulation.parts import at_once
 from tests.simulation.world import Move, World
 
 Fault = Callable[[World], None]
+_OVERTAKING_MOVES = 300
 _CALM_MOVES = 50_000
 
 
@@ -72,6 +73,23 @@ def usurp(world: World) -> None:
     at_once(world.store.ledger.transfer(usurper.name, leases))
 
 
+def overtake(world: World) -> None:
+    """A group commit is lost. Before its sender finds out, a new epoch may have written as far."""
+    if not (unsent := [write for write in world.writes if write.call is None]):
+        return
+    write = world.random.choice(unsent)
+    append, write.loss = world.random.choice(write.appends), "request"
+    rivals = [each for each in world.coordinators if each is not write.coordinator] or world.coordinators
+    leases = [lease for lease in at_once(world.store.ledger.leases()) if lease.session == append.session]
+    at_once(world.store.ledger.transfer(world.random.choice(rivals).name, leases))
+    for _ in range(_OVERTAKING_MOVES):
+        if at_once(world.store.sessions.get(append.session)).count > append.start:
+            break
+        world.random.choice([move for move in world.moves() if not _concerns(move, write)])()
+    while write.receipt is None:
+        world.carry(write)
+
+
 def cancel(world: World) -> None:
     if leases := at_once(world.store.ledger.leases()):
         session = at_once(world.store.sessions.cancel(world.random.choice(leases).session))
@@ -79,7 +97,11 @@ def cancel(world: World) -> None:
 
 
 CRASHES: list[Fault] = [crash_a_coordinator, crash_a_server, crash_everything]
-FAULTS: list[Fault] = [*CRASHES, *[lose, duplicate, reorder, replay, disconnect, usurp] * 3, cancel]
+FAULTS: list[Fault] = [
+    *CRASHES,
+    *[lose, duplicate, reorder, replay, disconnect, usurp, overtake, overtake] * 3,
+    cancel,
+]
 
 
 def storm(seed: int) -> Counter[str]:

@@ -1,6 +1,7 @@
 """Damaged bytes are refused with ProtocolError, or else are harmless. They never crash a node."""
 
 import contextlib
+import datetime
 import os
 import random
 import subprocess
@@ -121,11 +122,13 @@ def example(kind: inspect.Type) -> Any:
         case inspect.EnumType():
             return next(iter(kind.cls))
         case inspect.CollectionType():
-            return [example(kind.item_type)]
+            return [example(kind.item_type)] * max(kind.min_length or 1, 1)
         case inspect.DictType():
             return {example(kind.key_type): example(kind.value_type)}
         case inspect.StrType():
             return "firm-00"
+        case inspect.DateType():
+            return datetime.date(2000, 1, 1)
         case inspect.BoolType():
             return True
     return b"1" if isinstance(kind, inspect.BytesType) else 1

@@ -26,8 +26,10 @@ def storms(seeds: range) -> Counter[str]:
     return seen
 
 
-def test_a_few_storms_reach_every_kind_of_refusal() -> None:
-    assert storms(range(60)).keys() == {"tokens", "refused", "work refused", "answer refused"}
+def test_a_few_storms_reach_every_kind_of_refusal_and_every_limit() -> None:
+    refusals = {"refused", "work refused", "answer refused", "in doubt", "stale receipt"}
+    limits = {"held back", "waited for room", "capped"}
+    assert storms(range(60)).keys() == {"tokens", *refusals, *limits}
 
 
 @pytest.mark.heavy
@@ -67,6 +69,8 @@ def test_a_crash_at_every_step(crash: Fault, seeds: tuple[int, ...], fewest: int
         ("blends_one_firm_too_few", "without a firm|differs from the reference"),
         ("is_not_fenced", "former owner has committed"),
         ("accepts_stale_answers", "without a firm|differs from the reference"),
+        ("settles_an_append_without_its_epoch", "another epoch's tokens"),
+        ("heeds_stale_receipts", "stale receipt dropped"),
     ],
 )
 def test_a_broken_build_is_caught(monkeypatch: pytest.MonkeyPatch, build: str, complaint: str) -> None:

@@ -4,25 +4,49 @@ import functools
 import itertools
 import random
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from enbanc import reference
-from enbanc.coordinator.engine import Decided, Engine, Step
+from enbanc.coordinator.engine import Decided, Engine, Halted, Step
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.gateway.hub import Tail
+from enbanc.store import Receipt, Store
+from enbanc.store.database import Batch, Row
+from enbanc.tuning import Tuning
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.feed import Commit
 from tests.oracle import toys
-from tests.simulation.parts import Connection, Coordinator, Letters, Server, Write, at_once, empty_store
+from tests.simulation.parts import (
+    Connection,
+    Coordinator,
+    Distant,
+    Letters,
+    Server,
+    Write,
+    at_once,
+    empty_store,
+)
 
 Move = Callable[[], None]
+_NO_CAP = 1 << 24
+_TIGHT_SHARES = Tuning(least_burst=5, least_unread=4, burst_s=0.05)
+"""Under these, a few short sessions are enough to put a user over her share."""
 
 
 class World:
     def __init__(self, seed: int) -> None:
         self.random = choose = random.Random(seed)
+        self.limits = limits = random.Random(f"limits/{seed}")
+        """A generator of their own, so that a seed's firms and nodes do not depend on them."""
+        self.users = [f"lawyer-{n}" for n in range(limits.choice([1, 2, 3]))]
+        self.tuning = limits.choice([Tuning(), _TIGHT_SHARES])
+        self.rooms = limits.choice([[None], [None], [1], [20], [None, 1, 20, 60]])
+        """The tokens that the servers may say they can hold open."""
+        self.caps = limits.choice([[_NO_CAP], [_NO_CAP], [_NO_CAP, 8], [_NO_CAP, 8, 4, 1], [_NO_CAP, 1]])
+        """The disclosure caps that a server may start with."""
+        self.losses = limits.choice([[None], [None, None, "request", "reply"]])
         self.now = 0.0
         self.seen: Counter[str] = Counter()
         size, firms = choose.choice([6, 12, 28]), choose.choice([1, 2, 3, 5])
@@ -33,9 +57,14 @@ class World:
         self.roster = toys.roster_of(self.models, [choose.choice([1, 1, 5, 0.001]) for _ in self.models])
         self.tokenizer = Letters(self.models[0])
         self.store = empty_store()
+        self._distant = Distant(self.store.database, self._check_write)
+        self._ledger = Store(self._distant).ledger
+        self._epochs: dict[str, int] = {}
+        self._written: set[tuple[str, int, int]] = set()
+        """The session, epoch and end of every append that took effect."""
         at_once(self.store.rosters.add(self.roster))
         self.servers = [
-            Server(firm, number, model)
+            Server(firm, number, model, limits.choice(self.caps))
             for firm, model in enumerate(self.models)
             for number in range(choose.choice([1, 1, 2]))
         ]
@@ -45,11 +74,13 @@ class World:
         self.notices: list[Commit] = []
         self.answers: list[bytes] = []
         """Every answer ever sent, so that any of them can turn up again."""
-        self.unsubmitted = choose.randint(1, 4)
+        self.unsubmitted = choose.randint(1, 4) + len(self.users) - 1
         self.sessions: dict[str, Session] = {}
         self.expected: dict[str, reference.Generated] = {}
         self.clients: dict[str, Tail] = {}
         self.cancelled: dict[str, int] = {}
+        self.capped: set[str] = set()
+        """The sessions that an engine has halted because a firm's cap left a token unproven."""
         self._ids = itertools.count()
 
     def moves(self) -> list[Move]:
@@ -82,7 +113,8 @@ class World:
             ignore_eos=choose.random() < 0.8,
         )
         prompt = [1, *choose.choices(range(3, size), k=choose.randrange(4))]
-        new = NewSession(user="lawyer", roster=self.roster.id, prompt=prompt, settings=settings)
+        user = self.limits.choice([self.users[0], *self.users])
+        new = NewSession(user=user, roster=self.roster.id, prompt=prompt, settings=settings)
         session, _ = at_once(self.store.sessions.create(new, owner=choose.choice(self.coordinators).name))
         self.unsubmitted -= 1
         self.sessions[session.id], self.clients[session.id] = session, Tail()
@@ -95,6 +127,8 @@ class World:
             each.session for each in at_once(self.store.ledger.leases()) if each.owner == coordinator.name
         ]
         coordinator.sessions.tick(self.now)
+        if self.limits.random() < 0.3:
+            coordinator.sessions.limit_space({self.roster.id: self.limits.choice(self.rooms)})
         coordinator.sessions.surrender([each for each in coordinator.sessions.held if each not in mine])
         for session in mine:
             coordinator.sessions.adopt(
@@ -103,34 +137,58 @@ class World:
 
     def step(self, coordinator: Coordinator) -> None:
         self.now += self.random.choice([0.001, 0.01, 0.1])
+        coordinator.sessions.share_space()
         step = coordinator.engine.step(self.now)
         connections = {connection.id: connection for connection in self.connections}
         for link, payload in step.sends:
             connections[link].down.append(payload)
         for decided in step.decided:
             coordinator.sessions.decided(decided)
+        for halted in step.halted:
+            coordinator.sessions.halted(halted, self.now)
         self.check_step(step)
+        reached = {
+            "held back": coordinator.engine.held_back,
+            "waited for room": coordinator.sessions.counters["space_waits"],
+        }
+        self.seen.update(limit for limit, count in reached.items() if count)
 
     def commit(self, coordinator: Coordinator) -> None:
         if not coordinator.writing and (appends := coordinator.sessions.appends()):
             coordinator.writing = True
-            self.writes.append(Write(coordinator, appends))
+            self.writes.append(Write(coordinator, appends, self.limits.choice(self.losses)))
 
     def carry(self, write: Write) -> None:
-        if write.receipt is None:
-            epochs = {lease.session: lease.epoch for lease in at_once(self.store.ledger.leases())}
-            write.receipt = at_once(self.store.ledger.append(write.appends))
-            for append in write.receipt.committed:
-                assert append.epoch == epochs.get(append.session), "a former owner has committed"
-            self.seen["refused"] += len(write.receipt.refused)
+        """One statement of a group commit, or the delivery of its receipt."""
+        if write.receipt is not None:
+            self.writes.remove(write)
+            if write.coordinator in self.coordinators:
+                self._acknowledge(write.coordinator, write.receipt)
             return
-        self.writes.remove(write)
-        if write.coordinator in self.coordinators:
-            write.coordinator.writing = False
-            for commit in write.coordinator.sessions.saved(write.receipt):
-                saved = at_once(self.store.sessions.read(commit.session, commit.start)).tokens
-                assert saved[: len(commit.tokens)] == commit.tokens, "a client is told of unsaved tokens"
-                self.notices.append(commit)
+        self._epochs = {lease.session: lease.epoch for lease in at_once(self.store.ledger.leases())}
+        if write.call is None:
+            write.call, self._distant.loss = self._ledger.append(write.appends), write.loss
+        try:
+            write.call.send(None)
+            self.seen["in doubt"] += 1
+        except StopIteration as end:
+            write.receipt = end.value
+            self.seen["refused"] += len(write.receipt.refused)
+        self._distant.loss = None
+
+    def _acknowledge(self, coordinator: Coordinator, receipt: Receipt) -> None:
+        coordinator.writing, held = False, coordinator.sessions.epochs()
+        for commit in coordinator.sessions.saved(receipt):
+            saved = at_once(self.store.sessions.read(commit.session, commit.start)).tokens
+            assert saved[: len(commit.tokens)] == commit.tokens, "a client is told of unsaved tokens"
+            self.notices.append(commit)
+        for append in receipt.committed:
+            took_effect = (append.session, append.epoch, append.start + len(append.tokens)) in self._written
+            assert took_effect, "another epoch's tokens were taken for an append's"
+        for append in (*receipt.committed, *receipt.refused):
+            if held.get(append.session, -1) > append.epoch:
+                assert append.session in coordinator.sessions.epochs(), "a stale receipt dropped a session"
+                self.seen["stale receipt"] += 1
 
     def notify(self) -> None:
         """Commits reach a gateway in any order, and now and then twice or never."""
@@ -147,7 +205,9 @@ class World:
         connection = Connection(next(self._ids), coordinator, server)
         self.connections.append(connection)
         server.scorer.attach(connection.id, server.model)
-        coordinator.engine.attach(connection.id, server.firm, server.number, max_entries=1 << 24, audits=True)
+        coordinator.engine.attach(
+            connection.id, server.firm, server.number, max_entries=server.cap, audits=True
+        )
         coordinator.engine.expect(connection.id, (0.0, 0.1, 60.0)[connection.id % 3])  # small trees and large
 
     def hang_up(self, connection: Connection) -> None:
@@ -207,14 +267,19 @@ class World:
         for connection in self.connections:
             if connection.server is server:
                 self.close_at_server(connection)
-        server.restart()
+        server.restart(self.limits.choice(self.caps))
 
     def assert_all_ended_right(self) -> None:
         for name, expected in self.expected.items():
             saved, client = at_once(self.store.sessions.read(name)), self.clients[name]
             client.absorb(saved)
-            assert list(client.tokens) == saved.tokens == expected.tokens[: self.cancelled.get(name)]
-            assert client.finish_reason == ("cancelled" if name in self.cancelled else expected.finish_reason)
+            length, reason = None, expected.finish_reason
+            if name in self.cancelled:
+                length, reason = self.cancelled[name], "cancelled"
+            elif name in self.capped and client.finish_reason == "failed":
+                length, reason = len(saved.tokens), "failed"
+            assert list(client.tokens) == saved.tokens == expected.tokens[:length]
+            assert client.finish_reason == reason
             spans = at_once(self.store.sessions.provenance(name))
             assert sum(span.count for span in spans) == len(saved.tokens)
             for span in spans:
@@ -222,9 +287,23 @@ class World:
                     self._check_scored(name, index, span.servers)
 
     def check_step(self, step: Step) -> None:
-        assert not step.halted, "an honest firm was blamed"
+        for halted in step.halted:
+            self._check_halt(halted)
         for decided in step.decided:
             self._check_decision(decided)
+
+    def _check_halt(self, halted: Halted) -> None:
+        cap = min(server.least_cap for server in self.servers if server.firm == halted.firm)
+        assert halted.reason == "disclosure_cap", "an honest firm was blamed"
+        assert cap < self.roster.vocabulary.size, "a firm that discloses everything was blamed"
+        self.capped.add(halted.session)
+        self.seen["capped"] += 1
+
+    def _check_write(self, batch: Batch, saved: Sequence[Row]) -> None:
+        for session, epoch, _, end, *_ in batch.rows:
+            if (session,) in saved:
+                assert epoch == self._epochs.get(session), "a former owner has committed"
+                self._written.add((session, epoch, end))
 
     def _check_decision(self, decided: Decided) -> None:
         """The engine may decide past a stop string, where the reference has ended."""
@@ -243,5 +322,6 @@ class World:
         assert scorers >= set(enumerate(numbers)), "a token was decided without a firm"
 
     def _start(self, name: str) -> Coordinator:
-        engine = Engine(self.roster, self.drafter, draft_tokens=self.random.choice([1, 3, 8]))
+        depth = self.random.choice([1, 3, 8])
+        engine = Engine(self.roster, self.drafter, draft_tokens=depth, tuning=self.tuning)
         return Coordinator(name, Panel(self.roster, self.tokenizer, engine, self.now))
