@@ -31,7 +31,7 @@ stands inside a sentence, U+FFFD holds its place, since a gap that closes up rea
 We compared with LibreOffice 7.4.7. The reader was written from the standard and tried on 65 files (Mammoth's tests, and docassemble's base and demo). It was then run on 104 others:
 court forms, wills and client letters from six docassemble packages, and the test files of python-docx and docx-revisions. None is committed.
 
-| On the 104 files | 5b9b6e0 | First run | After one fix |
+| On the 104 files | 5b9b6e0 | First run | After one fix (52cfc44) |
 | --- | --- | --- | --- |
 | Numbered paragraphs that begin as in LibreOffice's text export, of 394 | 21 | 394 | 394 |
 | Files with exactly the letters and digits of LibreOffice's PDF | 65 | 73 | 77 |
