@@ -120,3 +120,26 @@ def test_any_feeding_equals_decoding_every_prefix_afresh(tokens, stops, max_toke
         released += text.feed(tokens[start:end]).text
         assert released == stream(**chosen).feed(tokens[:end]).text
     assert (text.count, released + text.held, text.finish_reason) == (count, whole, reason)
+
+
+SENTENCE = "that the Licensee shall pay the fee within thirty days of each invoice"
+
+
+@pytest.mark.parametrize(
+    ("written", "kept"),
+    [
+        (f"{SENTENCE}.\n\n2. Term", f"{SENTENCE}."),
+        (f"{SENTENCE} (the “Fee.”\n\nNext", f"{SENTENCE} (the “Fee.”"),
+        (f"{SENTENCE[:50]}.\n\nThe prompt's words count", f"{SENTENCE[:50]}."),
+        (f"so:\n\n1. Fees.\n\n{SENTENCE}:\n\n(a) {SENTENCE};\n\n(b) {SENTENCE}.\n{SENTENCE}.\n\nMore", -6),
+        (f"{SENTENCE}.\n", None),
+    ],
+)
+def test_a_clause_ends_at_a_blank_line_after_a_full_sentence(written, kept):
+    tokens, expected = spelled(f" {written}".encode()), kept if isinstance(kept, str) else written[:kept]
+    for size in (1, 2, 7, len(tokens)):
+        text = stream(stop_at_clause_end=True)
+        released = "".join(text.feed(tokens[at : at + size]).text for at in range(0, len(tokens), size))
+        assert released + text.held == f" {expected}"
+        assert text.finish_reason == (kept and "stop")
+        assert text.count == (len(f" {expected}\n\n".encode()) if kept else len(tokens))

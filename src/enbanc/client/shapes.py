@@ -21,9 +21,12 @@ class Options(TypedDict, total=False):
     seed: int | None
     temperature: float | None
     top_p: float | None
+    frequency_penalty: float | None
+    presence_penalty: float | None
     k: int | None
     reconstruction: str | None
     stop: str | Sequence[str] | None
+    stop_at_clause_end: bool | None
     ignore_eos: bool | None
     date: str | None
     matter: str | None
@@ -52,9 +55,12 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
     max_tokens: int
     temperature: float
     top_p: float
+    frequency_penalty: float = 0.0
+    presence_penalty: float = 0.0
     k: int
     reconstruction: str
     stop: list[str]
+    stop_at_clause_end: bool = False
     ignore_eos: bool
     date: str | None = None
     rule: int

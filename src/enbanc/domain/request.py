@@ -66,6 +66,7 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     k: Annotated[int, Meta(ge=1)] | None = None
     reconstruction: Reconstruction = _DEFAULTS.reconstruction
     stop: Stop | Annotated[tuple[Stop, ...], Meta(max_length=MAX_STOPS)] = ()
+    stop_at_clause_end: bool = False
     ignore_eos: bool = False
     date: datetime.date | None = None
     """For a chat template that states the date. None is today."""
@@ -179,6 +180,7 @@ def resolve(
         k=_capped("k", request.k, _DEFAULTS.k, widest),
         reconstruction=request.reconstruction,
         stop=(request.stop,) if isinstance(request.stop, str) else request.stop,
+        stop_at_clause_end=request.stop_at_clause_end,
         ignore_eos=request.ignore_eos,
         date=request.date,
         space_in_prompt=for_models(request.open_text) != request.open_text,

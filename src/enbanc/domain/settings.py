@@ -28,9 +28,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     max_tokens: int = 512
     temperature: float = 0.7
     top_p: float = 1.0
+    frequency_penalty: float = 0.0
+    presence_penalty: float = 0.0
     k: int = DEFAULT_K
     reconstruction: Reconstruction = DEFAULT_RECONSTRUCTION
     stop: tuple[str, ...] = ()
+    stop_at_clause_end: bool = False
     ignore_eos: bool = False
     date: datetime.date | None = None
     """The day that the chat template was told of, if the prompt came from messages."""

@@ -1,6 +1,7 @@
 """Output tokens to text: the seam with the prompt, unfinished characters, stop strings, the end."""
 
 import codecs
+import re
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
@@ -11,6 +12,11 @@ Finish = Literal["stop", "length"]
 
 _Decoder = codecs.getincrementaldecoder("utf-8")
 _LONGEST_UNFINISHED = 3
+_BLANK_LINE, _FULL_LINE = "\n\n", 60
+_CLAUSE_END = re.compile(
+    rf"""{_BLANK_LINE}(?<=[^\n]{{{_FULL_LINE}}}..)(?:(?<=\...)|(?<=\.["”’')]..))""", re.DOTALL
+)
+"""A blank line after a full stop, perhaps in quotes or brackets. A shorter line is taken for a heading."""
 
 
 class Fed(NamedTuple):
@@ -39,6 +45,10 @@ class TextStream:
         self._max_tokens = settings.max_tokens
         self._stops = [stop for stop in settings.stop if stop]
         self._doubtful = ""
+        self._ends_with_clause = settings.stop_at_clause_end
+        self._watched = self._stops + [_BLANK_LINE] * self._ends_with_clause
+        self._recent = tokenizer.decode(prompt[-4 * _FULL_LINE :]) if self._ends_with_clause else ""
+        """The text just before `_doubtful`, if the clause's end is looked for."""
         opens_text = tokenizer.leading_space and not any(pieces[token] for token in prompt)
         self._drop_space = opens_text or settings.space_in_prompt
         # A prompt given as tokens may end inside a character, which the output then finishes.
@@ -58,7 +68,7 @@ class TextStream:
         for end in self._ends:
             if end in tokens:
                 tokens = tokens[: tokens.index(end) + 1]
-        fed = self._until_stop(tokens) if self._stops else Fed(len(tokens), self._decode(tokens))
+        fed = self._until_stop(tokens) if self._watched else Fed(len(tokens), self._decode(tokens))
         self.count += fed.taken
         if fed.taken and tokens[fed.taken - 1] in self._ends:
             self.finish_reason = "stop"
@@ -73,13 +83,20 @@ class TextStream:
             data = data.removeprefix(b" ")
         return self._decoder.decode(data)
 
+    def _matches(self, text: str) -> list[int]:
+        """The places in `text` before which a setting ends the session."""
+        matches = [text.index(stop) for stop in self._stops if stop in text]
+        if self._ends_with_clause and (end := _CLAUSE_END.search(self._recent + text, len(self._recent))):
+            matches.append(end.start() - len(self._recent))
+        return matches
+
     def _until_stop(self, tokens: Sequence[int]) -> Fed:
         """Takes all the tokens in one step, unless they complete a stop string: then it halves them."""
         before = self._decoder.getstate(), self._drop_space
         text = self._doubtful + self._decode(tokens)
-        if not (matches := [text.index(stop) for stop in self._stops if stop in text]):
-            safe = min(_possible_start(text, stop) for stop in self._stops)
-            self._doubtful = text[safe:]
+        if not (matches := self._matches(text)):
+            safe = min(_possible_start(text, stop) for stop in self._watched)
+            self._doubtful, self._recent = text[safe:], (self._recent + text[:safe])[-_FULL_LINE:]
             return Fed(len(tokens), text[:safe])
         if len(tokens) == 1:
             self.finish_reason = "stop"

@@ -37,9 +37,12 @@ class Overview(msgspec.Struct, kw_only=True):
     max_tokens: int
     temperature: float
     top_p: float
+    frequency_penalty: float
+    presence_penalty: float
     k: int
     reconstruction: Reconstruction
     stop: tuple[str, ...]
+    stop_at_clause_end: bool
     ignore_eos: bool
     date: datetime.date | None
     rule: int
