@@ -58,6 +58,47 @@ HARMS = {
 }
 
 
+async def _verdicts(config: StoreConfig, whole: Path, harms: list[str]) -> dict[str, bool]:
+    """Whether each harm to a copy of the database is found, and two things that are none."""
+    folder, found = Path(config.data_dir), {}
+    disk = Disk(folder, folder / "scratch")
+    for name in "nothing", "port in use", *harms:
+        shutil.rmtree(disk.data, ignore_errors=True)
+        shutil.copytree(whole, disk.data)
+        (disk.data / "postmaster.pid").unlink(missing_ok=True)
+        (disk.data / "standby.signal").touch()
+        HARMS.get(name, Path)(disk.data)
+        disk.prepare(Path(config.identity))
+        Settings(config, HOST, disk).reset()
+        with socket.create_server(address.split(config.node) if name == "port in use" else (HOST, 0)):
+            found[name] = await damage.examine(disk, config.node) is not None
+        await disk.shut_down()
+    return found
+
+
+def verdicts(config: StoreConfig, whole: Path, harms: list[str]) -> dict[str, bool]:
+    return asyncio.run(_verdicts(config, whole, harms))
+
+
+async def test_damage_is_told_from_the_machines_troubles(trio: Trio, tmp_path: Path) -> None:
+    """A disk takes over its process's children, so it gets a process of its own.
+
+    This comes first, while the database is small enough to copy quickly.
+    """
+    primary, standby, _ = await trio.healthy()
+    trio.kill()
+    for index, harms in (primary, ["no log"]), (standby, list(HARMS)):
+        config = StoreConfig(
+            nodes=trio.nodes,
+            index=index,
+            data_dir=str(tmp_path),
+            identity=str(trio.root / "identities" / f"store-{index}"),
+        )
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            found = pool.submit(verdicts, config, trio.folder(index) / "postgres", harms).result()
+        assert found == {"nothing": False, "port in use": False} | dict.fromkeys(harms, True)
+
+
 @pytest.mark.parametrize(("harm", "victim"), [("empty control file", 0), ("no log", 1)])
 async def test_one_damaged_disk_is_set_aside_after_a_power_cut(trio: Trio, harm: str, victim: int) -> None:
     roles = await trio.healthy()
@@ -89,42 +130,3 @@ async def test_two_damaged_disks_wait_for_the_operator(trio: Trio) -> None:
         control.write_bytes(repaired)
         trio.start(witness)
         assert (await trio.healthy())[0] == witness
-
-
-async def _verdicts(config: StoreConfig, whole: Path, harms: list[str]) -> dict[str, bool]:
-    """Whether each harm to a copy of the database is found, and two things that are none."""
-    folder, found = Path(config.data_dir), {}
-    disk = Disk(folder, folder / "scratch")
-    for name in "nothing", "port in use", *harms:
-        shutil.rmtree(disk.data, ignore_errors=True)
-        shutil.copytree(whole, disk.data)
-        (disk.data / "postmaster.pid").unlink(missing_ok=True)
-        (disk.data / "standby.signal").touch()
-        (disk.data / "postgresql.auto.conf").write_text("fsync = off")  # flushing each copy takes seconds
-        HARMS.get(name, Path)(disk.data)
-        disk.prepare(Path(config.identity))
-        Settings(config, HOST, disk).reset()
-        with socket.create_server(address.split(config.node) if name == "port in use" else (HOST, 0)):
-            found[name] = await damage.examine(disk, config.node) is not None
-        await disk.shut_down()
-    return found
-
-
-def verdicts(config: StoreConfig, whole: Path, harms: list[str]) -> dict[str, bool]:
-    return asyncio.run(_verdicts(config, whole, harms))
-
-
-async def test_damage_is_told_from_the_machines_troubles(trio: Trio, tmp_path: Path) -> None:
-    """A disk takes over its process's children, so it gets a process of its own."""
-    primary, standby, _ = await trio.healthy()
-    trio.kill()
-    for index, harms in (primary, ["no log"]), (standby, list(HARMS)):
-        config = StoreConfig(
-            nodes=trio.nodes,
-            index=index,
-            data_dir=str(tmp_path),
-            identity=str(trio.root / "identities" / f"store-{index}"),
-        )
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-            found = pool.submit(verdicts, config, trio.folder(index) / "postgres", harms).result()
-        assert found == {"nothing": False, "port in use": False} | dict.fromkeys(harms, True)

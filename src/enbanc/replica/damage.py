@@ -6,10 +6,12 @@ in the files: a port that is in use, a full disk or a lack of memory is no damag
 
 import asyncio
 import re
+import signal
+from pathlib import Path
 from typing import NamedTuple
 
 from enbanc.replica.disk import Disk
-from enbanc.replica.programs import ProgramFailed
+from enbanc.replica.programs import Process, ProgramFailed
 from enbanc.replica.status import POLL_S
 
 _PREFIX = "--log_line_prefix=%b|%e|"
@@ -30,7 +32,7 @@ class Damage(NamedTuple):
 
 
 async def examine(disk: Disk, node: str) -> Damage | None:
-    """Starts the database once more, and reads its log. The caller must then end every program."""
+    """Starts the database once more, and reads its log."""
     postgres, log = disk.programs.postgres / "postgres", disk.write(disk.scratch / "examination.log", "")
     try:  # This reads the control file, and needs none of our settings, no port and no shared memory.
         await disk.programs.run(postgres, "-C", "data_checksums", "-D", disk.data, "--config-file=/dev/null")
@@ -38,6 +40,14 @@ async def examine(disk: Disk, node: str) -> Damage | None:
         return None if "lock file" in str(error) else Damage(str(error))
     with log.open("ab") as output:
         server = disk.programs.start(postgres, "-D", disk.data, disk.config, _PREFIX, output=output.fileno())
+    found = await _verdict(disk, node, server, log)
+    server.send_signal(signal.SIGQUIT)
+    while server.poll() is None:  # noqa: ASYNC110
+        await asyncio.sleep(POLL_S)
+    return found
+
+
+async def _verdict(disk: Disk, node: str, server: Process, log: Path) -> Damage | None:
     text = ""
     while True:
         await asyncio.sleep(POLL_S)
