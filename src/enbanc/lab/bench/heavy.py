@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import multiprocessing
 import random
+import resource
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -27,6 +28,10 @@ from enbanc.models.standins import held_out_documents
 LAWYERS = 100
 HISTORY = 20_000
 TIMING = Timing(warm_up_s=RAMP_S, window_s=20, limit_s=10)
+CAP_MB = 1000
+"""For the first gateway and its helper processes together."""
+_HELPER_MB, _CODE_MB = 40, 120
+"""A limit on data leaves out the programs and libraries mapped from files, so `_CODE_MB` is kept back."""
 _PROBE_S = 0.2
 _NOBODY = "nobody"
 
@@ -78,19 +83,43 @@ def measure(
     say("Writing the heavy user's history")
     asyncio.run(furnish(user, HISTORY if any(CASES[name].needs_history for name in cases) else 0))
     load = Load(workload, timing, [manifest.url], keys, {})
-    for name in _NOBODY, *cases, _NOBODY:
-        floods = name in CASES and CASES[name].flood
-        survived = asyncio.run(cache_survives(user, name, manifest.user_key)) if floods else None
-        played, (key_check_s, memory, statuses) = play(load, partial(_watch, cluster, user, name, timing))
-        waits = [
-            np.inf if record.first is None else record.first - record.submitted
-            for record in played.records
-            if record.submitted >= timing.warm_up_s
-        ]
-        p50, p99 = np.percentile(waits or [np.inf], [50, 99], method="higher")
-        speed = sum(record.in_window for record in played.records) / LAWYERS / timing.window_s
-        first_token_s = float(p50), float(p99)
-        yield Outcome(name, speed, first_token_s, key_check_s, memory >> 20, dict(statuses), survived)
+    with _capped(psutil.Process(manifest.process("gateway-0").pid), say):
+        for name in _NOBODY, *cases, _NOBODY:
+            yield _measure_one(cluster, load, user, name)
+
+
+@contextlib.contextmanager
+def _capped(gateway: psutil.Process, say: Callable[[str], None]) -> Iterator[None]:
+    """Splits `CAP_MB` between the gateway and its helpers. The kernel refuses any of them more."""
+    if not hasattr(gateway, "rlimit"):
+        say("This system cannot cap the gateway's memory")
+        yield
+        return
+    caps = dict.fromkeys(gateway.children(), _HELPER_MB)
+    caps[gateway] = CAP_MB - _CODE_MB - sum(caps.values())
+    say(f"Capping the gateway's data at {caps[gateway]} MB, and any helper's at {_HELPER_MB}")
+    with contextlib.ExitStack() as stack:
+        for process, mb in caps.items():
+            before = process.rlimit(resource.RLIMIT_DATA)
+            process.rlimit(resource.RLIMIT_DATA, (mb * 10**6, before[1]))
+            stack.callback(process.rlimit, resource.RLIMIT_DATA, before)
+        yield
+
+
+def _measure_one(cluster: Cluster, load: Load, user: HeavyUser, name: str) -> Outcome:
+    manifest, timing = cluster.manifest, load.timing
+    floods = name in CASES and CASES[name].flood
+    survived = asyncio.run(cache_survives(user, name, manifest.user_key)) if floods else None
+    played, (key_check_s, memory, statuses) = play(load, partial(_watch, cluster, user, name, timing))
+    waits = [
+        np.inf if record.first is None else record.first - record.submitted
+        for record in played.records
+        if record.submitted >= timing.warm_up_s
+    ]
+    p50, p99 = np.percentile(waits or [np.inf], [50, 99], method="higher")
+    speed = sum(record.in_window for record in played.records) / LAWYERS / timing.window_s
+    first_token_s = float(p50), float(p99)
+    return Outcome(name, speed, first_token_s, key_check_s, memory >> 20, dict(statuses), survived)
 
 
 def _watch(
