@@ -52,7 +52,8 @@ async def _verdict(disk: Disk, node: str, server: Process, log: Path) -> Damage 
     while True:
         await asyncio.sleep(POLL_S)
         over = server.poll() is not None or _OUT_OF_LOG in text  # before the login, which is then a fair try
-        refusal, text = await disk.refusal(node), log.read_text(errors="replace")
+        refusal = await disk.refusal(node)
+        text = await asyncio.to_thread(log.read_text, errors="replace")
         if found := _BAD_FILES.search(text):
             return Damage(found[1])
         if _OUT_OF_LOG in text and _CONSISTENT not in text:
