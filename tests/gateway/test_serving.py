@@ -1,18 +1,23 @@
 """HTTPS and draining."""
 
 import asyncio
+import contextlib
+import select
+import socket
 import ssl
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import aiohttp
 import pytest
+import uvloop
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https
 from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.node import serving
-from enbanc.store import Unavailable
+from enbanc.store import Unavailable, open_store
 from enbanc.wire.certificates import Root, key_pem, new_key
 from tests.gateway.rig import Client, Rig, Stream, issue_certificate, until
 
@@ -122,6 +127,25 @@ async def test_a_gateway_cut_off_from_the_cluster_sends_clients_elsewhere(
     await rig.user.get("/health")
     monkeypatch.undo()
     await until(back)
+
+
+def test_a_burst_of_connections_is_accepted_in_few_turns_of_the_loop(tmp_path: Path) -> None:
+    """On the loop that a gateway really runs on."""
+
+    async def turns_until_answered(connections: int) -> int:
+        config = GatewayConfig(store=f"sqlite://{tmp_path}/store.db", listen="127.0.0.1:0")
+        async with await open_store(config.store) as store, serving(config, store) as url:
+            with contextlib.ExitStack() as stack:
+                for _ in range(connections):
+                    last = stack.enter_context(socket.create_connection(("127.0.0.1", urlsplit(url).port)))
+                last.sendall(b"GET /health HTTP/1.0\r\n\r\n")
+                turns = 0
+                while not select.select([last], [], [], 0)[0]:
+                    turns += 1
+                    await asyncio.sleep(0)
+                return turns
+
+    assert uvloop.run(turns_until_answered(100)) < 25
 
 
 async def test_a_gateway_that_alone_lacks_the_store_fails_a_balancers_check(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
 import resource
 import socket
 import time
@@ -22,6 +23,9 @@ from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
 
 _BACKLOG = 4096
+_ACCEPTS_A_TURN = 16
+"""uvloop accepts one connection for each listening descriptor in each turn of the loop. A busy loop's turns
+take milliseconds, so with one descriptor a burst of connections holds up every other new one for seconds."""
 _RECEIVE_BUFFER = 32768
 """Linux doubles it. It bounds how much of its body a request that waits for a turn has in memory."""
 _STORE_TRY_S = 3.0
@@ -109,6 +113,9 @@ async def _listen(gateway: Gateway, secure: https.Https | None) -> web.AppRunner
         await site.start()
         for listener in getattr(site._server, "sockets", ()):  # connections inherit it
             listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER)
+            for _ in range(_ACCEPTS_A_TURN - 1):
+                twin = socket.socket(fileno=os.dup(listener.fileno()))
+                await web.SockSite(runner, twin, backlog=_BACKLOG, ssl_context=context).start()
     except OSError as error:
         await runner.cleanup()
         raise ConfigError(f"listen: cannot serve on {listen}: {error.strerror}") from None
