@@ -32,7 +32,7 @@ async def test_she_is_told_of_a_term_that_hides_nothing(page: Page, rig: Rig) ->
     await expect(page.locator("#draft-problem")).to_contain_text("Nothing was hidden for “Kestrel”")
 
 
-@pytest.mark.parametrize("again", ["Try another seed"])
+@pytest.mark.parametrize("again", ["Try another seed", "Edit and continue"])
 async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, again: str) -> None:  # noqa: F811
     await sign_in(page, rig.url, rig.user.key)
     await page.locator("[name=matter]").fill("Sale")
@@ -49,3 +49,16 @@ async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, aga
     new = await rig.store.sessions.get(await press(page, again))
     assert new.masking.prompt.startswith("[Person 1] sends")
     assert (await rig.store.terms.get(new.user, "Sale"))["Ida Marlowe"] == "hide"
+
+
+async def test_her_terms_stay_hidden_if_the_draft_that_she_edits_is_deleted(page: Page, rig: Rig) -> None:  # noqa: F811
+    old = await rig.user.create(OPENING, mask={"hide": ["Project Heron"]})
+    await rig.user.call("POST", f"/v1/sessions/{old}/cancel")
+    await sign_in(page, rig.url, rig.user.key)
+    await page.goto(f"{rig.url}/#/edit/{old}")
+    await expect(page.locator("#outgoing")).to_have_text("[Person 1] sends [Name 1].docx to")
+    await rig.user.call("DELETE", f"/v1/sessions/{old}")
+    await button(page, "Continue drafting").click()
+    await expect(page.locator("#composer-problem")).to_contain_text("has been deleted")
+    new = await rig.store.sessions.get(await press(page, "Continue drafting"))
+    assert (new.parent, new.masking.prompt) == (None, "[Person 1] sends [Name 1].docx to")

@@ -71,7 +71,7 @@ export class Composer {
     if (earlier) {
       const { precedent, opening } = split(earlier);
       const clause = opening + earlier.text;
-      this.#fill({ ...inherited(earlier), terms: JSON.stringify(earlier.masking?.terms ?? {}) });
+      this.#fill(inherited(earlier));
       this.#fill(view === "edit" ? { precedent, opening: clause } : { precedent: clause });
     }
     const fresh = JSON.stringify(this.#values);
@@ -103,7 +103,7 @@ export class Composer {
     if (this.#form.hidden || this.#earlier?.id !== id) return;
     this.#earlier.deleted = true;
     say(this.#problem, ORPHANED, "wait");
-    this.#masking.refresh();
+    this.#masking.keepHidden(this.#earlier.masking?.terms.hide ?? []);
   }
 
   get #slot() {
