@@ -19,3 +19,22 @@ token. The closing events need the whole text anyway.
 - Its strict validation requires `cache_write_tokens` in a response's usage.
 - It raises on a stream's error only if the data has an `error` key, which OpenAI's documented `error` event lacks. Ours has both shapes.
 - LiteLLM does not recognise an overlong prompt by our error's code, only by phrases. LangChain takes the code on a 400, but on a 413 needs another phrase. One sentence holds both.
+
+## What the agent frameworks showed
+
+Both were run against three stand-in firms, at 5b9b6e0 and after b00f34f.
+
+| Client | Before | After |
+| --- | --- | --- |
+| Vercel's `ai` 6.0, three turns | 400 on the second. It sends our own output back as an `item_reference` | All three, streamed or not |
+| `openai-agents` 0.30, 40 default runs | 32 raised, because it takes `incomplete` for a failure | None raised. The longest had 7,024 tokens |
+| The same, with `previous_response_id` | The instructions stood twice | Once |
+
+The default length is now whatever the operator's limit and the context allow, as at OpenAI. Calling a cut-off text `completed` would
+have pleased the client too, and hidden a cut-off clause. The other routes keep 512, which programs rely on.
+
+To drop instructions later, a session must know where they end. `clause_start` could have said so with no new field, but a native session's
+precedent would then have vanished from its continuation, and it means nothing for messages. So a session stores their length.
+Those of 5b9b6e0 have none, and their instructions stay in the conversation.
+
+A referred item's text holds the real names. Without a parent to take masks from, it would have gone to the firms in clear.
