@@ -3,8 +3,6 @@
 import json
 import subprocess
 import sys
-import tarfile
-from io import BytesIO
 from pathlib import Path
 
 import pytest
@@ -14,6 +12,7 @@ from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm
 from tests.models.test_adapters import save_adapter
 from tests.models.tiny import THINKING, add_conventions
+from tests.upgrade.releases import unpack
 
 pytestmark = pytest.mark.heavy
 
@@ -33,16 +32,14 @@ BODIES = [
 
 
 def test_old_conversations_finish_read_the_same_and_pass_an_audit(tmp_path: Path) -> None:
-    archive = subprocess.check_output(["git", "archive", RELEASED, "src"], cwd=Path(__file__).parents[2])
-    with tarfile.open(fileobj=BytesIO(archive)) as files:
-        files.extractall(tmp_path, filter="data")
+    released = unpack(RELEASED, tmp_path)
     save_adapter(tmp_path)
     base, adapter, home = tmp_path / "base", tmp_path / "adapter", tmp_path / "cluster"
     add_conventions(adapter, TEMPLATE)
     home.mkdir()
     firms = Conditions((Firm(weight=1, pass_ms=25), Firm(weight=2, pass_ms=25)))
     flags = ["--model", str(base), "--model", str(adapter), "--drafter", str(base)]
-    with Cluster(home, firms, flags, {"PYTHONPATH": str(tmp_path / "src")}) as cluster:
+    with Cluster(home, firms, flags, released) as cluster:
         admin = cluster.manifest.admin_key
         key = json.loads(fetch(f"{cluster.url}/v1/admin/users", admin, b'{"name": "Ann", "firm": "a"}'))[
             "key"
