@@ -38,6 +38,15 @@ class Tuning:
     lead: float = 8
     """Trees grow to at most this multiple of the depth that the slowest server is sent."""
 
+    # Where a session lives among a firm's servers: placement/, journal/homes.md
+    loyal_tokens: float = 3000
+    """A session goes where its text may be warm even if that has more load, by its size over this."""
+    copy_worth: float = 4
+    """A second server keeps a session read if its tokens, over its need, times the seconds that a server
+    takes for one token of each of its sessions, are below this."""
+    overdue_server_s: float = 1.0
+    """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
+
     # Who needs speed most: policy/need.py
     aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""

@@ -4,9 +4,10 @@ import math
 
 import pytest
 
-from enbanc.coordinator.policy.base import Source
+from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.clock import Clock
 from enbanc.tuning import Tuning
+from enbanc.wire.scores import Head
 
 TUNING = Tuning()
 
@@ -17,7 +18,7 @@ def heard(shares, answers, speed=100):
     clock.latency_s = 0.1
     clock.start(1, 0)
     for firm, now in answers.items():
-        clock.hear(Source(firm, 0, (1, 1)), 1, speed, now)
+        clock.hear(Source(firm), 1, speed, now)
     return clock
 
 
@@ -45,12 +46,14 @@ def test_it_waits_less_when_a_round_yields_few_tokens():
 
 
 def test_the_wait_grows_until_slow_firms_are_no_longer_late():
-    clock, source, late = Clock([1], TUNING), Source(0, 0, (1, 1)), []
+    clock, source, late = Clock([1], TUNING), Source(0), []
     for serial in range(1, 20):
         clock.start(serial, 2.0 * serial)
+        source.lag.asked(serial, 2.0 * serial)
         clock.settle(2.0 * serial + 1.99)
         late.append(clock.is_late(source))
         clock.hear(source, serial, 1, 2.0 * serial + 2)
+        source.lag.answered(Head(0, serial, b"", serial), 2.0 * serial + 2)
         source.serial = serial
         clock.settle(2.0 * serial + 2)
     assert late[0]
@@ -58,7 +61,8 @@ def test_the_wait_grows_until_slow_firms_are_no_longer_late():
 
 
 def test_a_server_is_late_only_once_a_batch_that_it_has_not_answered_has_settled():
-    clock, silent = heard([0.5, 0.5], {0: 0.1}), Source(1, 0, (1, 1))
+    clock, silent = heard([0.5, 0.5], {0: 0.1}), Source(1)
+    silent.lag.asked(1, 0)
     assert not clock.is_late(silent)
     clock.settle(1)
     assert clock.is_late(silent)

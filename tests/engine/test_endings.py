@@ -7,7 +7,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from enbanc.coordinator.policy import duties
+from enbanc.coordinator.placement import homes
 from enbanc.coordinator.verify import states
 from enbanc.domain.settings import Reconstruction, Settings
 from tests.engine.rig import Rig
@@ -103,7 +103,7 @@ class Story:
     "seeds", [range(80), pytest.param(range(80, 800), marks=pytest.mark.heavy)], ids=["few", "many"]
 )
 def test_every_session_ends(seeds, monkeypatch):
-    monkeypatch.setattr(duties, "FEWEST_SESSIONS", 2)
+    monkeypatch.setattr(homes, "FEWEST_SESSIONS", 2)
     seen = Counter()
     for seed in seeds:
         try:

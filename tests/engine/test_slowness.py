@@ -2,7 +2,7 @@
 
 import pytest
 
-from enbanc.coordinator.policy.base import Source
+from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.slowness import price_slow_servers
 from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
@@ -12,7 +12,7 @@ from tests.engine.rig import MadeUp, Rig
 
 def price_after(lags_s, quickest_s=0.05, backlog_s=0.0):
     """The last of three servers' price, when its answers took these times and the others' 0.1 s."""
-    sources = [Source(firm, 0, (1, 1), quickest_s=0.05) for firm in range(3)]
+    sources = [Source(firm, quickest_s=0.05) for firm in range(3)]
     sources[-1].quickest_s = quickest_s
     for serial, lag_s in enumerate(lags_s):
         for source in sources:

@@ -1,14 +1,15 @@
 """The session logic without sockets, under thousands of seeded schedules."""
 
 import itertools
+import math
 import re
 from collections import Counter
-from collections.abc import Callable, Collection
 
 import pytest
 
-from enbanc.coordinator.policy import duties
-from enbanc.coordinator.policy.base import Source
+from enbanc.coordinator.placement import homes
+from enbanc.decoding.arrays import F64, U8, Records
+from enbanc.wire.work import STAND_IN
 from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
 
@@ -39,16 +40,22 @@ def test_no_schedule_of_faults_changes_or_loses_a_token(first: int) -> None:
 
 
 @pytest.mark.heavy
+@pytest.mark.parametrize("copy_tokens", [0, math.inf], ids=["copies", "homes alone"])
 @pytest.mark.parametrize("first", range(3000, 4000, SHARD))
-def test_nor_does_any_when_servers_share_the_sessions(monkeypatch: pytest.MonkeyPatch, first: int) -> None:
-    monkeypatch.setattr(duties, "FEWEST_SESSIONS", 1)
-    deal, shared = duties.deal, []
+def test_nor_does_any_when_servers_share_the_sessions(
+    monkeypatch: pytest.MonkeyPatch, first: int, copy_tokens: float
+) -> None:
+    monkeypatch.setattr(homes, "FEWEST_SESSIONS", 1)
+    monkeypatch.setattr(homes, "_COPY_TOKENS", copy_tokens)
+    review, shared = homes.Homes.review, []
 
-    def counted(sources: Collection[Source], sessions: int, is_late: Callable[[Source], bool]) -> None:
-        deal(sources, sessions, is_late)
-        shared.append(any(source.duty.shares > 1 for source in sources))
+    def counted(self: homes.Homes, servers: Records, need: F64) -> U8:
+        roles = review(self, servers, need)
+        spared = (roles < STAND_IN) & servers["present"][:, :, None] & roles.any(axis=(0, 1))
+        shared.append(bool(spared.any()))
+        return roles
 
-    monkeypatch.setattr(duties, "deal", counted)
+    monkeypatch.setattr(homes.Homes, "review", counted)
     assert storms(range(first, first + SHARD))["tokens"] > SHARD
     assert sum(shared) > len(shared) / 5
 

@@ -32,6 +32,7 @@ _REFUSALS = {
     "disclosure_cap": "{firm} discloses too few scores for an audit of this session",
     "model_failed": "the model of {firm} cannot score this session's text",
     "contradiction": "{firm} gave two different answers for one position",
+    "omission": "{firm} left one position out of its answer",
 }
 
 

@@ -83,6 +83,11 @@ class Kinship:
     def closed(self, session_id: str) -> None:
         self._followed.pop(handle_of(session_id), None)
 
+    def tag(self, session_id: str) -> int | None:
+        """The tag of the period in which the session began, if it has one yet."""
+        tagged = self._followed[handle_of(session_id)].tagged
+        return tagged.tags[0] if tagged else None
+
     def tagged(self, panel: Panel) -> list[Tagged]:
         """For a server that has just taken its seat."""
         return [each.tagged for each in self._followed.values() if each.tagged and each.panel is panel]

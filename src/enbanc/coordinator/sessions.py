@@ -22,7 +22,7 @@ from enbanc.wire.feed import Commit, Queued
 from enbanc.wire.reuse import handle_of
 
 RETRY_S = 5.0
-"""How long a session rests after a firm contradicted itself."""
+"""How long a session rests after a firm contradicted itself, or left out one of its lists."""
 MAX_UNSAVED = 512
 """With this many tokens waiting for the store, a session stops asking the firms for more."""
 LINGER_TICKS = 4
@@ -142,7 +142,7 @@ class Sessions:
             return
         self.counters["halted"] += 1
         firm = draft.panel.firms[halted.firm]
-        if halted.reason == "contradiction":
+        if halted.reason in ("contradiction", "omission"):
             self._resting[halted.session] = now + RETRY_S, firm
         else:
             self._end(draft, "failed", _FAILURES[halted.reason].format(firm=firm))
@@ -228,7 +228,8 @@ class Sessions:
         self.kinship.opened(session, draft.panel, tokens)
         engine = draft.panel.engine
         prefix, user = session.prompt + tokens, handle_of(session.user)
-        engine.open(session.id, prefix, len(tokens), session.settings, draft.started, user=user)
+        tag = self.kinship.tag(session.id)
+        engine.open(session.id, prefix, len(tokens), session.settings, draft.started, user=user, tag=tag)
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
         draft.finish_reason, draft.failure = reason, failure

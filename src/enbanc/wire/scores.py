@@ -13,7 +13,7 @@ from enbanc.jit import kernel
 from enbanc.wire import rice
 from enbanc.wire.errors import ProtocolError
 
-_HEAD = struct.Struct("<qq8sI?fIIII")
+_HEAD = struct.Struct("<qq8sI?ffI?IIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
 
 SCORED, CAPPED, MODEL_FAILED = range(3)
@@ -43,6 +43,12 @@ class Head(NamedTuple):
     """Whether the model has read every session that is under way, and so could take any of them over."""
     backlog_s: float = 0.0
     """The work that this pass left for later ones, over all coordinators. Exactly 0 if there is none."""
+    token_s: float = 0.0
+    """How much longer one more token makes a pass, or 0 until passes of enough sizes have been timed."""
+    elsewhere: int = 0
+    """How many of other coordinators' sessions have their home at this server."""
+    leaving: bool = False
+    """Whether the server is about to stop, and would have its sessions moved to the firm's others."""
 
 
 class Columns(NamedTuple):
@@ -146,7 +152,7 @@ def encode(head: Head, columns: Columns) -> bytes:
 def decode(payload: bytes) -> tuple[Head, Columns]:
     """The lists come in order of node."""
     try:
-        *head, count, total, distinct, remarked = _HEAD.unpack_from(payload)
+        *fields, count, total, distinct, remarked = _HEAD.unpack_from(payload)
         rows = np.frombuffer(payload, _LIST, count, _HEAD.size)
         sent = np.frombuffer(payload, _REMARK_AT, remarked, _HEAD.size + rows.nbytes)
         remarks = np.zeros(count, REMARK)
@@ -154,13 +160,14 @@ def decode(payload: bytes) -> tuple[Head, Columns]:
             remarks[sent["row"]] = sent["remark"]
     except (struct.error, ValueError, IndexError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
-    if not 0 <= Head(*head).backlog_s < math.inf:
-        raise ProtocolError("a backlog is not a length of time")
+    head = Head(*fields)
+    if not (0 <= head.backlog_s < math.inf and 0 <= head.token_s < math.inf):
+        raise ProtocolError("an answer's times are not lengths of time")
     if distinct <= total <= len(payload):  # no part of a distribution packs into less than a byte an entry
         packed = memoryview(payload)[_HEAD.size + rows.nbytes + sent.nbytes :]
         numbers = rice.unpack(packed, _sizes(count, total, distinct))
         cutoffs, ends, digests = np.empty(count), np.empty(count + 1, np.int64), np.empty(count, np.int64)
         if _join(rows, numbers, total, cutoffs, ends, digests):
             lists = Lists(ends, numbers[3 * count : 3 * count + total], cutoffs)
-            return Head(*head), Columns(numbers[:count], digests, numbers[count : 2 * count], lists, remarks)
+            return head, Columns(numbers[:count], digests, numbers[count : 2 * count], lists, remarks)
     raise ProtocolError("the lists' lengths do not add up")

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
-from enbanc.decoding.arrays import F64, I64
+from enbanc.decoding.arrays import F64, I64, U8
 from enbanc.decoding.blend import EXACT, UNIFORM
 from enbanc.decoding.codes import UNIT
 from enbanc.wire import varint
@@ -19,6 +19,15 @@ ADD      parent, child, token    a new draft
 DROP     node                    it and its descendants are no longer wanted
 ADVANCE  child of the root       its token is decided: it joins the trunk, and its rivals go
 CLOSE    root                    the session is over
+"""
+
+ABSENT, STANDBY, STAND_IN, HOME = range(4)
+"""A server's role in a session.
+
+ABSENT    its mirror does not hold the session
+STANDBY   it keeps the text read, and scores only a new session's first token
+STAND_IN  it scores the session for now, as the home does
+HOME      it scores the session
 """
 
 MAX_NAMED = 64
@@ -79,16 +88,6 @@ class FollowUp(msgspec.Struct, frozen=True, array_like=True):
     """In order of importance, since a firm's cap may not cover them all."""
 
 
-class Duty(msgspec.Struct, frozen=True, array_like=True):
-    """The sessions that a server scores: those whose slot leaves `share` when divided by `shares`.
-
-    Of the others it scores only the first token, and reads the decided text.
-    """
-
-    share: Count = 0
-    shares: Annotated[int, Meta(ge=1, lt=1 << 31)] = 1
-
-
 class Work(msgspec.Struct, frozen=True, array_like=True):
     """One step's changes, or with `mirror` a snapshot that starts a mirror afresh.
 
@@ -102,11 +101,12 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     opens: list[Open]
     edits: bytes
     follow_ups: list[FollowUp] = []
+    roles: bytes = b""
+    """For each slot, this server's role. Empty if it is the home of all."""
     awaited: bool = False
     """Whether the sender waits for an answer, even one with no lists."""
     urgencies: bytes = b""
     """For each slot, the worth of serving it first; see `pack_urgencies`. Empty if all are equal."""
-    duty: Duty = Duty()
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -117,6 +117,12 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
             return _DECODER.decode(payload)
         except (msgspec.DecodeError, RecursionError) as error:
             raise ProtocolError(f"malformed work: {error}") from None
+
+
+def unpack_roles(packed: bytes, slots: int) -> U8:
+    if packed and len(packed) != slots:
+        raise ProtocolError("the roles are not one for each slot")
+    return np.frombuffer(packed or bytes([HOME]) * slots, np.uint8)
 
 
 def pack_urgencies(urgencies: F64) -> bytes:

@@ -12,6 +12,8 @@ class Meter:
     def __init__(self) -> None:
         self.token_s = 0.0
         """How much longer one more token makes a pass."""
+        self.is_sure = False
+        """Whether that was measured from passes of different sizes. Otherwise it is a guess."""
         self.usual_s = 0.0
         """The median length of a pass."""
         self._passes: deque[tuple[int, float]] = deque(maxlen=_PASSES)
@@ -24,5 +26,6 @@ class Meter:
         # The median slope between pairs of passes (Theil-Sen) takes no notice of stalls.
         more, longer = sizes[:, None] - sizes, seconds[:, None] - seconds
         apart = more > max(np.std(sizes), sizes.mean() / 16)
-        slope = float(np.median(longer[apart] / more[apart])) if apart.sum() >= _FEWEST_PAIRS else at_most / 2
+        self.is_sure = bool(apart.sum() >= _FEWEST_PAIRS)
+        slope = float(np.median(longer[apart] / more[apart])) if self.is_sure else at_most / 2
         self.token_s = min(max(slope, at_most / 1000), at_most)

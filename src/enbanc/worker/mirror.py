@@ -9,7 +9,7 @@ from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, Open, Work, unpack_urgencies
+from enbanc.wire.work import ADD, HOME, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
 
 
 @kernel
@@ -45,6 +45,8 @@ class Mirror:
         self.forest = Forest()
         self.mine: Flags = np.zeros(0, np.bool_)
         """The slots whose trees this server scores. Of the others it scores only a first token."""
+        self.homes = 0
+        """How many of its sessions have their home here."""
         self.urgencies: F64 = np.zeros(0)
         self.owes = True
         """Whether the coordinator waits for an answer, even if there is nothing to score."""
@@ -56,6 +58,7 @@ class Mirror:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
         self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
+        roles = unpack_roles(work.roles, len(self.forest.slots))
         for opening in work.opens:
             self._open(opening)
             self.forest.slots["opened"][opening.slot] = opening.new
@@ -70,7 +73,7 @@ class Mirror:
             self.forest.follow_up(question)
         self._head = self._head._replace(serial=work.serial)
         self.owes |= work.awaited
-        self.mine = np.arange(len(self.forest.slots)) % work.duty.shares == work.duty.share
+        self.mine, self.homes = roles >= STAND_IN, int(np.count_nonzero(roles == HOME))
 
     def demands(self) -> tuple[I64, I64]:
         """For each slot, the nodes to score, and the tokens that must be read first."""
@@ -83,9 +86,8 @@ class Mirror:
         """
         return _claim(self.forest.nodes, self.forest.slots, self.mine, served)
 
-    def next_head(self, *, warm: bool, backlog_s: float) -> Head:
-        self._head = self._head._replace(number=self._head.number + 1, warm=warm, backlog_s=backlog_s)
-        self.owes = False
+    def next_head(self) -> Head:
+        self._head, self.owes = self._head._replace(number=self._head.number + 1), False
         return self._head
 
     def _open(self, opening: Open) -> None:

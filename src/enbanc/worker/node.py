@@ -52,6 +52,7 @@ _REPORT_S = 0.5
 _FOLLOW_S = 1.0
 _BACKLOG = 256 << 10
 _STUCK_S = 0.25
+_DRAIN_S, _UNMOVED_S = 5.0, 1.0
 _BUSY_S = 30.0
 """Hanging up on an overloaded coordinator would only make it send every session again."""
 _log = structlog.get_logger()
@@ -98,8 +99,17 @@ class Worker:
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
             await stop.wait()
+            await self._drain()
             for task in tasks:
                 task.cancel()
+
+    async def _drain(self) -> None:
+        """Go on answering for as long as sessions are leaving for the firm's other servers."""
+        self.scorer.leaving, began, before = True, time.monotonic(), self.scorer.homes
+        while self.scorer.sessions and time.monotonic() - began < _DRAIN_S:
+            await asyncio.sleep(0.05)
+            if time.monotonic() - began > _UNMOVED_S and 2 * self.scorer.homes > before:
+                return  # The firm has no other server.
 
     async def _follow_settings(self) -> NoReturn:
         while True:

@@ -36,8 +36,19 @@ class Scorer:
         self._budget = Budget(self._tuning)
         self._gathering = Gathering()
         self._meter = Meter()
+        self.leaving = False
+        """Set it to have the coordinators move this server's sessions to the firm's others."""
         self._running: tuple[int, float] | None = None
         """The tokens of the pass under way, and when it began."""
+
+    @property
+    def sessions(self) -> int:
+        return sum(int(np.count_nonzero(mirror.forest.slots["size"])) for mirror in self._mirrors.values())
+
+    @property
+    def homes(self) -> int:
+        """How many of those sessions have their home here."""
+        return sum(mirror.homes for mirror in self._mirrors.values())
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
@@ -90,14 +101,20 @@ class Scorer:
         reads, served = self._budget.fit(nodes, unread, new, urgencies, reading)
         left = int((unread - reads).sum() + nodes[~served | (reads < unread)].sum())
         backlog_s = left * max(self._meter.token_s, _LEAST_TOKEN_S)
-        work, start = Pass(self._disclosure), 0
+        work, start, homes = Pass(self._disclosure), 0, self.homes
         for feed, mirror in self._mirrors.items():
             part = slice(start, start := start + len(mirror.mine))
             self._read(work, mirror, reads[part])
             chosen = mirror.claim(served[part])
             if mirror.owes or nodes[part].any() or unread[part].any():  # Even an empty answer shows life.
                 behind = (unread[part] - reads[part])[~new[part]].sum()
-                head = mirror.next_head(warm=bool(behind <= reading / len(mirrors)), backlog_s=backlog_s)
+                head = mirror.next_head()._replace(
+                    warm=bool(behind <= reading / len(mirrors)),
+                    backlog_s=backlog_s,
+                    token_s=self._meter.token_s if self._meter.is_sure else 0,
+                    elsewhere=homes - mirror.homes,
+                    leaving=self.leaving,
+                )
                 work.shares.append(self._share(feed, mirror, chosen, head))
         work.read += self.caches.read_precedents(max(work.tokens, 1))
         self._running, work.chores = (work.tokens, now), self.caches.take_chores()

@@ -6,21 +6,20 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from enbanc.coordinator.draft_trees import DraftTrees
-from enbanc.coordinator.placement.mirrors import SCORING, Order, Updates
+from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.policy import POLICIES
-from enbanc.coordinator.policy.base import Setting, Source
+from enbanc.coordinator.policy.base import Setting
 from enbanc.coordinator.policy.drafting import Drafter, Drafts
 from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.events import Decided, Halted, Reason, Step
+from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.terms import Arrival, arrive, as_it_stands, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
-from enbanc.decoding.arrays import F64
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
@@ -48,6 +47,7 @@ LONG_LIST = 1024
 class _Asker(NamedTuple):
     started: float
     user: int
+    tag: int | None
 
 
 class Engine:
@@ -65,10 +65,9 @@ class Engine:
         self._editor = Editor(len(roster.members))
         self._answers = Answers(roster, self._editor, self.counters)
         self._verdicts = Verdicts(roster, self._editor, self._answers, self.counters)
-        self._sources: dict[int, Source] = {}
-        units = roster.units()
-        shares, sources = [unit / sum(units) for unit in units], self._sources.values()
-        tuning = tuning or Tuning()
+        units, tuning = roster.units(), tuning or Tuning()
+        self._dispatch = Dispatch(self._editor, tuning)
+        shares, sources = [unit / sum(units) for unit in units], self._dispatch.sources.values()
         trees = DraftTrees(self._editor, roster.vocabulary.size)
         self.fairness = Fairness(self._editor, tuning)
         self._drafts = Drafts(trees, self.counters, draft_tokens, tuning)
@@ -81,7 +80,6 @@ class Engine:
         self.held_back: set[str] = set()
         """The sessions that wait because their users are over their shares."""
         self._halted: list[Halted] = []
-        self._debts: F64 | None = None
         self._unverified = False
         """Whether an answer has come that may decide or end a session."""
 
@@ -104,13 +102,14 @@ class Engine:
         *,
         audit: bool = False,
         user: int = 0,
+        tag: int | None = None,
     ) -> None:
-        """Go on from `prefix`: the prompt and the `done` tokens already written."""
+        """Go on from `prefix`: the prompt and `done` written tokens. `tag` is the prefix cache's."""
         self.close(session)
         if done < settings.max_tokens:
             rule, tokens = Rule.of(settings, self._roster.vocabulary.size), np.array(prefix, np.int64)
             arrival = arrive(session, tokens, done, settings.max_tokens, rule, audit=audit)
-            self._queue(session, arrival, _Asker(started, user))
+            self._queue(session, arrival, _Asker(started, user, tag))
 
     def close(self, session: str) -> None:
         if asker := self._askers.pop(session, None):
@@ -126,59 +125,51 @@ class Engine:
             self._policy.wanted = True
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
-        self._sources[link] = Source(firm, server, (max_entries, max_entries if audits else 0))
+        self._dispatch.attach(link, Server(firm, server, (max_entries, max_entries if audits else 0)))
 
     def detach(self, link: int) -> None:
-        """A twin that discloses less could not answer for the firm until now, so it is asked again."""
-        if (gone := self._sources.pop(link, None)) is None:
-            return
+        self._dispatch.detach(link)
         self._policy.wanted = True
-        for twin, source in self._sources.items():
-            if any(source.outranked([gone])):
-                self._sources[twin] = source.afresh()
 
     def expect(self, link: int, quickest_s: float | None) -> None:
         """Note the least time in which a server can answer."""
-        if source := self._sources.get(link):
+        if source := self._dispatch.sources.get(link):
             source.quickest_s = quickest_s
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
-        source = self._sources[link]
-        if (taken := self._answers.take(source, payload, self._sources.values())) is None:
+        (server, twins), source = self._dispatch.server(link), self._dispatch.sources[link]
+        if (taken := self._answers.take(server, payload, twins)) is None:
             return
-        source.lag.answered(taken.head, now)
-        self._drafts.hear(taken, self._policy.setting.shares[source.firm])
+        self._drafts.hear(taken, self._policy.setting.shares[server.firm])
         self._policy.hear(source, taken, now)
         self.fairness.hear(taken)
-        source.serial, source.warm = taken.head.serial, taken.head.warm
-        if source.heard_at is not None:
-            source.heard_at = now
-        self._debts, self._unverified = None, self._unverified or taken.decisive
+        self._dispatch.hear(link, taken, now)
+        self._unverified |= taken.decisive
+        self._policy.wanted |= bool(taken.referred)
         for slot in taken.contradicted:
-            self._halt(slot, source.firm, "contradiction")
+            self._halt(slot, server.firm, "contradiction")
 
     def step(self, now: float) -> Step:
         """Act on all that has happened. A new mirror gets its snapshot without waiting for the policy."""
         self._editor.set_time(now)
         decided = self._verify(now) if self._unverified else []
+        for slot, firm in self._dispatch.inspect(now):
+            self._halt(slot, firm, "omission")
         self._policy.wanted |= bool(self.held_back) and now >= self.fairness.review_at
         self._policy.wanted |= self._drafts.has_news()
         sends, send_at = [], self._policy.send_at(now)
-        if now >= send_at or any(source.heard_at is None for source in self._sources.values()):
+        if now >= send_at or self._dispatch.pressing:
             sends, self._policy.wanted = self._send(now), False
             send_at = self._policy.send_at(now)
         if self.held_back and not self._policy.wanted:
             send_at = min(send_at, self.fairness.review_at)
-        halted, self._halted, wake_at = self._halted, [], min(send_at, self._drafts.report(now))
+        halted, self._halted = self._halted, []
+        wake_at = min(send_at, self._drafts.report(now), self._dispatch.overdue_at)
         return Step(sends, decided, halted, wake_at if wake_at < math.inf else None)
 
     def owed_since(self, link: int) -> float | None:
-        """Since when a server has sent nothing although its firm owes an answer."""
-        if self._debts is None:
-            self._debts = self._answers.oldest_debts()
-        source = self._sources[link]
-        asked_at = float(self._debts[source.firm])
-        return None if asked_at == np.inf or source.heard_at is None else max(asked_at, source.heard_at)
+        """Since when a server has sent nothing although one of its sessions waits for its firm."""
+        return self._dispatch.owed_since(link)
 
     def _queue(self, session: str, arrival: Arrival, asker: _Asker) -> None:
         self._arrivals[session], self._askers[session], self._policy.wanted = arrival, asker, True
@@ -191,7 +182,7 @@ class Engine:
         self._queue(session, arrival, asker)
 
     def _verify(self, now: float) -> list[Decided]:
-        self._unverified, self._debts, self._policy.wanted = False, None, True
+        self._unverified, self._policy.wanted = False, True
         decided, nodes = self._verdicts.advance(self._names)
         if decided:
             self._drafts.learn(nodes)
@@ -214,7 +205,7 @@ class Engine:
         slots, indebted = self._editor.forest.slots, set()
         long_lists = int(slots["k"][(slots["size"] > 0) & (slots["k"] > LONG_LIST)].sum())
         for session, arrival in list(self._arrivals.items()):
-            started, user = self._askers[session]
+            started, user, tag = self._askers[session]
             if user in indebted or self.fairness.must_wait(user):
                 indebted.add(user)
                 self.held_back.add(session)
@@ -227,40 +218,20 @@ class Engine:
             self._slots[session], self._names[slot] = slot, session
             self.fairness.seat(slot, user, arrival)
             self._drafts.admit(slot)
+            self._dispatch.admit(slot, tag)
             # A wait that she brought on herself does not make the session urgent.
             self._policy.admit(slot, now if session in self.held_back else started, now)
             self.held_back.discard(session)
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
-        """The farthest servers set the pace, so they go first."""
-        editor, sources, sends, payloads = self._editor, self._sources, [], {}
         self._admit(now)
-        duties = [source.duty for source in sources.values()]
         plan = self._policy.plan(now)
-        redealt = duties != [source.duty for source in sources.values()]
         self._verdicts.follow_up()
-        self._debts, added = None, editor.added()
-        ordered = sorted(sources.items(), key=lambda item: -(item[1].quickest_s or 0))
-        everything, updates = bytes([SCORING]) * len(editor.plans), Updates(editor, plan.worth)
-        due = [updates.of(source.contents, Order(everything, source.price)) for _, source in ordered]
-        new = any(source.heard_at is None for source in sources.values())
-        if not (editor.changed or redealt or new) and all(update.is_empty for update in due):
-            return []
-        if awaited := bool(added or editor.followed_up):
-            self._policy.sent(editor.serial, added, now)
+        added = self._editor.added()
+        if awaited := bool(added or self._editor.followed_up):
+            self._policy.sent(self._editor.serial, added, now)
             self.counters.update(batches=1, nodes=added)
-        for (link, source), update in zip(ordered, due, strict=True):
-            mirror = source.mirror if source.heard_at is None else None
-            if (key := (id(update), source.duty, mirror)) not in payloads:
-                payloads[key] = replace(
-                    update.work, mirror=mirror, awaited=awaited, urgencies=plan.urgencies, duty=source.duty
-                ).encode()
-            sends.append((link, payloads[key]))
-            source.contents, source.heard_at = update.contents, source.heard_at if mirror is None else now
-            if awaited:
-                source.lag.asked(editor.serial, now)
-        editor.flush()
-        return sends
+        return self._dispatch.send(*plan, awaited=awaited)
 
     def _halt(self, slot: int, firm: int, reason: Reason) -> None:
         if session := self._names.get(slot):

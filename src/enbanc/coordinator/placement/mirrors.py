@@ -13,10 +13,7 @@ from enbanc.decoding.arrays import F32, I64, U8, Records
 from enbanc.jit import kernel, lean_kernel
 from enbanc.wire import varint
 from enbanc.wire.forest import NONE, following
-from enbanc.wire.work import ADD, ADVANCE, CLOSE, DROP, FollowUp, Open, Work
-
-ABSENT, STANDBY, SCORING = range(3)
-"""A server's part in a session: none; to keep its text read, and score its first token; or to score it."""
+from enbanc.wire.work import ABSENT, ADD, ADVANCE, CLOSE, DROP, STAND_IN, FollowUp, Open, Work
 
 
 class Contents(NamedTuple):
@@ -91,7 +88,7 @@ def _update(
             parent = nodes[node]["parent"]
             if had[node]:
                 has[node] = 1
-            elif roles[slot] == SCORING and has[parent] and (price == 0 or worth[node] >= price):
+            elif roles[slot] >= STAND_IN and has[parent] and (price == 0 or worth[node] >= price):
                 count, has[node] = _put(edits, count, ADD, parent, node, nodes[node]["token"]), 1
             node = following(nodes, root, node)
     return edits[:count], has, np.flatnonzero(opened)
@@ -100,7 +97,8 @@ def _update(
 class Updates:
     """The work for each server, just before one flush. Every mirror must be given its update, or none.
 
-    `worth` is, for each node, the highest price at which a server should score it.
+    `worth` is, for each node, the highest price at which a server should score it. If it does not
+    fit the trees, every draft is sent.
     """
 
     def __init__(self, editor: Editor, worth: F32) -> None:
@@ -120,16 +118,17 @@ class Updates:
         nodes, slots, roles = forest.nodes, forest.slots, np.frombuffer(order.roles, np.uint8)
         had = np.frombuffer(contents.nodes.ljust(len(nodes), b"\0"), np.uint8)
         roots = np.frombuffer(contents.roots.ljust(8 * len(slots), b"\0"), np.int64) - 1
-        edits, has, opened = _update(
-            nodes, slots, editor.journal, had, roots, roles, self._worth, order.price
-        )
+        price = order.price if len(self._worth) == len(nodes) else 0.0
+        edits, has, opened = _update(nodes, slots, editor.journal, had, roots, roles, self._worth, price)
         follow_ups = [
             FollowUp(node, int(nodes[node]["level"]), forest.named(node))
             for node in self._followed_up
             if has[node] and (node in editor.followed_up or not had[node])
         ]
         opens = [self._opening(slot) for slot in opened.tolist()]
-        work = Work(editor.serial, None, len(nodes), len(slots), opens, varint.pack(edits), follow_ups)
+        work = Work(
+            editor.serial, None, len(nodes), len(slots), opens, varint.pack(edits), follow_ups, order.roles
+        )
         return Update(Contents(has.tobytes(), (roots + 1).tobytes()), work)
 
     def _opening(self, slot: int) -> Open:

@@ -6,45 +6,17 @@ any policy that goes on sending ends every session with the same tokens.
 
 from abc import ABC, abstractmethod
 from collections.abc import Collection
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
-from enbanc.coordinator.placement.mirrors import Contents
+from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.drafting import Drafts
 from enbanc.coordinator.policy.fairness import Fairness
-from enbanc.coordinator.policy.lag import Lag
 from enbanc.coordinator.verify.answers import Taken
-from enbanc.coordinator.verify.servers import Server
-from enbanc.decoding.arrays import F32, I64
+from enbanc.decoding.arrays import F32, F64, I64
 from enbanc.tuning import Tuning
-from enbanc.wire.work import Duty
-
-
-@dataclass(slots=True, eq=False)
-class Source(Server):
-    """A connected server, with what a policy may know of its pace."""
-
-    serial: int = 0
-    """Of the last work that it has answered."""
-    quickest_s: float | None = None
-    """Its shortest round trip plus its shortest pass."""
-    heard_at: float | None = None
-    """None until its snapshot has been sent."""
-    warm: bool = False
-    duty: Duty = field(default_factory=Duty)
-    contents: Contents = field(default_factory=Contents)
-    lag: Lag = field(default_factory=Lag)
-    excess_s: float = 0.0
-    """How much longer than the median server's its work has lately taken."""
-    price: float = 0.0
-    """The least worth of a draft that it is sent. Above 0 only while it is slower than most."""
-
-    def afresh(self) -> "Source":
-        """The same connection with a new mirror, which starts from a snapshot."""
-        return Source(self.firm, self.server, self.caps, former_mirrors=self.former_mirrors | {self.mirror})
 
 
 class Setting(NamedTuple):
@@ -64,6 +36,8 @@ class Plan(NamedTuple):
     """As `Work` has them."""
     worth: F32 = np.zeros(0, np.float32)
     """For each node, the highest price at which a server should score it. Needed only if one has a price."""
+    need: F64 = np.zeros(0)
+    """For each slot, how much speed is worth to its session, with a mean of 1. Empty if all are equal."""
 
 
 class Policy(ABC):
@@ -93,7 +67,7 @@ class Policy(ABC):
 
     @abstractmethod
     def plan(self, now: float) -> Plan:
-        """Edit the trees, and set the servers' duties and prices."""
+        """Edit the trees, and say which servers are late and what their prices are."""
 
     @abstractmethod
     def sent(self, serial: int, nodes: int, now: float) -> None:

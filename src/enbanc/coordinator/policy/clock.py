@@ -11,7 +11,7 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
-from enbanc.coordinator.policy.base import Source
+from enbanc.coordinator.placement.source import Source
 from enbanc.tuning import Tuning
 
 _SMOOTHING = 0.25
@@ -47,7 +47,7 @@ class Clock:
         return min(max(self._tuning.timeout_s, 2 * self.latency_s), _LONGEST_S)
 
     def is_late(self, source: Source) -> bool:
-        return source.serial < self._settled
+        return source.lag.oldest[0] <= self._settled
 
     def start(self, serial: int, now: float) -> None:
         self._in_flight.append(_Batch(serial, now, now + self.timeout_s, [0.0] * len(self._shares)))
@@ -61,7 +61,7 @@ class Clock:
         awaited = [batch for batch in self._in_flight if source.serial < batch.serial <= serial]
         patience = min(self._tuning.patience * speed * self.latency_s, self._tuning.most_patience)
         for batch in awaited:
-            part = min(1 / source.duty.shares, 1 - batch.heard[source.firm])
+            part = min(source.part, 1 - batch.heard[source.firm])
             batch.heard[source.firm] += part
             batch.firms += part / len(self._shares)
             batch.weight += part * self._shares[source.firm]

@@ -6,7 +6,8 @@ with a coordinator's `policy` setting to compare against, or to rule the planner
 
 import math
 
-from enbanc.coordinator.policy.base import Plan, Policy, Setting, Source
+from enbanc.coordinator.placement.source import Source
+from enbanc.coordinator.policy.base import Plan, Policy, Setting
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.wire.forest import NONE
 
@@ -20,8 +21,10 @@ class Lockstep(Policy):
         self.wanted = True
 
     def send_at(self, now: float) -> float:
-        heard = {source.firm for source in self.setting.sources if source.serial >= self._awaited}
-        return now if self.wanted and len(heard) == len(self.setting.shares) else math.inf
+        heard = [0.0] * len(self.setting.shares)
+        for source in self.setting.sources:
+            heard[source.firm] += source.part * (source.serial >= self._awaited)
+        return now if self.wanted and min(heard) > 1 - 1e-9 else math.inf
 
     def plan(self, now: float) -> Plan:
         trees, drafts = self.setting.trees, self.setting.drafts

@@ -5,8 +5,8 @@ import statistics
 
 import numpy as np
 
-from enbanc.coordinator.policy import duties
-from enbanc.coordinator.policy.base import Plan, Policy, Setting, Source
+from enbanc.coordinator.placement.source import Source
+from enbanc.coordinator.policy.base import Plan, Policy, Setting
 from enbanc.coordinator.policy.clock import Clock
 from enbanc.coordinator.policy.lengths import Lengths
 from enbanc.coordinator.policy.need import Progress, needs, urgencies
@@ -84,15 +84,13 @@ class Planner(Policy):
 
     def send_at(self, now: float) -> float:
         self.wanted |= self._clock.settle(now)
-        send_at = self._clock.next_at(self.wanted)
-        if send_at == math.inf and any(source.duty.shares > 1 for source in self.setting.sources):
-            return self._quiet_at
-        return send_at
+        return self._clock.next_at(self.wanted)
 
     def plan(self, now: float) -> Plan:
         slots, tuning = self.setting.trees.slots, self.setting.tuning
         live = np.flatnonzero(slots["size"])
-        duties.deal(self.setting.sources, 0 if now >= self._quiet_at else len(live), self._clock.is_late)
+        for source in self.setting.sources:
+            source.late = self._clock.is_late(source)
         passed_s, self._planned_at = now - self._planned_at, now
         if not len(live):
             return Plan()
@@ -110,18 +108,13 @@ class Planner(Policy):
             front = progress.written + self.setting.drafts.shapes["ahead"][live]
             self._gains, self._voices, self._asked = front - progress.front, progress.voice, 0
             self._sessions["front"][live] = front
-        urgency = np.zeros(len(slots))
-        urgency[live] = urgencies(progress, need, tuning) * standing["urgency"]
-        return Plan(pack_urgencies(urgency), self._worth(live, need))
+        urgency, by_slot = np.zeros(len(slots)), np.ones(len(slots))
+        urgency[live], by_slot[live] = urgencies(progress, need, tuning) * standing["urgency"], need
+        return Plan(pack_urgencies(urgency), self._worth(by_slot), by_slot)
 
     def sent(self, serial: int, nodes: int, now: float) -> None:
         self._asked += nodes
         self._clock.start(serial, now)
-
-    @property
-    def _quiet_at(self) -> float:
-        """If nothing happens until then, a server may have frozen with a part of its share unscored."""
-        return max(self._clock.sent_at, self._decided_at) + self._clock.timeout_s
 
     def _progress(self, live: I64, now: float) -> Progress:
         sessions = self._sessions[live]
@@ -141,12 +134,10 @@ class Planner(Policy):
         shapes["quota"][live] = quotas * (1 - slots["audit"])
         shapes["horizon"][live] = np.minimum(slots["room"] - 1, slots["size"] + MAX_AHEAD - 1)
 
-    def _worth(self, live: I64, need: F64) -> F32:
+    def _worth(self, need: F64) -> F32:
         """A node's worth is the price at which its session's bar would be its chance."""
-        nodes = self.setting.trees.nodes
-        if not any(source.price for source in self.setting.sources):
+        setting = self.setting
+        if not any(source.price for source in setting.sources):
             return Plan().worth
-        exponents = np.ones(len(self.setting.drafts.shapes))
-        exponents[live] = need**-self.setting.tuning.depth
-        chances = self.setting.drafts.chances
-        return np.asarray(chances ** exponents[nodes.slot], np.float32)
+        exponents = need**-setting.tuning.depth
+        return np.asarray(setting.drafts.chances ** exponents[setting.trees.nodes.slot], np.float32)

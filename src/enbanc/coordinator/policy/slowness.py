@@ -10,7 +10,7 @@ import math
 import statistics
 from collections.abc import Collection
 
-from enbanc.coordinator.policy.base import Source
+from enbanc.coordinator.placement.source import Source
 from enbanc.tuning import Tuning
 
 
@@ -23,4 +23,4 @@ def price_slow_servers(sources: Collection[Source], usual: float, passed_s: floa
         change_s = max(load_s - middle_s, 0) - source.excess_s
         source.excess_s += change_s * (rising if change_s > 0 else falling)
         price = source.excess_s / (source.excess_s + tuning.excess_s)
-        source.price = price if price > usual else 0
+        source.price = price if price > usual else 0.0

@@ -8,20 +8,24 @@ import numpy as np
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
-from enbanc.decoding.arrays import F64, I32, I64, Flags, Records
+from enbanc.decoding.arrays import I32, I64, Flags
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import well_formed, within
 from enbanc.domain.roster import Roster
-from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
+from enbanc.jit import inline_kernel, lean_kernel, prefetch
 from enbanc.wire.arena import Arena
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import asked
 from enbanc.wire.scores import CAPPED, DIGEST_MASK, SCORED, Columns, Head, decode, model_tag
 from enbanc.wire.work import MAX_NAMED
 
-_INTERIM, _STALE, _CONTRADICTS = range(-3, 0)
-"""What an answer can be besides an event. An interim list may help a proof, but the firm still owes one."""
+_INTERIM, _DECLINED, _STALE, _CONTRADICTS = range(-4, 0)
+"""What an answer can be besides an event.
+
+An interim list may help a proof, but the firm still owes one. So it does if one server declines to give
+a list, and that is not the firm's last word.
+"""
 _FAULTS = {1: "a list is not part of a distribution", 2: "a list does not answer what was asked"}
 _AHEAD = 8
 _NO_SLOTS = np.zeros(0, np.int64)
@@ -38,6 +42,8 @@ class Taken(NamedTuple):
     """Whether any of its nodes now has every firm's list, or a refusal."""
     contradicted: I64
     """The slots for which it contradicts the firm's earlier answer."""
+    referred: list[int]
+    """The slots for which the firm still owes a list that another of its servers may be allowed to give."""
 
 
 @inline_kernel
@@ -103,7 +109,7 @@ def _classify(
             return False
         final = level == node["level"] and not outranked[slot["audit"]]
         if outcome != SCORED:
-            kinds[index] = _STALE if not final else WITHHOLD if outcome == CAPPED else FAIL
+            kinds[index] = _DECLINED if not final else WITHHOLD if outcome == CAPPED else FAIL
         elif not _answers_the_question(scores, index, slot, caps[slot["audit"]], words):
             return False
         elif cell["count"] >= 0 and not _agrees(scores, index, entries, cell, slot, node["size"]):
@@ -125,7 +131,7 @@ def _file(
             trees.marks[scores.nodes[index]],
             kinds[index],
         )
-        if kind in (_STALE, _CONTRADICTS) or mark["verdict"] >= 0:
+        if kind in (_DECLINED, _STALE, _CONTRADICTS) or mark["verdict"] >= 0:
             continue
         if kind != _INTERIM:
             mark["news"] |= cell["state"] != LISTED
@@ -169,18 +175,6 @@ def _take(
     for kind in kinds:
         stale, contradictions = stale + (kind == _STALE), contradictions + (kind == _CONTRADICTS)
     return 0, _file(trees, scores, kinds, start, firm, server, first), stale, contradictions
-
-
-@kernel
-def _oldest_debts(slots: Records, marks: Records, cells: Records) -> F64:
-    oldest = np.full(cells.shape[1], np.inf)
-    for slot in slots:
-        node = slot["root"]
-        if slot["size"] and marks[node]["verdict"] < 0:
-            for firm in range(len(oldest)):
-                if cells[node, firm]["state"] < LISTED:
-                    oldest[firm] = min(oldest[firm], marks[node]["asked_at"])
-    return oldest
 
 
 class Answers:
@@ -232,11 +226,8 @@ class Answers:
         self._counters["stale"] += stale
         slots = editor.forest.nodes["slot"]
         contradicted = slots[scores.nodes[kinds == _CONTRADICTS]] if contradictions else _NO_SLOTS
-        return Taken(head, scores, first, decisive, contradicted)
-
-    def oldest_debts(self) -> F64:
-        """For each firm, when it was asked about the oldest root that it has not answered; or infinity."""
-        return _oldest_debts(self._editor.forest.slots, self._editor.marks, self._editor.cells)
+        unsettled = scores.nodes[(kinds == _INTERIM) | (kinds == _DECLINED)] if any(limits[1]) else _NO_SLOTS
+        return Taken(head, scores, first, decisive, contradicted, list(set(slots[unsettled].tolist())))
 
     def _runs(self) -> tuple[I64, I64]:
         cells, live = self._editor.cells, self._editor.forest.nodes["size"] > 0

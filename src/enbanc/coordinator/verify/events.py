@@ -2,7 +2,7 @@
 
 from typing import Literal, NamedTuple
 
-Reason = Literal["contradiction", "disclosure_cap", "audit_refused", "model_failed"]
+Reason = Literal["contradiction", "omission", "disclosure_cap", "audit_refused", "model_failed"]
 
 
 class Decided(NamedTuple):

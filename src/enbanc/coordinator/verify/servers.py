@@ -17,6 +17,10 @@ class Server:
     former_mirrors: frozenset[int] = frozenset()
     """Earlier mirrors on the same connection, whose last answers may still be on their way."""
 
+    def afresh(self) -> "Server":
+        """The same connection with a new mirror, which starts from a snapshot."""
+        return Server(self.firm, self.server, self.caps, former_mirrors=self.former_mirrors | {self.mirror})
+
     def outranked(self, servers: Iterable["Server"]) -> tuple[bool, bool]:
         """Whether another server of the firm discloses more: to a session, and to an audit.
 

@@ -169,12 +169,14 @@ class World:
             np.array(self._tokenizer.encode(record.body["prompt"])),
             zlib.crc32(record.user.encode()),
         )
+        tag = None
         if self._scenario.cache and len(tokens) >= LONG_RUN:
-            tagged = Tagged(handle_of(name), [zlib.crc32(tokens[:LONG_RUN].tobytes(), user)])
+            tag = handle_of(f"{user} {tokens[:LONG_RUN]}")
             for server in self.servers:
-                server.scorer.caches.hear(tagged)
+                server.scorer.caches.hear(Tagged(handle_of(name), [tag]))
         settings = Settings(seed=0, max_tokens=record.body["max_tokens"], temperature=0)
-        owner.engine.open(name, (tokens % CANDIDATES).tolist(), 0, settings, record.submitted, user=user)
+        prefix = (tokens % CANDIDATES).tolist()
+        owner.engine.open(name, prefix, 0, settings, record.submitted, user=user, tag=tag)
         owner.wake(self.time.now)
 
     def _commit(self, decided: Decided) -> None:

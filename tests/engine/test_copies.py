@@ -1,12 +1,14 @@
-"""A firm's servers share its sessions, and stand in for each other."""
+"""Where copies are cheap, a firm's servers share its sessions and stand in for each other at once."""
 
+import math
 from collections import Counter
 
 import pytest
 
-from enbanc.coordinator.policy.duties import FEWEST_SESSIONS
+from enbanc.coordinator.placement.homes import FEWEST_SESSIONS, Homes
 from enbanc.domain.settings import Settings
-from enbanc.wire.work import Work
+from enbanc.tuning import Tuning
+from enbanc.wire.work import STANDBY, Work
 from enbanc.worker.budget import Budget
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
@@ -17,8 +19,8 @@ PROMPT = [1, 7, 9]
 class Busy(Rig):
     """Two firms, with enough sessions to share. Links 0 and 1 are the first firm's."""
 
-    def __init__(self, servers=2, sessions=FEWEST_SESSIONS + 2):
-        super().__init__((1, 9), servers=servers, drafter=MadeUp(9), draft_tokens=2, answer_s=0.02)
+    def __init__(self, servers=2, sessions=FEWEST_SESSIONS + 2, **options):
+        super().__init__((1, 9), servers=servers, drafter=MadeUp(9), draft_tokens=2, answer_s=0.02, **options)
         self.requests = {str(seed): Settings(seed=seed, max_tokens=150) for seed in range(sessions)}
         for session, request in self.requests.items():
             self.engine.open(session, PROMPT, 0, request, 0)
@@ -110,8 +112,8 @@ def test_the_engine_asks_to_be_woken_when_a_server_would_be_late_and_then_deals_
     while now is not None:  # nothing more is heard, so only its own alarms move the engine
         step = rig.engine.step(now)
         now, sends = step.wake_at, sends + step.sends
-    shares = [Work.decode(payload).duty.shares for link, payload in sends if link == 1]
-    assert (shares[0], shares[-1]) == (2, 1)
+    spared = [Work.decode(payload).roles.count(STANDBY) for link, payload in sends if link == 1]
+    assert (spared[0], spared[-1]) == (9, 0)
 
 
 def test_a_server_that_returns_with_an_empty_cache_gets_no_share_until_it_has_read_everything(monkeypatch):
@@ -128,7 +130,7 @@ def test_a_server_that_returns_with_an_empty_cache_gets_no_share_until_it_has_re
     assert sole_servers(rig.rounds(4)) == {0: 9, 1: 9}
 
 
-def test_servers_that_disclose_different_amounts_do_not_share():
+def test_a_server_that_discloses_less_fails_no_session():
     rig = Busy()
     rig.scorers[0], rig.max_entries = Scorer(max_entries=1, audits=True), 1
     rig.connect(0)
@@ -160,6 +162,7 @@ def test_a_server_that_freezes_with_a_part_of_its_share_unscored_is_replaced(mon
 
 def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothing_moves(monkeypatch):
     """No batch is in flight, so only the alarm for a quiet spell can hand the unscored share over."""
+    monkeypatch.setattr(Homes, "rebalance", lambda *_: None)
     rig = Busy(sessions=2 * FEWEST_SESSIONS)
     monkeypatch.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
     rig.rounds(2)
@@ -169,5 +172,8 @@ def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothi
     while any(rig.down.values()):  # the drafts run ahead for a while
         rig.rounds(1)
     assert rig.engine.sessions == FEWEST_SESSIONS
-    wake_at = rig.engine.step(rig.now).wake_at
-    assert Work.decode(dict(rig.engine.step(wake_at).sends)[1]).duty.shares == 1
+    now, sends = rig.now, []
+    while now < rig.now + Tuning().overdue_server_s + 1e-6:
+        step = rig.engine.step(now)
+        now, sends = step.wake_at or math.inf, sends + step.sends
+    assert STANDBY not in Work.decode(dict(sends)[1]).roles

@@ -1,0 +1,44 @@
+"""How far a server lags, leaving its stalls aside.
+
+A stall delays one or two answers, and is worth running ahead of. A slow model or a thin link delays every
+answer, and running ahead would only lengthen its queue. The median of the last few answers tells them apart.
+"""
+
+import math
+import statistics
+from collections import deque
+
+from enbanc.wire.scores import Head
+
+_ANSWERS = 5
+_MOST_UNANSWERED = 1024
+
+
+class Lag:
+    def __init__(self) -> None:
+        self.answer_s = self.usual_s = 0.0
+        """From sending a batch until its answer, and until the server has done all that it then had to do."""
+        self.done = 0, -math.inf
+        """The last batch after which it said that it had nothing left to do: its serial, and when it went."""
+        self._unanswered: deque[tuple[int, float]] = deque()
+        """The same for each batch that it has yet to answer, oldest first."""
+        self._answers_s, self._lags_s = (deque([0.0] * _ANSWERS, _ANSWERS) for _ in range(2))
+
+    @property
+    def oldest(self) -> tuple[float, float]:
+        """The serial of the oldest batch that it has not answered, and when it went; or infinities."""
+        return self._unanswered[0] if self._unanswered else (math.inf, math.inf)
+
+    def asked(self, serial: int, now: float) -> None:
+        if len(self._unanswered) < _MOST_UNANSWERED:
+            self._unanswered.append((serial, now))
+
+    def answered(self, head: Head, now: float) -> None:
+        batch = None
+        while self._unanswered and self._unanswered[0][0] <= head.serial:
+            batch = self._unanswered.popleft()
+        if batch:
+            self._answers_s.append(now - batch[1])
+            self._lags_s.append(now - batch[1] + head.backlog_s)
+            self.answer_s, self.usual_s = statistics.median(self._answers_s), statistics.median(self._lags_s)
+            self.done = self.done if head.backlog_s else batch

@@ -1,0 +1,106 @@
+"""The table of every firm's servers, and the choice among them by load."""
+
+import math
+
+import numpy as np
+
+from enbanc.decoding.arrays import F64, I64, Records
+from enbanc.jit import kernel, lean_kernel
+from enbanc.wire.forest import NONE
+
+SERVER = np.dtype(
+    [
+        ("present", np.bool_),
+        ("fit", np.bool_),  # it is neither late nor overdue, and has read all its sessions that are under way
+        ("leaving", np.bool_),  # it has asked to be drained
+        ("serial", np.int64),  # of the last work that it has answered
+        ("done_serial", np.int64),  # as `Lag.done`
+        ("done_at", np.float64),
+        ("elsewhere", np.float64),  # how many of other coordinators' sessions have their home there
+        ("token_s", np.float64),  # its time for one more token, or 0 if that is not known
+        ("caps", np.int64, 2),  # as `Server.caps`
+        ("overdue", np.bool_),  # it has owed an answer for so long that it may be frozen
+    ]
+)
+"""A table has a row for each firm, and a column for each server's number."""
+
+_ALIKE, _MOST_SLOWER = 1.35, 8.0
+"""A firm's servers count as equally quick within the first ratio, and as no further apart than the second."""
+_MOST_POSITIONS = 60
+_UNEVEN, _SPARE_SESSIONS = 1.2, 2
+"""A session leaves its group at a firm where the group's server has this multiple of the least load."""
+
+
+@lean_kernel
+def other_than(row: Records, home: int, salt: int) -> int:
+    """Another of a firm's servers, or NONE. Salts spread evenly, and alike at firms with as many servers."""
+    for most_doubt in range(3):
+        count = 0
+        for number in range(len(row)):
+            count += number != home and _doubt(row[number]) <= most_doubt
+        skip = salt % max(count, 1)
+        for number in range(len(row) if count else 0):
+            if number != home and _doubt(row[number]) <= most_doubt:
+                if skip == 0:
+                    return number
+                skip -= 1
+    return NONE
+
+
+@lean_kernel
+def _doubt(server: np.void) -> int:
+    return 3 if not server["present"] else 2 if server["overdue"] else int(server["leaving"])
+
+
+@kernel
+def costs(servers: Records) -> F64:
+    """What one session costs at each server, against the firm's quickest; infinite if it should get none."""
+    found = np.full(servers.shape, np.inf)
+    for firm, row in enumerate(servers):
+        least_doubt, quickest = 2, np.inf
+        for server in row:
+            least_doubt = min(least_doubt, _doubt(server))
+            if server["present"] and server["token_s"]:
+                quickest = min(quickest, server["token_s"])
+        for number, server in enumerate(row):
+            if _doubt(server) <= least_doubt:
+                ratio = server["token_s"] / quickest
+                found[firm, number] = 1 if ratio < _ALIKE else min(ratio, _MOST_SLOWER)
+    return found
+
+
+class Loads:
+    """Chooses homes for the sessions that arrive together.
+
+    Each firm's servers divide the range from 0 to 1 equally, and a session has one position in it. So where
+    firms have as many servers, sessions fall into groups that share all their homes, and a long prompt or a
+    stall holds up only its own group.
+    """
+
+    def __init__(self, servers: Records, sessions: F64) -> None:
+        """`sessions` counts those that have their home at each server. It is kept up to date."""
+        self._sessions, self._costs = sessions, costs(servers)
+        self._firms = np.arange(len(servers))
+        counts = servers["present"].sum(axis=1)
+        positions = min(math.lcm(*counts[counts > 0].tolist()), _MOST_POSITIONS)
+        ranks = ((np.arange(positions)[:, None] + 0.5) / positions * counts).astype(np.int64)
+        self._homes = np.argsort(~servers["present"], axis=1, kind="stable")[self._firms, ranks]
+
+    def choose(self, position: float, loyalty: float) -> I64:
+        """A home at each firm, or NONE.
+
+        The session gets `position` unless its servers have `loyalty` more load, as a share, than the best.
+        """
+        loads = (self._sessions + 1) * self._costs
+        least = loads.min(axis=1)
+        served = least < np.inf
+        least[~served] = 1
+        ratios = np.minimum(
+            (loads[self._firms, self._homes] + _SPARE_SESSIONS) / (least + _SPARE_SESSIONS), 2
+        )
+        burdens, wanted = ratios.mean(axis=1), int(position * len(ratios))
+        chosen = wanted if burdens[wanted] <= burdens.min() + loyalty else burdens.argmin()
+        stays = loads[self._firms, self._homes[chosen]] <= (_UNEVEN + loyalty) * (least + _SPARE_SESSIONS)
+        homes = np.where(stays, self._homes[chosen], loads.argmin(axis=1))
+        self._sessions[self._firms, homes] += served
+        return np.where(served, homes, NONE)

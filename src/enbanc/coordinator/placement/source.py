@@ -1,0 +1,25 @@
+"""What a policy may know of a connected server, and what it may advise. None of it decides a token."""
+
+from dataclasses import dataclass, field
+
+from enbanc.coordinator.placement.lag import Lag
+
+
+@dataclass(slots=True, eq=False)
+class Source:
+    firm: int
+    serial: int = 0
+    """Of the last work that it has answered."""
+    quickest_s: float | None = None
+    """Its shortest round trip plus its shortest pass."""
+    part: float = 1.0
+    """The share of the sessions that it scores."""
+    lag: Lag = field(default_factory=Lag)
+
+    # The policy sets the rest.
+    late: bool = False
+    """Whether the copies of its sessions should stand in for it."""
+    excess_s: float = 0.0
+    """How much longer than the median server's its work has lately taken."""
+    price: float = 0.0
+    """The least worth of a draft that it is sent. Above 0 only while it is slower than most."""

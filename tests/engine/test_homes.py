@@ -1,0 +1,155 @@
+"""Where copies are dear, each session lives on one server of each firm, so that the servers add up."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from enbanc.coordinator.placement import homes
+from enbanc.coordinator.placement.loads import SERVER, Loads
+from enbanc.domain.settings import Settings
+from enbanc.tuning import Tuning
+from enbanc.wire.reuse import handle_of
+from enbanc.worker.mirror import Mirror
+from enbanc.worker.scorer import Scorer
+from tests.engine.rig import MadeUp, Rig
+from tests.engine.test_copies import PROMPT, Busy, sole_servers
+
+NO_COPIES = Tuning(copy_worth=1e-30)
+LONG = [1, *range(3, 50), *range(3, 50), *range(3, 50)]
+
+
+def held(rig, link):
+    """The handles of the sessions in a server's mirror."""
+    slots = rig.scorers[link]._mirrors[0].forest.slots
+    return set(slots["handle"][slots["size"] > 0].tolist())
+
+
+def table(counts, token_s=()):
+    servers = np.zeros((len(counts), max(counts)), SERVER)
+    servers["present"] = np.arange(max(counts)) < np.array(counts)[:, None]
+    servers["token_s"][0, : len(token_s)] = token_s
+    return servers
+
+
+def test_a_prompt_is_read_once_at_each_firm_and_homes_line_up():
+    rig = Rig((1, 2), servers=4, drafter=MadeUp(9), tuning=NO_COPIES)
+    requests = {str(seed): Settings(seed=seed, max_tokens=30, ignore_eos=True) for seed in range(20)}
+    for session, request in requests.items():
+        rig.engine.open(session, LONG, 0, request, 0)
+    rig.step()
+    for link in range(8):
+        rig.score(link)
+    assert [len(held(rig, link)) for link in range(8)] == [5] * 8
+    assert all(held(rig, link) == held(rig, link + 4) for link in range(4))
+    rig.run()
+    assert rig.read == 2 * 20 * (len(LONG) - 1)
+    assert rig.written == {name: rig.expected(LONG, each) for name, each in requests.items()}
+
+
+def test_firms_with_more_or_quicker_servers_share_by_what_they_can_do():
+    sessions = np.zeros((3, 4))
+    loads = Loads(table([2, 3, 4], token_s=(20e-6, 60e-6)), sessions)
+    for _ in range(120):
+        loads.choose(0, 0)
+    assert sessions[0, :2] == pytest.approx([90, 30], abs=6)
+    assert sessions[1:].ravel() == pytest.approx([40, 40, 40, 0, 30, 30, 30, 30], rel=0.15)
+
+
+def test_sessions_with_one_tag_share_a_home_until_it_is_too_busy():
+    sessions = np.full((2, 4), 50.0)
+    loads = Loads(table([4, 4]), sessions)
+    chosen = [loads.choose(0.6, 0.2).tolist() for _ in range(40)]
+    assert chosen[:10] == [[2, 2]] * 10
+    assert sessions.max() <= 1.25 * sessions.min()
+
+
+@pytest.mark.parametrize("hangs_up", [False, True], ids=["frozen", "gone"])
+def test_the_others_share_the_sessions_of_a_lost_server_and_are_named_for_them(hangs_up):
+    rig = Busy(4, 48, tuning=NO_COPIES)
+    lost = {session for session in rig.requests if handle_of(session) in held(rig, 0)}
+    if hangs_up:
+        rig.engine.detach(0)
+    rig.rounds(1 if hangs_up else 26, without=[0])
+    givers = rig.rounds(6, without=[0])
+    assert len(lost) == 12
+    assert sole_servers({session: givers[session] for session in lost}).keys() == {1, 2, 3}
+    rig.assert_ends_right(links=range(1, 8))
+
+
+def test_a_stall_moves_nothing():
+    rig = Busy(4, 48, tuning=NO_COPIES)
+    before = [held(rig, link) for link in range(4)]
+    assert len(rig.rounds(15, without=[0])) == 36
+    assert [held(rig, link) for link in range(4)] == before
+
+
+def test_a_server_that_joins_is_given_sessions_under_way_without_a_pause():
+    rig = Busy(2, 24, tuning=NO_COPIES)
+    rig.engine.detach(0)
+    rig.rounds(4, without=[0])
+    rig.restart(0, 1000)
+    for _ in range(12):
+        assert len(rig.rounds(3)) == 24
+    assert len(held(rig, 0)) >= 7
+    rig.assert_ends_right()
+
+
+def test_a_server_that_is_leaving_is_emptied_without_a_pause():
+    rig = Busy(3, 24, tuning=NO_COPIES)
+    rig.scorers[0].leaving = True
+    for _ in range(5):
+        assert len(rig.rounds(3)) == 24
+    assert rig.scorers[0].sessions == 0
+    rig.assert_ends_right(links=range(1, 6))
+
+
+@pytest.mark.parametrize("audit", [False, True], ids=["low cap", "no audits"])
+def test_a_session_goes_to_a_server_that_will_answer_it(audit):
+    rig = Rig((1, 1), servers=3, tuning=NO_COPIES)
+    for link in (0, 1, 3, 5):
+        rig.restart(link, 1000 if audit else 1, audits=False)
+    requests = {str(seed): Settings(seed=seed, max_tokens=20, temperature=1.5) for seed in range(9)}
+    for session, request in requests.items():
+        rig.engine.open(session, PROMPT, 0, request, 0, audit=audit)
+    rig.run()
+    assert not rig.halted
+    assert rig.written == {name: rig.expected(PROMPT, each) for name, each in requests.items()}
+
+
+def test_one_session_in_a_hundred_is_scored_twice_and_so_a_faulty_server_is_caught():
+    rig = Rig((1, 1), servers=2, tuning=NO_COPIES)
+    faulty = MadeUp(7)
+    faulty.fingerprint = rig.models[0].fingerprint
+    rig.engine.detach(1)
+    rig.connect(1, faulty)
+    for seed in range(2 * homes.CHECK_EVERY):
+        rig.engine.open(str(seed), PROMPT, 0, Settings(seed=seed, max_tokens=3), 0)
+    rig.step()
+    for link in range(4):
+        rig.score(link)
+        rig.deliver(link)
+    rig.step()
+    assert len(held(rig, 0) & held(rig, 1)) == 2
+    assert Counter((halted.firm, halted.reason) for halted in rig.halted) == {(0, "contradiction"): 2}
+
+
+def omit(monkeypatch, scorer: Scorer, session):
+    """The server takes one session's nodes for scored, and sends nothing for them."""
+
+    def claim(mirror, served, sound=Mirror.claim):
+        chosen, forest = sound(mirror, served), mirror.forest
+        theirs = forest.slots["handle"][forest.nodes["slot"][chosen]] == handle_of(session)
+        return chosen[~theirs] if mirror is scorer._mirrors[0] else chosen
+
+    monkeypatch.setattr(Mirror, "claim", claim)
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+def test_a_list_that_a_server_omits_is_asked_of_another_or_halts_the_session(monkeypatch, servers):
+    rig = Busy(servers, tuning=NO_COPIES)
+    session = next(session for session in rig.requests if handle_of(session) in held(rig, 0))
+    omit(monkeypatch, rig.scorers[0], session)
+    rig.rounds(12)
+    assert rig.halted == [(session, 0, "omission")] * (servers == 1)
+    assert (session in rig.rounds(3)) == (servers == 2)
