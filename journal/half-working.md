@@ -60,6 +60,9 @@ a primary that cannot commit writes nothing. After 20 s it copied the whole data
 | Polls come four times as often just after a term changes | 6.2: no gain that one trial shows |
 | Patroni's imports also overlap the recovery (889f419) | 5.3, 6.9, 6.3 |
 
+The median of those three misses the goal of 6 s by 0.3 s. About 2 s of it is the price of safety: the survivor stops, all three vote, and a winner is promoted. Without that the
+sum would be 6.3 - 2 = 4.3 s. But two standbys that have just started may have elected another primary while the survivor was cut off, and the first to return may have an old disk that has forgotten it. The pause stays.
+
 ## One slow standby, and no other
 
 This took many guesses, and the goal of 5 s is missed. The fault is a standby at 20 operations a second for 10 s, and then 20 s without the other.
@@ -87,6 +90,14 @@ connections. A first token needs six store calls in a row, so anything that doub
 pause. Slowing the primary to its pace would cure that, but would let one bad disk slow everybody, so I left it. A checkpoint that is under way when the disk
 turns slow also competes until it ends.
 
+### What the goal would take
+
+With the other standby gone, every acknowledgement waits for this disk. A flush takes about 9 operations, so 0.45 s at 20 a second. A call that arrives just after one has begun
+waits for two, and a first token needs six calls in a row: up to 6 x 0.9 = 5.4 s, with no backlog at all. A stream under way needs one call, which is why those waited 3.5 s at most.
+
+The quick cure is to acknowledge once the standby has *received* the log. A power cut would then leave it with an old disk that nobody knows to be old, and the commit
+on the primary's alone. So the pause stays. This sum does not explain all of the 10.9 s, and it does not rule out a safe gain from fewer calls before a first token. That was not built.
+
 ## The slow node must not win
 
 The two standbys' logs nearly always end at the same place, and then the first to claim had won. The slow one now yields: 4.8 and 5.6 s.
@@ -101,7 +112,11 @@ Requests that were waiting for the store are ended too, and a write is told that
 
 With the test's balancer blind to readiness the longest wait was 3.5 s, in mid-fault: a client drew the bad gateway many times running. A balancer that preferred
 a gateway that says it is ready (277d309) gave 2.7, 3.3 and 2.7 s. It was taken out again: it spared an unready gateway its requests in every fault, and the
-balancer that [deployment](../docs/deployment.md) describes checks only that `/health` answers. So the figure is 3.5 s, and the goal of 3 s is missed.
+balancer that [deployment](../docs/deployment.md) describes checks only that `/health` answers. So the figure was 3.5 s, and the goal of 3 s was missed.
+
+The fault was in what `/health` said, not in what the balancer asked. `/ready` fails at every gateway when a firm is away, so a balancer cannot use it. `/health` now fails
+in the one case where another gateway is known to do better: this one lacks the store, and a coordinator has it (2824277). The wait should then be 1.75 s to be sure,
+up to 0.25 s for the next probe, 0.25 s before the client's retry, and one ordinary pause. The test's balancer did not change.
 
 `enbanc status` needs the store to check its key. After 1.5 s it now gets a 503 that names the cause, to any caller. Remembering admin keys
 would have failed exactly the operator who had not asked lately.

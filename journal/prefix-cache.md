@@ -80,6 +80,27 @@ With SmolLM2-135M-Instruct at two firms, `ENBANC_KV_CACHE_MIB=120`, 200-token pr
 
 The queue is in order of arrival and knows nothing of users. Only the gateway's fair share keeps one user's bulk job from filling it.
 
+## One user's flood
+
+An outside check sent 33 completions with `n` 128 and `max_tokens` 1. That is 4,224 sessions, a shelf holds 4,096, and the idlest went first: everybody's
+text was gone. 35 long prompts do the same to the bound on tokens. Shares of the firms' time do not help, since a user who is alone has no limit.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep few entries for each tag | It stops `n` 128 and nothing else: distinct prompts have distinct tags. |
+| Protect entries that have been reused | The first draft that awaits its redraft has not been, and is what the cache is for. |
+| Tell servers how much each session's user holds | A number that follows her is a pseudonym. |
+| The coordinator erases her oldest entries | It must know each server's room, and erases even when there is plenty. |
+| One bit, *expendable*, from a token bucket for each user at the coordinator | Chosen (8bb8af3). Only it was built. |
+
+The bit tells a server that somebody is over her share, which a session's urgency already did. Some of her sessions lack it, and all who are over have the same.
+
+Giving back what a session found in the cache looked fair, and is a hole: every prompt sent twice would then be kept for nothing. Dropping expendable entries
+strictly first is another: a shelf full of stale entries would leave a bulk job no cache at all, even alone. So they keep an eighth.
+
+With three coordinators, 100 lawyers' 300,000 tokens now outlast five kinds of flood whole, each of which pushed them out before (`tests/coordinator/test_cache_shares.py`).
+A bucket is not tied to `cache_tokens`, which coordinators do not know, so eight coordinators let one user take half of the default cache.
+
 ## Two faults that the cluster test found
 
 Withdrawn precedents stayed warm: `sent &= texts.keys()` rebinds the name when the right side is a view, so the coordinator never recorded what it had sent.
