@@ -3,9 +3,11 @@
 A tree of every node above some chance yields so many tokens for so many nodes, which the recording tells.
 The firms take their injected time for those and for the prompts, in one group of sessions or in two that
 overlap. A stalled firm changes some of the guesses made without it, and what was built on them is lost.
+A firm's servers divide the sessions, and hide their stalls if a second one reads each session too.
 The slowest 1% cannot be faster than the mean.
 """
 
+import itertools
 import math
 from typing import NamedTuple
 
@@ -34,13 +36,13 @@ class Roofline(NamedTuple):
 
 def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: float) -> Roofline:
     """`read` is the prompt tokens that a firm reads for each one written, and `length` the mean output."""
-    conditions, twins = scenario.conditions, min(scenario.conditions.servers(scenario.servers_per_firm))
+    conditions, servers = scenario.conditions, min(scenario.conditions.servers(scenario.servers_per_firm))
     firms = conditions.firms
     scores = np.where(codes > 0, (1024 + (codes & 1023)) * 2.0 ** (codes >> 10), 0)
     parts = scores[:-1] * np.array([firm.weight for firm in firms])[:, None, None]
     blend = parts.sum(axis=0)
     written = blend.argmax(axis=1)
-    changed = np.array([np.mean((blend - part).argmax(axis=1) != written) for part in parts]) * (twins == 1)
+    changed = np.array([np.mean((blend - part).argmax(axis=1) != written) for part in parts])
     shortest, longest = np.array([firm.stall_ms for firm in firms]).T / 1e3
     square_s2 = (shortest**2 + shortest * longest + longest**2) / 3
     pass_s, trip_s = max(f.pass_ms for f in firms) / 1e3, max(f.rtt_ms for f in firms) / 1e3
@@ -48,16 +50,19 @@ def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: fl
     upload_s = len(firms) * scenario.costs.list_bytes * 8e-6 / (conditions.ingress_mbit_s or math.inf)
 
     options = []
-    for tokens, nodes in _trees(_chances(scores[-1], written)):
-        work_s = lanes * token_s * ((nodes + (twins - 1) * tokens) / twins + read * tokens)
+    for (tokens, nodes), copies in itertools.product(
+        _trees(_chances(scores[-1], written)), range(min(servers, 2))
+    ):
+        work_s = lanes / servers * token_s * (nodes + read * tokens + copies * (1 + read) * tokens)
         for groups in range(1, min(lanes, 2) + 1):
             round_s = max(
                 groups * pass_s + work_s, trip_s + pass_s + work_s / groups, lanes * nodes * upload_s
             )
             stalls = np.array([firm.stall_rate * groups / round_s + firm.stalls_per_s for firm in firms])
+            stalls *= not copies
             # A wrong guess is made at a random moment of a stall, and so is found S / 2 later on average.
             rollbacks_s = float(changed @ (stalls * square_s2 / 2))
-            last_s = _longest_wait(stalls, shortest, longest) * (twins == 1)
+            last_s = _longest_wait(stalls, shortest, longest)
             options.append(Roofline(round_s / tokens, rollbacks_s, (round_s / 2 + last_s) / length))
     return min(options, key=sum)
 

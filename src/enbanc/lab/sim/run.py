@@ -29,7 +29,7 @@ from enbanc.models.standins import build_standins, held_out_documents, standin_t
 _OPENINGS, _TOKENS = 160, 400
 _PARTS = {
     "scored": "scoring the token",
-    "read": "reading prompts, and a twin's text",
+    "read": "reading prompts, and copies' text",
     "wasted": "scoring drafts that lose",
     "fixed": "the fixed time of passes",
     "overrun": "real compute beyond the injected time",
@@ -98,8 +98,7 @@ def simulate(trial: Trial) -> Outcome:
     spent["scored"] -= spent["wasted"]
     spent["idle"] = scenario.timing.window_s - sum(spent.values())
     account = {part: seconds * workload.lanes / written for part, seconds in spent.items()}
-    twins = servers / firms
-    read = max(used["server_read"] / firms / written - (twins - 1), 0) / twins
+    read = min(used["server_read"] / firms, used["prompt_tokens"]) / written
     length = float(np.mean([session.length for session in report.sessions]))
     return Outcome(report, account, roofline(scenario, codes, workload.lanes, read, length))
 

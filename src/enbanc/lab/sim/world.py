@@ -105,6 +105,7 @@ class World:
                     coordinator.wake(0)
         self._playing: dict[str, _Playing] = {}
         self._records: list[Record] = []
+        self._prompt_tokens = 0
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
         self._tell_spenders()
 
@@ -138,6 +139,7 @@ class World:
         totals = defaultdict[str, float](
             float, link_up=sum(link.carried for link in {s.up for s in self.servers})
         )
+        totals["prompt_tokens"] = self._prompt_tokens
         for server in self.servers:
             for name, amount in server.totals.items():
                 totals[f"server_{name}"] += amount
@@ -169,7 +171,7 @@ class World:
             np.array(self._tokenizer.encode(record.body["prompt"])),
             zlib.crc32(record.user.encode()),
         )
-        tag = None
+        tag, self._prompt_tokens = None, self._prompt_tokens + len(tokens)
         if self._scenario.cache and len(tokens) >= LONG_RUN:
             tag = handle_of(f"{user} {tokens[:LONG_RUN]}")
             for server in self.servers:
