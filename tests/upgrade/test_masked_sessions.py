@@ -4,8 +4,6 @@ import json
 import os
 import subprocess
 import sys
-import tarfile
-from io import BytesIO
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +13,7 @@ from enbanc.client import Client, Commit
 from enbanc.gateway.masking import recogniser
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm
+from tests.upgrade.releases import unpack
 
 pytestmark = pytest.mark.heavy
 
@@ -24,12 +23,9 @@ BODY = {"prompt": PROMPT, "seed": 7, "max_tokens": 250, "ignore_eos": True, "mat
 
 
 def test_old_masked_sessions_and_matters_open_whole(tmp_path: Path) -> None:
-    archive = subprocess.check_output(["git", "archive", RELEASED, "src"], cwd=Path(__file__).parents[2])
-    with tarfile.open(fileobj=BytesIO(archive)) as files:
-        files.extractall(tmp_path, filter="data")
     (home := tmp_path / "cluster").mkdir()
     firms = Conditions((Firm(weight=1, pass_ms=25), Firm(weight=2, pass_ms=25)))
-    old = {"PYTHONPATH": str(tmp_path / "src")}
+    old = unpack(RELEASED, tmp_path)
     fetching = "from enbanc.gateway.masking.recogniser import load; load()"
     subprocess.run([sys.executable, "-c", fetching], env=os.environ | old, check=True)
     recogniser.load()
