@@ -5,11 +5,14 @@ from typing import Any
 
 import pytest
 
+from enbanc.coordinator.delays import with_sample
+from enbanc.coordinator.placement.lag import Lag
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
-from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status
+from enbanc.wire import link
+from enbanc.wire.feed import Delays, Queued, ServerStatus, Spenders, Status
 from enbanc.wire.frames import PREAMBLE, VERSION
 from tests.gateway.rig import Client, Rig, until
 
@@ -54,6 +57,57 @@ def test_figures_come_from_the_growth_of_totals() -> None:
     assert point.skew == pytest.approx(0.02)
     assert (a.share, a.latency_ms, a.stalls, a.bytes_per_s, b.latency_ms) == (0.25, 50, 4, 3600, None)
     assert found.problems == []
+
+
+def worked(
+    samples: int, answer_s: float = 0.05, backlog_s: float = 0, *, full: bool = False, **told: float
+) -> Delays:
+    """By default, a round trip of 20 ms and passes of 20 ms."""
+    lag, delays = Lag(), Delays()
+    lag.answer_s, lag.usual_s = answer_s, answer_s + backlog_s
+    for _ in range(samples):
+        delays = with_sample(
+            delays, lag, link.Report(**{"round_trip_s": 0.02, "pass_s": 0.02} | told), full=full
+        )
+    return delays
+
+
+@pytest.mark.parametrize(
+    ("plight", "limit"),
+    [
+        ({}, None),
+        ({"answer_s": 0.065, "round_trip_s": 0.035}, None),
+        ({"answer_s": 0.12, "pass_s": 0.1}, "compute"),
+        ({"answer_s": 0.22, "pass_s": 0.1}, "compute"),
+        ({"backlog_s": 0.3}, "compute"),
+        ({"answer_s": 0.2}, "link"),
+        ({"answer_s": 0.5, "round_trip_s": 0.15}, "link"),
+        ({"answer_s": 0.2, "round_trip_s": 0.15}, "distance"),
+        ({"full": True}, "space"),
+    ],
+)
+def test_the_firm_that_sets_the_pace_is_named_with_its_limit(
+    plight: dict[str, Any], limit: str | None
+) -> None:
+    def moment(n: int) -> list[Status]:
+        outsider = server("c", delays=worked(n, 9))
+        return [status(server("a", delays=worked(n)), server("b", delays=worked(n, **plight)), outsider)]
+
+    pace = after(moment(10), moment(20)).pace
+    assert (pace and (pace.firm, pace.limit)) == (limit and ("b", limit))
+    assert after(moment(20), moment(20)).pace is None, "nothing was written lately"
+
+
+def test_one_slow_server_is_not_hidden_by_its_firms_others() -> None:
+    def moment(n: int) -> list[Status]:
+        quick = [server(firm, number, delays=worked(n)) for firm in "ab" for number in range(3)]
+        return [status(*quick, server("a", 3, delays=worked(n, 0.11, round_trip_s=0.08)))]
+
+    pace = after(moment(10), moment(20)).pace
+    assert pace is not None
+    assert pace.detail == (
+        "The answers of a/3 take 110 ms, and the other firms' 50 ms. Of that, 80 ms is the round trip."
+    )
 
 
 async def test_the_queue_is_shown_to_the_operator_and_her_place_to_a_lawyer(rig: Rig) -> None:

@@ -67,6 +67,11 @@ def _show(report: Report) -> None:
             f"All {sum(firm.share is not None for firm in report.firms)} firms answer.", style="green"
         )
     console.print(f"Roster {report.roster or 'not set'}. Figures cover the last {report.window_s:.0f} s.")
+    if pace := report.pace:
+        sentence = f"{pace.firm} sets the pace, limited by {pace.limit}. {pace.detail}"
+        console.print(sentence, style="yellow", soft_wrap=True)
+    else:
+        console.print("No one firm sets the pace.")
     for table in (_figures(report), _firms(report), _coordinators(report)):
         if table.rows:
             console.print()

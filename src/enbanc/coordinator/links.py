@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import structlog
 
+from enbanc.coordinator.delays import with_sample
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.domain.outline import Outline
@@ -19,7 +20,7 @@ from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.credentials import Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluated
-from enbanc.wire.feed import SILENCE_S, ServerStatus
+from enbanc.wire.feed import SILENCE_S, Delays, ServerStatus
 from enbanc.wire.frames import LANES
 from enbanc.wire.link import (
     Certificate,
@@ -105,6 +106,9 @@ class Downlink(Channel[FromWorker]):
         self.hello: Hello | None = None
         self._links = links
         self._report = Report()
+        self._delays = Delays()
+        self._answered: tuple[Panel, int] | None = None
+        """The seat of its latest answer, if one has come since its last report."""
         self._lanes: dict[int, tuple[Panel, int]] = {}
         self._next_lane = LANES[0]
         self._objection = ""
@@ -118,6 +122,7 @@ class Downlink(Channel[FromWorker]):
                 self.send(Echo(message.sent_at))
                 for panel, seat in self._lanes.values():
                     panel.engine.expect(seat, message.quickest_s)
+                self._sample()
                 self._renew()
             case Reused() if self.hello:
                 self._links.on_reuse(self.hello.firm, message)
@@ -141,7 +146,7 @@ class Downlink(Channel[FromWorker]):
         if lane >= self._next_lane:
             raise ProtocolError(f"an answer on lane {lane}, which was never opened")
         if lane in self._lanes:  # otherwise it crossed our release
-            panel, seat = self._lanes[lane]
+            panel, seat = self._answered = self._lanes[lane]
             panel.receive(seat, payload, self.heard_at)
             self._links.on_work()
 
@@ -210,7 +215,15 @@ class Downlink(Channel[FromWorker]):
             cache=report.cache,
             max_entries=hello.max_entries,
             evaluations=hello.evaluations,
+            delays=self._delays,
         )
+
+    def _sample(self) -> None:
+        answered, self._answered = self._answered, None
+        if answered and answered in self._lanes.values() and self._report.quickest_s is not None:
+            panel, seat = answered
+            if (lag := panel.engine.lag(seat)) and lag.answer_s:
+                self._delays = with_sample(self._delays, lag, self._report, full=False)
 
     def _admit(self, hello: Hello) -> None:
         name = f"{hello.firm}/{hello.server}"

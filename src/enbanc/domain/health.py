@@ -7,6 +7,7 @@ import msgspec
 FirmState = Literal["serving", "degraded", "silent", "unseated"]
 """A degraded firm answers, but has a server that does not. A silent one pauses sessions.
 An unseated one is connected, but no session can use it."""
+Limit = Literal["compute", "link", "distance", "space"]
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True):
@@ -57,12 +58,23 @@ class Coordinator(msgspec.Struct, frozen=True, kw_only=True):
     sessions: int
 
 
+class Pace(msgspec.Struct, frozen=True, kw_only=True):
+    """The firm that holds the others up, and why."""
+
+    firm: str
+    limit: Limit
+    detail: str
+    """The evidence, in sentences."""
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     roster: str | None
     problems: list[str]
     """What needs the operator, the worst first. Empty when all is well."""
     window_s: float
     """The time that `recent` and each firm's figures cover."""
+    pace: Pace | None = None
+    """None if no firm stands out, or nothing was written in that time."""
     recent: Point
     history: list[Point]
     firms: list[Firm]

@@ -35,6 +35,18 @@ class Commits(msgspec.Struct, tag=1):
     commits: list[Commit]
 
 
+class Delays(msgspec.Struct, frozen=True):
+    """Where the time of a server's usual answer goes, summed over samples that are taken while it works."""
+
+    samples: int = 0
+    compute_s: float = 0.0
+    """Its passes, and the work that they leave over."""
+    link_s: float = 0.0
+    distance_s: float = 0.0
+    full: int = 0
+    """The samples at which sessions waited for room at its firm."""
+
+
 class ServerStatus(msgspec.Struct):
     """One connected server, as one coordinator sees it."""
 
@@ -62,6 +74,8 @@ class ServerStatus(msgspec.Struct):
     max_entries: int = 0
     """The most tokens that it discloses for one session and position."""
     evaluations: Stance = "blended"
+    delays: Delays = Delays()
+    """Since the server connected."""
 
 
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):

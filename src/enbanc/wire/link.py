@@ -20,6 +20,7 @@ MAX_QUEUE = 1 << 30
 
 _Name = Annotated[str, Meta(min_length=1, max_length=256)]
 _Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+_Seconds = Annotated[float, Meta(ge=0, le=3600)]
 _Lane = Annotated[int, Meta(ge=LANES[0], le=LANES[-1])]
 
 
@@ -54,9 +55,13 @@ class Report(msgspec.Struct, tag=2):
     read: _Count = 0
     sent_at: float = 0.0
     """On the server's own clock."""
-    quickest_s: Annotated[float, Meta(ge=0, le=3600)] | None = None
+    quickest_s: _Seconds | None = None
     """Its shortest round trip on this link plus its shortest pass: what an empty round would take."""
     cache: CacheUse = CacheUse()
+    round_trip_s: _Seconds = 0.0
+    """The shortest on this link. Like the next, it is known once `quickest_s` is."""
+    pass_s: _Seconds = 0.0
+    """The median length of its latest passes."""
 
 
 class Serve(msgspec.Struct, tag=3):

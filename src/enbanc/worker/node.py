@@ -180,7 +180,7 @@ class Worker:
             if self.caches.has_chores:
                 self.asked.set()
             await asyncio.sleep(_REPORT_S)
-            self._report.cache = self.caches.use
+            self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
             for uplink in self._uplinks():
                 uplink.report(self._report, self._pacer.shortest_s)
 
@@ -203,10 +203,9 @@ class Uplink(Channel[ToWorker]):
         self._round_trip_s = math.inf
 
     def report(self, work: Report, pass_s: float) -> None:
-        quickest_s = self._round_trip_s + pass_s
-        self.send(
-            replace(work, sent_at=time.monotonic(), quickest_s=quickest_s if quickest_s < math.inf else None)
-        )
+        if (quickest_s := self._round_trip_s + pass_s) < math.inf:
+            work = replace(work, quickest_s=quickest_s, round_trip_s=self._round_trip_s)
+        self.send(replace(work, sent_at=time.monotonic()))
 
     def congested(self) -> bool:
         """Whether another pass would only queue behind earlier answers. A stuck link holds up nobody."""

@@ -3,7 +3,9 @@
 import asyncio
 import math
 import random
+import statistics
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -11,6 +13,7 @@ from typing import TypeVar
 from enbanc.config import WorkerConfig
 
 _Result = TypeVar("_Result")
+_LATEST = 9
 
 
 class Pacer:
@@ -23,6 +26,12 @@ class Pacer:
         self._frozen_s = 0.0
         self.shortest_s = math.inf
         """The shortest pass so far that had any tokens."""
+        self._latest_s: deque[float] = deque(maxlen=_LATEST)
+
+    @property
+    def usual_s(self) -> float:
+        """The median of the latest such passes. Time spent waiting for a link is no part of them."""
+        return statistics.median(self._latest_s or [0.0])
 
     def now(self) -> float:
         """Seconds on a clock that stands still during a stall."""
@@ -43,7 +52,8 @@ class Pacer:
         while self.now() < end:  # a stall began just as the thread finished
             await loop.run_in_executor(self._thread, self._sleep_until, end)
         if tokens:
-            self.shortest_s = min(self.shortest_s, self.now() - started)
+            self._latest_s.append(self.now() - started)
+            self.shortest_s = min(self.shortest_s, self._latest_s[-1])
         if self._random.random() < config.stall_rate:
             self._freeze()
         return result

@@ -209,3 +209,4 @@ async def test_both_pages_follow_a_real_firms_absence(
     await expect(page.locator("#draft-state")).to_have_text("Cut off")
     await clause_is(page, body["prompt"] + (await asyncio.to_thread(client.get, session.id)).text)
     await expect(status.locator("#firms tr").first).to_contain_text(" ms")
+    await expect(status.locator("#pace")).to_contain_text("sets the pace")

@@ -9,6 +9,7 @@ import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.placement.dispatch import Dispatch
+from enbanc.coordinator.placement.lag import Lag
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.base import Setting
 from enbanc.coordinator.policy.drafting import Drafter, Drafts
@@ -135,6 +136,10 @@ class Engine:
         """Note the least time in which a server can answer."""
         if source := self._dispatch.sources.get(link):
             source.quickest_s = quickest_s
+
+    def lag(self, link: int) -> Lag | None:
+        source = self._dispatch.sources.get(link)
+        return source.lag if source else None
 
     def receive(self, link: int, payload: bytes, now: float) -> None:
         (server, twins), source = self._dispatch.server(link), self._dispatch.sources[link]

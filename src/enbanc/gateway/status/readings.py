@@ -5,6 +5,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import asdict
+
 from enbanc.domain.health import Point
 from enbanc.gateway.metrics import paused
 from enbanc.wire.feed import Status
@@ -42,6 +44,8 @@ class Interval:
     gauges: Gauges = field(default_factory=Gauges)
     counts: Counter[str] = field(default_factory=Counter)
     firms: defaultdict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
+    delays: defaultdict[tuple[str, int], Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
+    """By firm and server."""
 
     def point(self) -> Point:
         tokens = self.counts["committed"]
@@ -86,7 +90,9 @@ class Readings:
             count(interval.counts, status.counters, status.coordinator)
             for server in status.servers:
                 totals = {name: getattr(server, name) for name in _SERVER_TOTALS}
-                count(interval.firms[server.firm], totals, status.coordinator, server.firm, server.server)
+                link = status.coordinator, server.firm, server.server
+                count(interval.firms[server.firm], totals, *link)
+                count(interval.delays[server.firm, server.server], asdict(server.delays), *link, "delays")
         if before or self.intervals:
             self.intervals.append(interval)
 
@@ -100,6 +106,8 @@ def merge(intervals: Iterable[Interval]) -> Interval:
         whole.counts.update(interval.counts)
         for firm, counts in interval.firms.items():
             whole.firms[firm].update(counts)
+        for server, sums in interval.delays.items():
+            whole.delays[server].update(sums)
     return whole
 
 

@@ -6,6 +6,7 @@ import msgspec
 
 from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
+from enbanc.gateway.status.pace import pace
 from enbanc.gateway.status.readings import Gauges, Interval, merge
 from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
@@ -44,6 +45,7 @@ def report(
         roster=roster.id if roster else None,
         problems=list(_problems(roster, statuses, firms, now)),
         window_s=recent.seconds,
+        pace=pace(recent.delays, seated),
         recent=msgspec.structs.replace(recent.point(), at=now, **Gauges.of(statuses)._asdict()),
         history=[interval.point() for interval in intervals],
         firms=firms,

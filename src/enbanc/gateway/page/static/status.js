@@ -66,7 +66,7 @@ function firmRow(firm, slowest, now) {
 }
 
 function show(report) {
-  const { roster, problems, window_s, recent, firms, coordinators } = report;
+  const { roster, problems, window_s, pace, recent, firms, coordinators } = report;
   const seated = firms.filter((firm) => firm.share !== null).length;
   const notices = problems.map((problem) => toned("notice", "error", problem));
   if (!problems.length) notices.push(toned("notice", "good", `All ${counted(seated, "firm")} answer.`));
@@ -75,6 +75,9 @@ function show(report) {
 
   byId("scope").textContent =
     `Roster ${roster ?? "not set"} · figures cover the last ${number(window_s)} s · updated ${clock(recent.at)}`;
+  byId("pace").textContent = pace
+    ? `${pace.firm} sets the pace, limited by ${pace.limit}. ${pace.detail}`
+    : "No one firm sets the pace.";
   byId("figures").replaceChildren(...FIGURES.map((which) => figure(report, which)));
   const slowest = highest(firms.flatMap((firm) => firm.latency_history));
   const ailingFirst = firms.toSorted((a, b) => (a.state === "serving") - (b.state === "serving"));
