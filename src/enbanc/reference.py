@@ -10,6 +10,7 @@ from enbanc.decoding.arrays import ASK, I32, Batch
 from enbanc.decoding.blend import EXACT, SPAN, decide, new_blend
 from enbanc.decoding.full import add_row, winner
 from enbanc.decoding.nucleus import checked
+from enbanc.decoding.penalties import Penalty
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
@@ -18,6 +19,7 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 
 _handles = itertools.count()
+_Choose = Callable[[I32, Penalty], int]
 
 
 class Generated(NamedTuple):
@@ -26,32 +28,32 @@ class Generated(NamedTuple):
     finish_reason: str
 
 
-def _from_rows(models: Sequence[Model], roster: Roster, rule: Rule, handle: int) -> Callable[[I32], int]:
+def _from_rows(models: Sequence[Model], roster: Roster, rule: Rule, handle: int) -> _Choose:
     """`exact` is the blend of whole rows. It knows nothing of lists or proofs."""
     size, banned, units = roster.vocabulary.size, np.array(roster.vocabulary.banned, np.int32), roster.units()
 
-    def choose(prefix: I32) -> int:
+    def choose(prefix: I32, penalty: Penalty) -> int:
         sums = np.zeros(size, np.int64)
         for model, weight in zip(models, units, strict=True):
             add_row(sums, checked(model.probabilities(handle, prefix), size), weight, banned, rule.top_p)
-        return winner(sums, banned, rule.key, len(prefix), rule.heat)
+        return winner(sums, banned, rule.key, len(prefix), rule.heat, penalty)
 
     return choose
 
 
-def _from_lists(models: Sequence[Model], roster: Roster, rule: Rule, handle: int) -> Callable[[I32], int]:
+def _from_lists(models: Sequence[Model], roster: Roster, rule: Rule, handle: int) -> _Choose:
     blend, sweep = new_blend(roster)
     asks, spans = np.zeros(1, ASK), np.zeros(len(models), SPAN)
     asks["handle"], asks["k"], asks["top_p"] = handle, rule.k, rule.top_p
 
-    def choose(prefix: I32) -> int:
+    def choose(prefix: I32, penalty: Penalty) -> int:
         asks["trunk_size"] = len(prefix)
         lists = [model.score(Batch(prefix, asks)) for model in models]
         spans["count"] = [answer.ends[1] for answer in lists]
         spans["start"] = np.cumsum(spans["count"]) - spans["count"]
         spans["cutoff"] = [answer.cutoffs[0] for answer in lists]
         entries = np.concatenate([answer.entries[: answer.ends[1]] for answer in lists])
-        return decide(blend, sweep, entries, spans, rule.mode, rule.key, len(prefix), rule.heat)[0]
+        return decide(blend, sweep, entries, spans, rule.mode, rule.key, len(prefix), rule.heat, penalty)[0]
 
     return choose
 
@@ -67,7 +69,8 @@ def tokens(
     text = np.array([*prompt, *[0] * settings.max_tokens], np.int32)
     try:
         for position in range(len(prompt), len(text)):
-            text[position] = choose(text[:position])
+            penalty = Penalty(rule.frequency, rule.presence, text[len(prompt) : position])
+            text[position] = choose(text[:position], penalty)
             yield int(text[position])
     finally:
         for model in models:

@@ -122,6 +122,7 @@ FORGERIES = {
     "messages": lambda a: a.request(messages=(Turn("user", "Draft a clause."),)),
     "earlier session": lambda a: a.request(parent="never"),
     "temperature": lambda a: a.settings(temperature=50.0),
+    "rule 1 can have a penalty": lambda a: a.settings(presence_penalty=1.0),
     "context": lambda a: a.settings(max_tokens=1 << 40),
     "token 0 is not": lambda a: a.settings(seed=2, temperature=2.0),
     "token 3 is not": lambda a: a.output([*a.tokens[:3], 7, *a.tokens[4:]], [0, 0]),

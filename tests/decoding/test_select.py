@@ -6,18 +6,28 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from enbanc.decoding.arrays import ASK
+from enbanc.decoding.arrays import ASK, Batch
 from enbanc.decoding.codes import UNIT, WHOLE, code_of, mass_of
-from enbanc.decoding.noise import boost, mix, unrounded_tables
+from enbanc.decoding.noise import mix, unrounded_tables
 from enbanc.decoding.nucleus import checked
+from enbanc.decoding.penalties import NO_PENALTY, Penalty, penalised_boost
 from enbanc.decoding.select import select_rows
 
 BANNED = np.array([0, 1], np.int32)
 
 
+def every_score(row, key, heat, penalty=NO_PENALTY):
+    return _every_score(row, key, heat, penalty)
+
+
 @numba.njit
-def every_score(row, key, heat):
-    return np.array([mass_of(code_of(row[token])) * boost(key, token, heat) for token in range(len(row))])
+def _every_score(row, key, heat, penalty):
+    return np.array(
+        [
+            mass_of(code_of(row[token])) * penalised_boost(key, token, heat, penalty)
+            for token in range(len(row))
+        ]
+    )
 
 
 def shaped_row(shape, size, rng):
@@ -31,21 +41,26 @@ def shaped_row(shape, size, rng):
     return (weights / weights.sum()).astype(np.float32)
 
 
-@settings(max_examples=400, deadline=None, derandomize=True)
+@settings(max_examples=800, deadline=None, derandomize=True)
 @given(
     shape=st.sampled_from(["zipf", "flat", "tied", "one-hot", "steep"]),
     size=st.sampled_from([5, 300, 1024, 32000, 70001]),
     k=st.sampled_from([0, 1, 2, 8, 64, 320, 1023, 1024, 100000]),
     heat=st.sampled_from([0, 1, UNIT // 10, UNIT, 2 * UNIT]),
     reach=st.sampled_from([0, 1, 30]),
+    penalties=st.just((0, 0))
+    | st.tuples(*[st.sampled_from([0, UNIT // 3, 2 * UNIT, -UNIT // 3, -2 * UNIT])] * 2),
     seed=st.integers(0, 2**32),
 )
-def test_a_list_is_the_head_of_the_sorted_row(shape, size, k, heat, reach, seed):
+def test_a_list_is_the_head_of_the_sorted_row(shape, size, k, heat, reach, penalties, seed):
     row = shaped_row(shape, size, np.random.default_rng(seed))
-    asks = np.array([(0, 0, 7, 0, 2, k, UNIT, seed, heat, reach)], ASK)
-    lists = select_rows([row], asks, BANNED, size)
+    key, rng = mix(seed, 92), np.random.default_rng(seed)
+    best = np.argsort(-every_score(row, key, heat))[:12]
+    text = rng.permutation([*rng.choice(best, 62), *rng.integers(size, size=30)]).astype(np.int32)
+    asks = np.array([(0, 0, 80, 80, 12, k, UNIT, seed, heat, reach, *penalties, 7)], ASK)
+    lists = select_rows([row], Batch(text, asks), BANNED, size)
 
-    scores = every_score(row, mix(seed, 9), heat)
+    scores = every_score(row, key, heat, Penalty(*penalties, text[7:]))
     scores[BANNED] = 0
     head = np.argsort(-scores, kind="stable")[:k]
     least = np.sqrt(np.sort(scores)[-2:].prod()) / reach if reach else 0
@@ -79,8 +94,8 @@ def test_a_row_that_is_no_distribution_is_refused(row):
 )
 def test_a_nucleus_is_the_shortest_head_of_the_sorted_row(shape, size, top_p, seed):
     row = shaped_row(shape, size, np.random.default_rng(seed))
-    asks = np.array([(0, 0, 7, 0, 2, size, top_p, 0, 0, 0)], ASK)
-    lists = select_rows([row], asks, BANNED, size)
+    asks = np.array([(0, 0, 7, 0, 2, size, top_p, 0, 0, 0, 0, 0, 0)], ASK)
+    lists = select_rows([row], Batch(np.zeros(9, np.int32), asks), BANNED, size)
 
     masses = every_score(row, 0, 0).astype(np.int64)
     masses[BANNED] = 0

@@ -158,6 +158,21 @@ async def test_what_load_tools_send_is_understood(rig: Rig, client: openai.Async
         await stream.close()
 
 
+async def test_penalties_reach_the_session_on_every_route(rig: Rig) -> None:
+    penalties = {"frequency_penalty": 0.25, "presence_penalty": -1}
+    bodies = {
+        "completions": COMPLETION,
+        "chat/completions": CHAT,
+        "responses": {"model": "enbanc", "input": "The"},
+    }
+    for route, body in bodies.items():
+        async with rig.user.request("POST", f"/v1/{route}", json=body | penalties | {"stream": True}):
+            view = await rig.user.get(f"/v1/sessions/{await rig.puppet.next_session()}")
+        assert view.items() >= (penalties | {"rule": 2}).items()
+    view = await rig.user.get(f"/v1/sessions/{await rig.user.create(frequency_penalty=0)}")
+    assert view["rule"] == 1
+
+
 async def test_a_callers_own_notes_are_accepted_and_stay_out_of_the_prompt(
     rig: Rig, client: openai.AsyncOpenAI
 ) -> None:
@@ -179,7 +194,7 @@ async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
         "n": 129,
         "logit_bias": {"5": 1},
         "logprobs": 0,
-        "presence_penalty": 0.5,
+        "presence_penalty": 2.5,
         "top_k": 5,
         "store": False,
     }

@@ -23,6 +23,8 @@ async def test_a_cluster_of_networks_equals_the_reference_also_through_a_lost_ca
         request(1, reconstruction="renormalize", k=8, top_p=0.9),
         request(2, reconstruction="uniform", k=64, temperature=1.5),
         request(3, prompt="§ 4.2 “Énergie” 株式会社 🙂 " * 15, temperature=0),
+        request(4, max_tokens=200, frequency_penalty=0.5, presence_penalty=1),
+        request(5, frequency_penalty=-0.2, temperature=1.5),
     ]
     async with Witness(cluster) as user:
         transcripts = await user.begin(bodies)

@@ -39,12 +39,17 @@ def draw(here: int, token: int) -> int:
     return x >> 1
 
 
-def boost(drawn: int, temperature: float) -> float:
+def drop(count: int, frequency_penalty: float, presence_penalty: float) -> int:
+    nats = count * _fixed(frequency_penalty) + _fixed(presence_penalty) if count else 0
+    return min(max((nats * 378194) >> 22, -131072), 131072)
+
+
+def boost(drawn: int, temperature: float, dropped: int = 0) -> float:
     odd = 2 * drawn + 1
     e = odd.bit_length() - 1
     u = (((odd * 1024) >> e) + 0.5) * 2.0 ** (e - 42)
     gumbel = round(-4096 * math.log2(-math.log1p(-u)))
-    steps = (gumbel * _fixed(temperature)) >> 16
+    steps = min(((gumbel * _fixed(temperature)) >> 16) - dropped, 286720)
     return round(2 ** (23 + (steps % 4096) / 4096)) * 2.0 ** ((steps >> 12) - 23)
 
 
@@ -91,6 +96,9 @@ def next_token(
     reconstruction: str,
     temperature: float,
     top_p: float,
+    frequency_penalty: float = 0,
+    presence_penalty: float = 0,
+    output: Sequence[int] = (),
 ) -> int:
     allowed = [token for token in range(len(rows[0])) if token not in banned]
     rebuilt = [rebuilt_row(rounded_row(row, banned, top_p), len(allowed), k, reconstruction) for row in rows]
@@ -98,7 +106,8 @@ def next_token(
 
     def score(token: int) -> tuple[float, int]:
         blend = sum(share * row[token] for share, row in zip(shares, rebuilt, strict=True))
-        return float(blend) * boost(draw(here, token), temperature), -token
+        dropped = drop(output.count(token), frequency_penalty, presence_penalty)
+        return float(blend) * boost(draw(here, token), temperature, dropped), -token
 
     return max(allowed, key=score)
 

@@ -1,13 +1,17 @@
 """The documented rule, its test vectors and the reference all agree."""
 
+import math
 import random
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from enbanc import reference
+from enbanc.decoding import penalties
+from enbanc.decoding.codes import fixed
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.models.base import Model
 from enbanc.models.firms import load_model
@@ -29,10 +33,11 @@ def oracle(
     models: Sequence[Model], weights: Sequence[float], prompt: list[int], settings: Settings
 ) -> list[int]:
     text = list(prompt)
-    names = ("seed", "k", "reconstruction", "temperature", "top_p")
+    names = ("seed", "k", "reconstruction", "temperature", "top_p", "frequency_penalty", "presence_penalty")
     options = {name: getattr(settings, name) for name in names}
     for _ in range(settings.max_tokens):
         rows = [model.probabilities(-1, np.array(text, np.int32)).tolist() for model in models]
+        options["output"] = text[len(prompt) :]
         text.append(rule.next_token(rows, weights, models[0].vocabulary.banned, len(text), **options))
     return text[len(prompt) :]
 
@@ -67,9 +72,46 @@ def test_the_vectors_of_whole_runs() -> None:
         assert list(reference.tokens(models, toys.roster_of(models, [1, 2]), [1], settings)) == expected
 
 
+def test_the_vectors_of_penalties() -> None:
+    for frequency, presence, count, drop, drawn, temperature, boost in vectors("| frequency |"):
+        assert rule.drop(int(count), float(frequency), float(presence)) == int(drop)
+        assert penalties.drop(int(count), fixed(float(frequency)), fixed(float(presence))) == int(drop)
+        assert rule.boost(int(drawn), float(temperature), int(drop)) == float(boost)
+
+
+def test_the_vectors_of_whole_runs_under_penalties() -> None:
+    models = [toys.constant("a", (0, 0, 1, 12, 8, 8, 2, 1)), toys.constant("b", (0, 0, 2, 2, 4, 3, 15, 6))]
+    for reconstruction, k, temperature, frequency, presence, tokens in vectors("| rule 2 under |"):
+        settings = Settings(
+            seed=7,
+            max_tokens=16,
+            k=int(k),
+            reconstruction=Reconstruction(reconstruction),
+            temperature=float(temperature),
+            frequency_penalty=float(frequency),
+            presence_penalty=float(presence),
+            rule=2,
+        )
+        expected = [int(token) for token in tokens.split()]
+        assert oracle(models, [1, 2], [1], settings) == expected
+        assert list(reference.tokens(models, toys.roster_of(models, [1, 2]), [1], settings)) == expected
+
+
+@pytest.mark.parametrize(
+    ("frequency", "presence"), [(0.1, 0), (0, 2), (1.3, -0.4), (-0.5, 0.25), (0.0004, 0)]
+)
+def test_a_penalty_is_openais_on_the_logit(frequency: float, presence: float) -> None:
+    for count in range(12):
+        factor = rule.boost(0, 0, rule.drop(count, frequency, presence))
+        assert factor == pytest.approx(math.exp(-count * frequency - (count > 0) * presence), rel=3e-4)
+
+
+@pytest.mark.parametrize("penalised", [False, True])
 @pytest.mark.parametrize("reconstruction", Reconstruction)
 @pytest.mark.parametrize("shape", [*toys.SHAPES, "mixed"])
-def test_the_reference_agrees_with_the_oracle(shape: str, reconstruction: Reconstruction) -> None:
+def test_the_reference_agrees_with_the_oracle(
+    shape: str, reconstruction: Reconstruction, penalised: bool
+) -> None:
     for case in range(40):
         choose = random.Random(f"{shape} {case}")
         size, firms = choose.choice([5, 9, 33, 70, 300]), choose.choice([1, 2, 3, 7])
@@ -88,6 +130,11 @@ def test_the_reference_agrees_with_the_oracle(shape: str, reconstruction: Recons
             top_p=choose.choice([1, 1, 1, 0.99999, 0.9, 0.5, 1e-9]),
         )
         prompt = [1, *choose.choices(range(2, size), k=choose.randrange(4))]
+        if penalised:
+            frequency, presence = choose.choices([0, 1e-3, 0.3, 2, -0.3, -2], k=2)
+            settings = replace(
+                settings, frequency_penalty=frequency, presence_penalty=presence, rule=2, max_tokens=14
+            )
         written = list(reference.tokens(models, toys.roster_of(models, weights), prompt, settings))
         assert written == oracle(models, weights, prompt, settings), (case, settings)
 

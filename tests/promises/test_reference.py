@@ -1,14 +1,15 @@
 """The cluster writes what the reference writes, whatever the settings, the load and the drafts."""
 
 import itertools
+import json
 from collections.abc import Callable
 
 import pytest
 
 from enbanc.domain.settings import Reconstruction
-from enbanc.lab.cluster import Cluster
+from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm, plain
-from tests.promises.witness import Witness, request
+from tests.promises.witness import Witness, request, until
 
 UNEVEN = Conditions((Firm(weight=0.001), Firm(weight=1), Firm(weight=1), Firm(weight=7.3)))
 GRID = [
@@ -29,6 +30,37 @@ async def test_output_matches_the_reference_for_a_seed_k_and_worker_set(
         transcripts = await user.write(bodies)
         await user.assert_right(transcripts)
     assert len({transcript.text for transcript in transcripts}) > len(GRID) // 2
+
+
+async def test_penalties_and_the_clauses_end_match_the_reference_through_a_crash_and_an_audit(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cases = itertools.product(Reconstruction, ((0.3, 0), (2, 2), (0, 0.6), (-0.05, 0.5)), (False, True))
+    bodies = [
+        request(
+            number,
+            max_tokens=250,
+            reconstruction=reconstruction,
+            frequency_penalty=frequency,
+            presence_penalty=presence,
+            stop_at_clause_end=stop,
+        )
+        for number, (reconstruction, (frequency, presence), stop) in enumerate(cases)
+    ]
+    cluster = start_cluster(Conditions((Firm(weight=1), Firm(weight=2), Firm(weight=7.3, pass_ms=30))))
+    async with Witness(cluster) as user:
+        transcripts = await user.begin(bodies)
+        await until(lambda: all(transcript.tokens for transcript in transcripts))
+        cluster.kill("coordinator-0")
+        await user.finish()
+        await user.assert_right(transcripts)
+        views = [await user.session(transcript) for transcript in transcripts]
+    assert any(view["count"] < 250 and view["text"].endswith(".") for view in views)
+    for view in views[::3]:
+        audit = fetch(
+            f"{cluster.url}/v1/admin/sessions/{view['id']}/audit", cluster.manifest.admin_key, b"{}"
+        )
+        assert (view["rule"], json.loads(audit)["verdict"]) == (2, "verified")
 
 
 async def test_firms_disclose_128_tokens_by_default(shared_cluster: Cluster) -> None:

@@ -45,9 +45,18 @@ def generate(
     seed: Annotated[int | None, Option(help="The same seed and prompt give the same text.")] = None,
     temperature: Annotated[float | None, Option(help="0 to 2.")] = None,
     top_p: Annotated[float | None, Option(help="Applied by each firm, before the blend.")] = None,
+    frequency_penalty: Annotated[
+        float | None, Option(help="-2 to 2. Above 0, each repeat costs more.")
+    ] = None,
+    presence_penalty: Annotated[
+        float | None, Option(help="-2 to 2. Above 0, any repeat costs the same.")
+    ] = None,
     k: Annotated[int | None, Option(help="Entries that each firm uploads for a position.")] = None,
     reconstruction: Annotated[str | None, Option(help="exact, renormalize or uniform.")] = None,
     stop: Annotated[list[str] | None, Option(help="End before this text. May be repeated.")] = None,
+    stop_at_clause_end: Annotated[
+        bool, Option("--stop-at-clause-end", help="End at a blank line after a full sentence.")
+    ] = False,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Write on past the end of a text.")] = False,
     matter: Annotated[str | None, Option(help="A label for your history.")] = None,
     mask: Annotated[bool, Option("--mask", help="Hide names, addresses and amounts from firms.")] = False,
@@ -86,9 +95,12 @@ def generate(
             seed=seed,
             temperature=temperature,
             top_p=top_p,
+            frequency_penalty=frequency_penalty,
+            presence_penalty=presence_penalty,
             k=k,
             reconstruction=reconstruction,
             stop=stop,
+            stop_at_clause_end=stop_at_clause_end or None,
             ignore_eos=ignore_eos,
             matter=matter,
             mask=mask or None,

@@ -16,7 +16,7 @@ from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.records import Altered, Record, examine
 from enbanc.domain.session import Session
-from enbanc.domain.settings import RULE
+from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import NoSuchSession, Store, Unavailable
 from enbanc.wire.feed import Finding
@@ -87,7 +87,7 @@ class Audits:
             return Finding(name, "altered", str(error))
         except (NoSuchSession, Unavailable) as error:
             return Finding(name, "unavailable", str(error))
-        if record.transcript.session.settings.rule != RULE:
+        if record.transcript.session.settings.rule not in RULES:
             return Finding(name, "unavailable", "the session follows another version of the decoding rule")
         roster = record.roster.id
         async with self._turns:

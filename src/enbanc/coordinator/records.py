@@ -88,6 +88,10 @@ def _check_settings(session: Session, roster: Roster) -> None:
         convert({name: settings[name] for name in settings.keys() & Sampling.__struct_fields__}, Sampling)
     except RequestError as error:
         raise Altered(f"no session can have this {error.param}") from None
+    if session.settings.rule == 1 and (
+        session.settings.frequency_penalty or session.settings.presence_penalty
+    ):
+        raise Altered("no session under rule 1 can have a penalty")
     if not 0 < len(session.prompt) <= roster.context - session.settings.max_tokens:
         raise Altered("the prompt and max_tokens do not fit the roster's context")
     if not all(0 <= token < roster.vocabulary.size for token in session.prompt):

@@ -15,7 +15,7 @@ from enbanc.coordinator.kinship import Kinship
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.space import Space
 from enbanc.domain.session import FinishReason, Session, Transcript
-from enbanc.domain.settings import RULE
+from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
 from enbanc.wire.feed import Commit, Queued
@@ -94,7 +94,7 @@ class Sessions:
         draft = _Draft(session, panel, started, stream, tokens, len(tokens))
         self.held[session.id] = draft
         self.counters["opened"] += 1
-        if session.settings.rule == RULE:
+        if session.settings.rule in RULES:
             self._open(draft)
         else:
             self._end(draft, "failed", f"this version cannot follow decoding rule {session.settings.rule}")

@@ -29,6 +29,9 @@ ASK = np.dtype(
         ("key", np.int64),  # the session's noise key
         ("heat", np.int64),  # the temperature to rank under, in units of 1/65536; 0 ranks by probability
         ("reach", np.int64),  # list only scores within this factor of the best two's geometric mean, unless 0
+        ("frequency", np.int64),  # the penalties to rank under, in units of 1/65536
+        ("presence", np.int64),
+        ("prompt", np.int64),  # how many of the trunk's first tokens they do not count
     ]
 )
 

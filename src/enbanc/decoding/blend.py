@@ -6,7 +6,8 @@ import numpy as np
 
 from enbanc.decoding.arrays import ASK, F32, F64, I32, I64, Lists, Records
 from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
-from enbanc.decoding.noise import boost, mix
+from enbanc.decoding.noise import mix
+from enbanc.decoding.penalties import Penalty, add_times, penalised_boost
 from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
 from enbanc.domain.roster import Roster
 from enbanc.jit import lean_kernel
@@ -76,7 +77,7 @@ def rebuilt_mass(entry: int, scale: float, fill: int) -> int:
 
 @lean_kernel
 def tally(
-    blend: Blend, entries: I64, spans: Records, mode: int, key: int, heat: int
+    blend: Blend, entries: I64, spans: Records, mode: int, key: int, heat: int, penalty: Penalty
 ) -> tuple[int, int, float]:
     """Rebuild and add up the lists that have come, and score every listed token.
 
@@ -109,7 +110,7 @@ def tally(
     for at in range(count):
         seat[tokens[at]] = -1
         sums[at] += shared
-        scores[at] = sums[at] * boost(key, tokens[at], heat)
+        scores[at] = sums[at] * penalised_boost(key, tokens[at], heat, penalty)
     return count, shared, dropped / WHOLE / units.sum()
 
 
@@ -134,11 +135,19 @@ def first_allowed(banned: I32) -> int:
 
 @lean_kernel
 def decide(
-    blend: Blend, sweep: Sweep, entries: I64, spans: Records, mode: int, key: int, position: int, heat: int
+    blend: Blend,
+    sweep: Sweep,
+    entries: I64,
+    spans: Records,
+    mode: int,
+    key: int,
+    position: int,
+    heat: int,
+    penalty: Penalty,
 ) -> tuple[int, float]:
     """The token that plain top-K lists define at `position`, and the weighted dropped mass."""
     position_key = mix(key, position)
-    count, shared, dropped = tally(blend, entries, spans, mode, position_key, heat)
+    count, shared, dropped = tally(blend, entries, spans, mode, position_key, heat, penalty)
     if shared:
         # Unlisted tokens all have the same sum, so only the luckiest of them can win.
         sweep.row[:] = 1
@@ -146,10 +155,15 @@ def decide(
             sweep.row[blend.tokens[at]] = 0
         ask = sweep.asks[0]
         ask["key"], ask["heat"], ask["trunk_size"] = key, heat, position
+        ask["frequency"], ask["presence"] = penalty.frequency, penalty.presence
+        counted = penalty.output[: len(penalty.output) if penalty.frequency | penalty.presence else 0]
+        add_times(sweep.scratch.times, counted, 1)
         select_row(sweep.row, ask, blend.banned, sweep.scratch, sweep.lists, 0)
+        add_times(sweep.scratch.times, counted, -1)
         if sweep.lists.ends[1]:
             token = entry_token(sweep.lists.entries[0])
-            blend.tokens[count], blend.scores[count] = token, shared * boost(position_key, token, heat)
+            blend.tokens[count] = token
+            blend.scores[count] = shared * penalised_boost(position_key, token, heat, penalty)
             count += 1
     if count == 0:
         return first_allowed(blend.banned), dropped

@@ -4,6 +4,8 @@ A code is a float32 cut down to ten bits of mantissa, so rounding needs no logar
 the same everywhere.
 """
 
+import math
+
 import numpy as np
 
 from enbanc.jit import kernel
@@ -12,14 +14,14 @@ WHOLE = 1 << 40
 """The mass of probability 1."""
 MAX_CODE = 40 << 10
 UNIT = 1 << 16
-"""Temperature and top_p are integers in units of 1 / UNIT."""
+"""Temperature, top_p and the penalties are integers in units of 1 / UNIT."""
 
 _LOWEST_EXPONENT = 127 - 40
 
 
 def fixed(value: float) -> int:
-    """A temperature or a top_p as the integer that the rule uses."""
-    return int(value * UNIT + 0.5)
+    """Such a setting as the integer that the rule uses."""
+    return math.floor(value * UNIT + 0.5)
 
 
 @kernel

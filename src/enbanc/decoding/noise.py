@@ -92,9 +92,18 @@ unscramble = intrinsic(_unscramble)
 
 
 @kernel
-def boost(position_key: int, token: int, heat: int) -> float:
+def noise_steps(position_key: int, token: int, heat: int) -> int:
     odd = np.float64(2 * np.int64(scramble(position_key, position_key + token * STRIDE)) + 1)
     cell = (np.float64(odd).view(np.int64) >> 42) - (1023 << 10)
-    steps = (np.int64(_GUMBEL[cell]) * heat) >> 16
+    return int((np.int64(_GUMBEL[cell]) * heat) >> 16)
+
+
+@kernel
+def boost_of(steps: int) -> float:
     octave = np.int64(((steps >> 12) + 1023 - 23) << 52).view(np.float64)
     return float(np.float64(_POWER[steps & (STEPS - 1)]) * octave)
+
+
+@kernel
+def boost(position_key: int, token: int, heat: int) -> float:
+    return boost_of(noise_steps(position_key, token, heat))

@@ -3,6 +3,7 @@
 A firm's cut-off bounds the score of every token that it left out. So a token's true score is at
 least what the lists give it, and at most that plus the weighted cut-offs of the firms that did not
 list it. The leader is proven once no other token's upper bound reaches its lower bound.
+A penalty is a part of the boost, which all firms share, so it changes nothing in this.
 
 The same argument proves a plain session's token if each firm first rebuilds its own row from its top K.
 `terms` below is a record of a session's terms, and the spans then also hold each firm's `missing` mass.
@@ -13,8 +14,9 @@ import numpy as np
 from enbanc.decoding.arrays import I32, I64, Lists, Records
 from enbanc.decoding.blend import EXACT, Blend, first_allowed, leader, rebuilding, rebuilt_mass, tally
 from enbanc.decoding.codes import MAX_CODE, WHOLE, entry_mass, entry_token
-from enbanc.decoding.noise import boost, mix
-from enbanc.jit import kernel, lean_kernel
+from enbanc.decoding.noise import mix
+from enbanc.decoding.penalties import Penalty, penalised_boost
+from enbanc.jit import lean_kernel
 
 UNPROVEN = -1
 
@@ -41,10 +43,12 @@ def _unheard(units: I64, entries: I64, spans: Records, token: int) -> float:
 
 
 @lean_kernel
-def _lower_bounds(blend: Blend, entries: I64, spans: Records, terms: np.void, position: int) -> int:
+def _lower_bounds(
+    blend: Blend, entries: I64, spans: Records, terms: np.void, position: int, penalty: Penalty
+) -> int:
     """Put every listed token, and the score that the lists give it, into `blend`. Returns their number."""
     key, heat = mix(terms["key"], position), terms["heat"]
-    count, _, _ = tally(blend, entries, spans, EXACT, key, heat)
+    count, _, _ = tally(blend, entries, spans, EXACT, key, heat, penalty)
     if terms["rebuild"] != EXACT:
         unlisted = len(blend.seat) - len(blend.banned) - terms["top_k"]
         for at in range(count):
@@ -54,14 +58,14 @@ def _lower_bounds(blend: Blend, entries: I64, spans: Records, terms: np.void, po
                 if entry >= 0:
                     scale, fill = rebuilding(terms["rebuild"], spans[firm]["missing"], unlisted)
                     total += blend.units[firm] * rebuilt_mass(entry, scale, fill)
-            blend.scores[at] = total * boost(key, blend.tokens[at], heat)
+            blend.scores[at] = total * penalised_boost(key, blend.tokens[at], heat, penalty)
     return count
 
 
 @lean_kernel
-def prove(blend: Blend, entries: I64, spans: Records, terms: np.void, position: int) -> int:
+def prove(blend: Blend, entries: I64, spans: Records, terms: np.void, position: int, penalty: Penalty) -> int:
     """The token that the whole rows define, or UNPROVEN. Every firm must have given a list."""
-    count = _lower_bounds(blend, entries, spans, terms, position)
+    count = _lower_bounds(blend, entries, spans, terms, position, penalty)
     units, tokens, scores, unlisted = blend.units, blend.tokens, blend.scores, 0.0
     for firm in range(len(spans)):
         unlisted += units[firm] * np.float64(spans[firm]["cutoff"])
@@ -81,9 +85,11 @@ def prove(blend: Blend, entries: I64, spans: Records, terms: np.void, position: 
 
 
 @lean_kernel
-def contenders(blend: Blend, entries: I64, spans: Records, terms: np.void, position: int, found: I64) -> None:
+def contenders(
+    blend: Blend, entries: I64, spans: Records, terms: np.void, position: int, penalty: Penalty, found: I64
+) -> None:
     """Start `found` with the listed tokens that could win and that a firm left out, best bound first."""
-    count = _lower_bounds(blend, entries, spans, terms, position)
+    count = _lower_bounds(blend, entries, spans, terms, position, penalty)
     tokens, bounds, to_beat = blend.tokens, blend.scores, 0.0
     for at in range(count):
         unheard = _unheard(blend.units, entries, spans, tokens[at])
@@ -114,8 +120,8 @@ def well_formed(lists: Lists, size: int, banned: I32) -> bool:
     return True
 
 
-@kernel
-def within(listed: I64, other: I64, cutoff: float, position_key: int, heat: int) -> bool:
+@lean_kernel
+def within(listed: I64, other: I64, cutoff: float, position_key: int, heat: int, penalty: Penalty) -> bool:
     """Whether the entries `listed` fit what another list of the same row, and its cut-off, said."""
     at = 0
     for entry in listed:
@@ -124,6 +130,6 @@ def within(listed: I64, other: I64, cutoff: float, position_key: int, heat: int)
         if at < len(other) and entry_token(other[at]) == entry_token(entry):
             if other[at] != entry:
                 return False
-        elif entry_mass(entry) * boost(position_key, entry_token(entry), heat) > cutoff:
+        elif entry_mass(entry) * penalised_boost(position_key, entry_token(entry), heat, penalty) > cutoff:
             return False
     return True

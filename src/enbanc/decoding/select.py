@@ -2,7 +2,8 @@
 
 One vectorised sweep bounds the logarithm of every token's score from the bits of its probability
 and of its draw. Only the few tokens whose bound could reach the list are scored exactly, so the
-sweep changes the time and never the result.
+sweep changes the time and never the result. A penalty only lowers a score, so the bounds hold under it.
+Under a negative one, every token of the output is scored too.
 """
 
 from collections.abc import Iterable
@@ -15,6 +16,7 @@ from enbanc.decoding.codes import UNIT, code_of, entry_mass, entry_token
 from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
 from enbanc.decoding.noise import STRIDE, boost, mix, scramble
 from enbanc.decoding.nucleus import Head, ban, checked, new_head, nucleus
+from enbanc.decoding.penalties import add_times, drop, dropped_boost, is_penalised, rewards
 from enbanc.jit import inline_kernel, kernel, lean_kernel
 
 _FINE, _COARSE = 4096, 256
@@ -38,6 +40,8 @@ class Scratch(NamedTuple):
     spare: F64
     every_token: I32
     head: Head
+    times: I32
+    """By token, its count in the output while a penalised position is listed. Otherwise all are 0."""
 
 
 def new_scratch(size: int) -> Scratch:
@@ -50,6 +54,7 @@ def new_scratch(size: int) -> Scratch:
         spare=np.empty(max(size, _FINE)),
         every_token=np.arange(size, dtype=np.int32),
         head=new_head(size),
+        times=np.zeros(size, np.int32),
     )
 
 
@@ -163,11 +168,9 @@ def _sort(entries: I64, spare: I64) -> None:
         entries[place] = entry
 
 
-@lean_kernel
-def _gather(row: F32, tokens: I32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
-    """Score every token of some mass whose bound reaches `floor`, in order of token."""
-    fine, columns, found, scores = scratch.fine, scratch.columns, scratch.found, scratch.scores
-    bits, floor = row.view(np.int32), max(floor, _NOTHING + 1)
+@inline_kernel
+def _places_reaching(row: F32, tokens: I32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
+    fine, columns, found, bits = scratch.fine, scratch.columns, scratch.found, row.view(np.int32)
     narrowed = count = 0
     for first in range(0, min(len(row), _FINE), LANES):
         lanes = lanes_between(fine, first, floor, -_NOTHING)
@@ -182,14 +185,40 @@ def _gather(row: F32, tokens: I32, key: int, heat: int, floor: int, scratch: Scr
                 count += int(
                     len(row) <= _FINE or _bound(bits[np.uint32(place)], key, tokens[place], heat) >= floor
                 )
+    return count
+
+
+@inline_kernel
+def _places_rewarded_too(row: F32, tokens: I32, key: int, heat: int, floor: int, scratch: Scratch) -> int:
+    bits, count = row.view(np.int32), 0
+    for place in range(len(row)):
+        token, scratch.found[count] = tokens[place], place
+        count += int(scratch.times[token] > 0 or _bound(bits[place], key, token, heat) >= floor)
+    return count
+
+
+@lean_kernel
+def _gather(row: F32, tokens: I32, key: int, ask: np.void, floor: int, scratch: Scratch) -> int:
+    """Score every token of some mass whose score could reach the bound `floor`, in order of token."""
+    found, scores, heat, floor = scratch.found, scratch.scores, ask["heat"], max(floor, _NOTHING + 1)
+    if rewards(ask):
+        count = _places_rewarded_too(row, tokens, key, heat, floor, scratch)
+    else:
+        count = _places_reaching(row, tokens, key, heat, floor, scratch)
     kept = 0
     for at in range(count):
         entry = tokens[np.uint32(found[at])] << 16 | code_of(row[np.uint32(found[at])])
         found[np.uint32(kept)] = entry
         kept += int(entry_mass(entry) > 0)
     _sort(found[:kept], scores.view(np.int64))
+    if not is_penalised(ask):
+        for at in range(kept):
+            scores[at] = entry_mass(found[at]) * boost(key, entry_token(found[at]), heat)
+        return kept
     for at in range(kept):
-        scores[at] = entry_mass(found[at]) * boost(key, entry_token(found[at]), heat)
+        token = entry_token(found[at])
+        steps = drop(scratch.times[token], ask["frequency"], ask["presence"])
+        scores[at] = entry_mass(found[at]) * dropped_boost(key, token, heat, steps)
     return kept
 
 
@@ -225,10 +254,20 @@ def prefix_of(batch: Batch, index: int) -> tuple[I32, I32]:
     return trunk, batch.tokens[ask["branch"] : ask["branch"] + ask["branch_size"]]
 
 
+@inline_kernel
+def count_output(batch: Batch, index: int, times: I32, step: int) -> None:
+    """Add `step` to `times` for each token that a position's penalties count."""
+    if is_penalised(batch.asks[index]):
+        trunk, branch = prefix_of(batch, index)
+        add_times(times, trunk[batch.asks[index]["prompt"] :], step)
+        add_times(times, branch, step)
+
+
 @lean_kernel
 def select_among(row: F32, tokens: I32, ask: np.void, scratch: Scratch, lists: Lists, index: int) -> float:
     """Write list number `index`, after those before it, from the probabilities of some `tokens`.
 
+    Under a penalty, `scratch.times` must count the output.
     Returns the score below which a token that the row leaves out would have made no difference.
     """
     k, heat, reach, key = ask["k"], ask["heat"], ask["reach"], position_key(ask)
@@ -236,11 +275,11 @@ def select_among(row: F32, tokens: I32, ask: np.void, scratch: Scratch, lists: L
     _sweep(row, tokens, key, heat, fine, scratch.coarse)
     peaks = scratch.coarse if 2 * k < _COARSE or len(fine) < _FINE else fine
     floor = _likely_floor(peaks, k + 1, reach, scratch.columns, scratch.spare)
-    count = _gather(row, tokens, key, heat, floor, scratch)
+    count = _gather(row, tokens, key, ask, floor, scratch)
     least, runner_up, needed = _limits(scratch, count, k, reach)
     safe_floor = as_bound(needed, heat)
     if safe_floor < floor:
-        count = _gather(row, tokens, key, heat, safe_floor, scratch)
+        count = _gather(row, tokens, key, ask, safe_floor, scratch)
         least, runner_up, needed = _limits(scratch, count, k, reach)
 
     found, scores, ties = scratch.found, scratch.scores, k
@@ -270,8 +309,16 @@ def select_row(row: F32, ask: np.void, banned: I32, scratch: Scratch, lists: Lis
     select_among(row, tokens, ask, scratch, lists, index)
 
 
-def select_rows(rows: Iterable[F32], asks: Records, banned: I32, size: int) -> Lists:
-    lists, scratch = new_lists(asks, size), new_scratch(size)
-    for index, (row, ask) in enumerate(zip(rows, asks, strict=True)):
-        select_row(checked(row, size), ask, banned, scratch, lists, index)
+@lean_kernel
+def select_position(row: F32, batch: Batch, banned: I32, scratch: Scratch, lists: Lists, index: int) -> None:
+    """As `select_row`, for position number `index` and under its penalties."""
+    count_output(batch, index, scratch.times, 1)
+    select_row(row, batch.asks[index], banned, scratch, lists, index)
+    count_output(batch, index, scratch.times, -1)
+
+
+def select_rows(rows: Iterable[F32], batch: Batch, banned: I32, size: int) -> Lists:
+    lists, scratch = new_lists(batch.asks, size), new_scratch(size)
+    for index, row in zip(range(len(batch.asks)), rows, strict=True):
+        select_position(checked(row, size), batch, banned, scratch, lists, index)
     return lists

@@ -63,6 +63,8 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] = _DEFAULTS.temperature
     top_p: Annotated[float, Meta(gt=0, le=1)] = _DEFAULTS.top_p
+    frequency_penalty: Annotated[float, Meta(ge=-2, le=2)] = 0.0
+    presence_penalty: Annotated[float, Meta(ge=-2, le=2)] = 0.0
     k: Annotated[int, Meta(ge=1)] | None = None
     reconstruction: Reconstruction = _DEFAULTS.reconstruction
     stop: Stop | Annotated[tuple[Stop, ...], Meta(max_length=MAX_STOPS)] = ()
@@ -177,12 +179,15 @@ def resolve(
         max_tokens=_capped("max_tokens", request.max_tokens, request.default_max_tokens, room),
         temperature=request.temperature,
         top_p=request.top_p,
+        frequency_penalty=request.frequency_penalty,
+        presence_penalty=request.presence_penalty,
         k=_capped("k", request.k, _DEFAULTS.k, widest),
         reconstruction=request.reconstruction,
         stop=(request.stop,) if isinstance(request.stop, str) else request.stop,
         stop_at_clause_end=request.stop_at_clause_end,
         ignore_eos=request.ignore_eos,
         date=request.date,
+        rule=2 if request.frequency_penalty or request.presence_penalty else 1,
         space_in_prompt=for_models(request.open_text) != request.open_text,
     )
 

@@ -5,8 +5,8 @@ import enum
 
 import msgspec
 
-RULE = 1
-"""The version of the decoding rule in docs/decoding.md."""
+RULES = (1, 2)
+"""The versions of the decoding rule in docs/decoding.md. The second adds the penalties."""
 
 
 class Reconstruction(enum.StrEnum):
@@ -37,7 +37,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     ignore_eos: bool = False
     date: datetime.date | None = None
     """The day that the chat template was told of, if the prompt came from messages."""
-    rule: int = RULE
+    rule: int = 1
     space_in_prompt: bool = False
     """Whether the prompt's text ends in a space that its tokens lack. The output's text then omits
     its own first space, so that the two read as one."""

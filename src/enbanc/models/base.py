@@ -70,4 +70,4 @@ class Model(ABC):
     def score(self, batch: Batch) -> Lists:
         """The list that each position of a pass asks for."""
         banned = np.array(self.vocabulary.banned, np.int32)
-        return select_rows(self.rows(batch), batch.asks, banned, self.vocabulary.size)
+        return select_rows(self.rows(batch), batch, banned, self.vocabulary.size)

@@ -157,6 +157,8 @@ def _spell(nodes: Records, slots: Records, tokens: I32, chosen: I64, branch: int
         ask["handle"], ask["trunk"], ask["trunk_size"] = slot["handle"], slot["start"], slot["size"]
         ask["branch"], ask["branch_size"], ask["k"] = branch, depth, asked(slot, node["level"])
         ask["top_p"], ask["key"], ask["heat"] = slot["top_p"], slot["key"], slot["heat"]
+        proven, ask["prompt"] = slot["reach"] > 0, slot["prompt"]
+        ask["frequency"], ask["presence"] = slot["frequency"] * proven, slot["presence"] * proven
         ask["reach"] = slot["reach"] if node["level"] == 1 else 0
         for at in range(depth - 1, -1, -1):
             tokens[branch + at] = node["token"]

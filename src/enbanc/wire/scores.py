@@ -23,7 +23,7 @@ REMARK = np.dtype([("outcome", "u1"), ("missing", "<i8")])
 _REMARK_AT = np.dtype([("row", "<u4"), ("remark", REMARK)])
 
 _CUTOFF_SHIFT, _CUTOFF_BIAS = 43, 1023 - 16 << 9
-"""A cut-off travels as a 16-bit float with nine bits of mantissa. Scores lie from 2 ** -10 to 2 ** 105."""
+"""A cut-off travels as a 16-bit float with nine bits of mantissa. It spans 2 ** -16 to 2 ** 112."""
 
 DIGEST_MASK = 0xFFFFFFFF
 

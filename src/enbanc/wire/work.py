@@ -61,6 +61,11 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     rebuild: Annotated[int, Meta(ge=EXACT, le=UNIFORM)] = EXACT
     """A plain reconstruction that the firm is to apply to its own `top_k` before it ranks the row."""
     top_k: Count = 0
+    frequency: Annotated[int, Meta(ge=-2 * UNIT, le=2 * UNIT)] = 0
+    presence: Annotated[int, Meta(ge=-2 * UNIT, le=2 * UNIT)] = 0
+    """The penalties. A firm ranks under them only where tokens are proven."""
+    prompt: Count = 0
+    """The prompt's length, if there are penalties. They count the tokens after it."""
 
     def values(self) -> tuple[int, ...]:
         return msgspec.structs.astuple(self)

@@ -14,9 +14,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64, Batch, Lists, Records, joined
+from enbanc.decoding.arrays import F64, I32, I64, Batch, Lists, Records, joined
 from enbanc.decoding.blend import EXACT, UNIFORM, missing_mass, rebuilding, rebuilt_mass
-from enbanc.decoding.noise import boost, mix
+from enbanc.decoding.noise import mix
+from enbanc.decoding.penalties import drop, dropped_boost
+from enbanc.decoding.select import count_output
 from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.wire.forest import Forest
@@ -103,7 +105,7 @@ class Disclosure:
             codes[_entries(row) >> 16] = _entries(row) & 0xFFFF
             if special.slot["rebuild"] != EXACT:
                 missing = missing_mass(_entries(row)) if row.cutoffs[0] else 0
-                listed = _rebuilt_list(model, codes, missing, special.slot, batch.asks[place])
+                listed = _rebuilt_list(model, codes, missing, special.slot, batch, place)
                 remarks["missing"][place] = missing
             tokens = self._with_named(model, special, _entries(listed) >> 16)
             changed[place] = _one(tokens << 16 | codes[tokens], listed.cutoffs[0])
@@ -142,26 +144,31 @@ def _rows(model: Model, batch: Batch, specials: list[_Special]) -> Iterator[tupl
         some = specials[first : first + _ROWS_AT_ONCE]
         asks = batch.asks[[special.place for special in some]]
         asks["k"] = [special.slot["top_k"] or model.vocabulary.size for special in some]
-        asks["heat"] = asks["reach"] = 0
+        asks["heat"] = asks["reach"] = asks["frequency"] = asks["presence"] = 0
         rows, failed = containment.score(model, Batch(batch.tokens, asks))
         for index, special in enumerate(some):
             yield special, None if index in failed else _part(rows, index)
 
 
 @kernel
-def _rebuilt_scores(codes: I64, mode: int, missing: int, unlisted: int, ask: np.void) -> F64:
+def _rebuilt_scores(codes: I64, mode: int, missing: int, unlisted: int, ask: np.void, times: I32) -> F64:
     key, scores = mix(ask["key"], ask["trunk_size"] + ask["branch_size"]), np.zeros(len(codes))
     scale, fill = rebuilding(mode, missing, unlisted)
     for token in range(len(codes)):
         if codes[token] or mode == UNIFORM:
-            scores[token] = rebuilt_mass(codes[token], scale, fill) * boost(key, token, ask["heat"])
+            boost = dropped_boost(
+                key, token, ask["heat"], drop(times[token], ask["frequency"], ask["presence"])
+            )
+            scores[token] = rebuilt_mass(codes[token], scale, fill) * boost
     return scores
 
 
-def _rebuilt_list(model: Model, codes: I64, missing: int, slot: np.void, ask: np.void) -> Lists:
+def _rebuilt_list(model: Model, codes: I64, missing: int, slot: np.void, batch: Batch, place: int) -> Lists:
     """The best tokens of the row that a plain reconstruction makes of the top K in `codes`."""
-    banned = list(model.vocabulary.banned)
-    scores = _rebuilt_scores(codes, slot["rebuild"], missing, len(codes) - len(banned) - slot["top_k"], ask)
+    banned, ask, times = list(model.vocabulary.banned), batch.asks[place], np.zeros(len(codes), np.int32)
+    count_output(batch, place, times, 1)
+    unlisted = len(codes) - len(banned) - slot["top_k"]
+    scores = _rebuilt_scores(codes, slot["rebuild"], missing, unlisted, ask, times)
     scores[banned] = 0
     length = min(ask["k"], len(scores) - 1)
     cutoff = np.partition(scores, -length - 1)[-length - 1]

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.coordinator.trees import Editor, Trees
+from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
 from enbanc.decoding.arrays import I32, I64, Flags
@@ -66,7 +67,7 @@ def _answers_the_question(scores: Columns, index: int, slot: np.void, cap: int, 
 
 
 @lean_kernel
-def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, slot: np.void, size: int) -> bool:
+def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, trees: Trees) -> bool:
     """Whether a list and the one in the table can both be true of one row."""
     ends, listed, cutoffs = scores.lists
     old, new = entries[cell["start"] :][: cell["count"]], listed[ends[index] : ends[index + 1]]
@@ -77,8 +78,10 @@ def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, slot: np.v
             if old[at] != new[at]:
                 return False
         return bool(cell["cutoff"] == cutoffs[index])
-    key, heat = mix(slot["key"], size), slot["heat"]
-    return within(old, new, cutoffs[index], key, heat) and within(new, old, cell["cutoff"], key, heat)
+    node, penalty = trees.nodes[scores.nodes[index]], penalty_at(trees, scores.nodes[index])
+    key, heat = mix(trees.slots[node["slot"]]["key"], node["size"]), trees.slots[node["slot"]]["heat"]
+    fits = within(old, new, cutoffs[index], key, heat, penalty)
+    return fits and within(new, old, cell["cutoff"], key, heat, penalty)
 
 
 @lean_kernel
@@ -112,7 +115,7 @@ def _classify(
             kinds[index] = _DECLINED if not final else WITHHOLD if outcome == CAPPED else FAIL
         elif not _answers_the_question(scores, index, slot, caps[slot["audit"]], words):
             return False
-        elif cell["count"] >= 0 and not _agrees(scores, index, entries, cell, slot, node["size"]):
+        elif cell["count"] >= 0 and not _agrees(scores, index, entries, cell, trees):
             kinds[index] = _CONTRADICTS
         else:
             kinds[index] = LIST if final or node["level"] == 1 else _INTERIM

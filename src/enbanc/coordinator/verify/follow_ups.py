@@ -3,6 +3,7 @@
 import numpy as np
 
 from enbanc.coordinator.trees import Editor, Trees
+from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.states import FOLLOW_UP, move
 from enbanc.decoding.arrays import I64
 from enbanc.decoding.blend import Blend
@@ -27,7 +28,8 @@ def _prepare(trees: Trees, blend: Blend, entries: I64, numbers: I64, named: I64)
             trees.marks[numbers[index]],
             trees.cells[numbers[index]],
         )
-        contenders(blend, entries, cells, trees.slots[node["slot"]], node["size"], named[index])
+        penalty = penalty_at(trees, numbers[index])
+        contenders(blend, entries, cells, trees.slots[node["slot"]], node["size"], penalty, named[index])
         mark["verdict"], mark["asked_at"] = NONE, trees.cursor[0]["now"]
         for cell in cells:
             move(cell, mark, FOLLOW_UP)

@@ -31,6 +31,8 @@ def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *,
     terms = Terms(
         handle_of(session), prompt + max_tokens, rule.k, rule.top_p, key=0, heat=0, reach=0, audit=int(audit)
     )
+    if rule.frequency or rule.presence:
+        terms = replace(terms, frequency=rule.frequency, presence=rule.presence, prompt=prompt)
     return Arrival(_proven(terms, plan) if rule.mode == EXACT else terms, prefix, plan)
 
 

@@ -6,10 +6,12 @@ from enbanc.coordinator.trees import Editor, Trees, edit, sprout
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.events import Decided, Reason
 from enbanc.coordinator.verify.follow_ups import INCONCLUSIVE, follow_up
+from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.states import FAILED, LISTED
 from enbanc.decoding.arrays import I64, U8, Records
 from enbanc.decoding.blend import EXACT, Blend, Sweep, decide, new_blend
 from enbanc.decoding.codes import WHOLE
+from enbanc.decoding.penalties import Penalty
 from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.domain.roster import Roster
 from enbanc.jit import lean_kernel
@@ -30,9 +32,11 @@ _VERDICT = np.dtype(
 
 
 @lean_kernel
-def _proof(blend: Blend, entries: I64, cells: Records, slot: np.void, size: int) -> tuple[int, float]:
+def _proof(
+    blend: Blend, entries: I64, cells: Records, slot: np.void, size: int, penalty: Penalty
+) -> tuple[int, float]:
     """The token, or INCONCLUSIVE, or NONE while a firm still owes a list; and the weighted dropped mass."""
-    token, dropped, listed = prove(blend, entries, cells, slot, size), 0, True
+    token, dropped, listed = prove(blend, entries, cells, slot, size, penalty), 0, True
     if token != UNPROVEN and slot["rebuild"] == EXACT:
         return token, 0.0
     for firm in range(len(cells)):
@@ -52,13 +56,14 @@ def _verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: 
         mark["news"], plan = 0, trees.plans[node["slot"]]
         if mark["verdict"] >= 0:
             return int(mark["verdict"])
+        penalty = penalty_at(trees, number)
         if plan["mode"] == EXACT:
             mark["verdict"], mark["dropped"] = _proof(
-                blend, entries, cells, trees.slots[node["slot"]], node["size"]
+                blend, entries, cells, trees.slots[node["slot"]], node["size"], penalty
             )
         else:
             mark["verdict"], mark["dropped"] = decide(
-                blend, sweep, entries, cells, plan["mode"], plan["key"], node["size"], plan["heat"]
+                blend, sweep, entries, cells, plan["mode"], plan["key"], node["size"], plan["heat"], penalty
             )
     return int(mark["verdict"])
 

@@ -34,7 +34,6 @@ _Request = TypeVar("_Request", bound=Delivery)
 _NEUTRAL: dict[str, tuple[object, ...]] = {
     "best_of": (1,),
     "echo": (False,),
-    "frequency_penalty": (0,),
     "function_call": ("none", "auto"),
     "functions": ([],),
     "include": ([],),
@@ -43,7 +42,6 @@ _NEUTRAL: dict[str, tuple[object, ...]] = {
     "metadata": ({},),
     "modalities": (["text"],),
     "parallel_tool_calls": (False, True),
-    "presence_penalty": (0,),
     "response_format": ({"type": "text"},),
     "service_tier": ("auto", "default"),
     "store": (True,),

@@ -90,6 +90,7 @@ def _account(session: Session, opening: str, text: str, firms: int) -> str:
 
 def _facts(session: Session, author: str) -> list[tuple[str, str]]:
     settings = session.settings
+    penalties = f"frequency {settings.frequency_penalty:g}, presence {settings.presence_penalty:g}"
     facts = [
         ("Author", author),
         ("Started", f"{datetime.fromtimestamp(session.created_at, UTC):%Y-%m-%d %H:%M} UTC"),
@@ -103,7 +104,10 @@ def _facts(session: Session, author: str) -> list[tuple[str, str]]:
             f"temperature {settings.temperature:g}, top_p {settings.top_p:g}, {settings.reconstruction} with "
             f"k = {settings.k}, at most {settings.max_tokens:,} tokens, decoding rule {settings.rule}",
         ),
+        ("Penalties", penalties if settings.rule > 1 else ""),
         ("Stop strings", ", ".join(map(repr, settings.stop))),
+        ("Stops at", "the end of the clause" if settings.stop_at_clause_end else ""),
+        ("Template's date", str(settings.date or "")),
     ]
     return [(name, value) for name, value in facts if value]
 

@@ -8,6 +8,7 @@ from enbanc.decoding.arrays import ASK, F32, F64, I32, I64, Batch, Records
 from enbanc.decoding.blend import EXACT, RENORMALIZE, SPAN, new_blend, tally
 from enbanc.decoding.codes import UNIT, WHOLE
 from enbanc.decoding.full import add_row, winner
+from enbanc.decoding.penalties import NO_PENALTY
 from enbanc.decoding.rule import Rule
 from enbanc.lab.study.panel import Panel
 
@@ -73,9 +74,9 @@ class Gauge:
         effects = Effects(
             dropped=dropped,
             skew=float(np.abs(tempered - _tempered(true, rule.heat)).sum() / 2),
-            changed=token != winner(full, banned, rule.key, len(prefix), rule.heat),
+            changed=token != winner(full, banned, rule.key, len(prefix), rule.heat, NO_PENALTY),
             junk=bool(true[token] < 1 / len(true)),
-            accept_if_equal=token == winner(draft, banned, rule.key, len(prefix), rule.heat),
+            accept_if_equal=token == winner(draft, banned, rule.key, len(prefix), rule.heat, NO_PENALTY),
             ratio_test=_overlap(_tempered(drafted, rule.heat), tempered),
         )
         return effects, excess
@@ -96,7 +97,7 @@ class Gauge:
     def _rebuild(self, entries: I64, spans: Records, rule: Rule) -> tuple[F64, float]:
         """The blend of the firms that have a list, as probabilities, and its dropped mass."""
         blend = self._blend
-        count, shared, dropped = tally(blend, entries, spans, rule.mode, 0, 0)
+        count, shared, dropped = tally(blend, entries, spans, rule.mode, 0, 0, NO_PENALTY)
         whole = float(WHOLE * blend.units[spans["count"] >= 0].sum())
         rebuilt = np.full(len(blend.seat), shared / whole)
         rebuilt[blend.banned] = 0

@@ -6,6 +6,8 @@ import numpy as np
 
 from enbanc.decoding.arrays import ASK, F32, I32, I64, Batch, Lists
 from enbanc.decoding.codes import UNIT, code_of
+from enbanc.decoding.noise import boost_of
+from enbanc.decoding.penalties import drop, is_penalised, times_in
 from enbanc.decoding.select import new_lists, position_key, prefix_of
 from enbanc.jit import lean_kernel
 from enbanc.models.base import Model
@@ -54,6 +56,13 @@ def _fade_tail(found: Candidates, count: int, outside: float) -> None:
 
 
 @lean_kernel
+def _penalise(found: Candidates, count: int, ask: np.void, trunk: I32, branch: I32) -> None:
+    for at in range(count):
+        times = times_in(trunk[ask["prompt"] :], found.tokens[at]) + times_in(branch, found.tokens[at])
+        found.scores[at] *= boost_of(-drop(times, ask["frequency"], ask["presence"]))
+
+
+@lean_kernel
 def _write_list(found: Candidates, count: int, k: int, lists: Lists, index: int) -> None:
     start = end = lists.ends[index]
     for at in range(count):
@@ -85,6 +94,8 @@ def _guess(
                 odds, rarest = _NUCLEUS_ODDS, min(rarest, _RAREST)
                 continue
             break
+        if is_penalised(ask):
+            _penalise(found, count, ask, trunk, branch)
         _write_list(found, count, ask["k"], lists, index)
 
 

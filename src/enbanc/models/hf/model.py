@@ -98,8 +98,8 @@ class TransformersModel(Model):
         """As the base class does it, but on all threads and without checking our own rows."""
         banned, rows, parts = np.array(self.vocabulary.banned, np.int32), self.rows(batch), []
         for start in range(0, len(batch.asks), ROWS):
-            asks = batch.asks[start : start + ROWS]
-            parts += self._lister.draw(list(itertools.islice(rows, len(asks))), asks, banned)
+            part = Batch(batch.tokens, batch.asks[start : start + ROWS])
+            parts += self._lister.draw(list(itertools.islice(rows, len(part.asks))), part, banned)
         return joined(parts)
 
     def _rooted(self, handle: int, trunk: I32) -> Cache:

@@ -9,7 +9,16 @@ import numpy as np
 
 from enbanc.decoding.arrays import ASK, F32, F64, I32, Batch, Lists, Records, aligned
 from enbanc.decoding.codes import UNIT, WHOLE
-from enbanc.decoding.select import Scratch, new_lists, new_scratch, position_key, prefix_of, select_among
+from enbanc.decoding.penalties import rewards
+from enbanc.decoding.select import (
+    Scratch,
+    count_output,
+    new_lists,
+    new_scratch,
+    position_key,
+    prefix_of,
+    select_among,
+)
 from enbanc.jit import inline_kernel, lean_kernel, prefetch
 from enbanc.models.base import Model, States
 from enbanc.models.ngram.folder import Arrays, read_model
@@ -63,7 +72,9 @@ def _write_list(
     (arrays, tiers, ranking, banned), (mixture, counts, scratch, row, guesses) = tables, space
     key, heat, head, base = position_key(ask), ask["heat"], scratch.head, terms["base"]
     step = min(heat // _HEAT_STEP, len(guesses) - 1)
-    least = guess = guesses[step] if ask["k"] <= _LONGEST_SPARSE and ask["top_p"] >= UNIT else 0.0
+    least = guess = (
+        guesses[step] if ask["k"] <= _LONGEST_SPARSE and ask["top_p"] >= UNIT and not rewards(ask) else 0.0
+    )
     while True:
         sparse = least >= _LEAST_SCORE
         if sparse:
@@ -103,7 +114,9 @@ def _score(tables: _Tables, batch: Batch, terms: Records, space: _Workspace, lis
             add_counts(space.counts, trunk[1:], 1.0)
         change_branch(space.counts, last_branch, branch)
         last_branch = branch
+        count_output(batch, index, space.scratch.times, 1)
         _write_list(tables, terms[index], ask, space, lists, index)
+        count_output(batch, index, space.scratch.times, -1)
 
 
 @lean_kernel
