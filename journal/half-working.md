@@ -90,6 +90,12 @@ connections. A first token needs six store calls in a row, so anything that doub
 pause. Slowing the primary to its pace would cure that, but would let one bad disk slow everybody, so I left it. A checkpoint that is under way when the disk
 turns slow also competes until it ends.
 
+### The node's own pulse
+
+On one machine, with 24 sessions and so no backlog, the fault still cost 9.4 s, and `status` gave 858 ms for a flush where 450 were injected. The log was queueing behind
+the node's own test of its disk, which flushed for 0.45 s after every 0.5 s of rest. A standby whose flushes take over 0.25 s now takes the log's progress as its sign of life, and
+flushes by itself only every 8 s, or when the log stops. That gave 7.0 s. These are single trials on an overloaded machine. The imitation charges every flush alike, so a real cap will gain less.
+
 ### What the goal would take
 
 With the other standby gone, every acknowledgement waits for this disk. A flush takes about 9 operations, so 0.45 s at 20 a second. A call that arrives just after one has begun
@@ -117,6 +123,7 @@ balancer that [deployment](../docs/deployment.md) describes checks only that `/h
 The fault was in what `/health` said, not in what the balancer asked. `/ready` fails at every gateway when a firm is away, so a balancer cannot use it. `/health` now fails
 in the one case where another gateway is known to do better: this one lacks the store, and a coordinator has it (2824277). The wait should then be 1.75 s to be sure,
 up to 0.25 s for the next probe, 0.25 s before the client's retry, and one ordinary pause. The test's balancer did not change.
+On one overloaded machine with 24 sessions it was 3.1 and 2.5 s, beside 1.3 and 0.8 s with no fault. It has not been repeated on separate machines.
 
 `enbanc status` needs the store to check its key. After 1.5 s it now gets a 503 that names the cause, to any caller. Remembering admin keys
 would have failed exactly the operator who had not asked lately.

@@ -1,6 +1,8 @@
 """What is said to ail a store node, and the measurements that it rests on."""
 
+import asyncio
 import ipaddress
+import itertools
 import os
 import socket
 import time
@@ -112,3 +114,20 @@ def test_scratch_that_a_killed_node_left_is_removed_and_a_running_nodes_is_not(
     with scratch.scratch(Path("unused")) as first, scratch.scratch(Path("unused")) as second:
         assert set(tmp_path.iterdir()) == {first, second}
     assert not any(tmp_path.iterdir())
+
+
+async def test_a_very_slow_disk_is_left_to_the_log_only_while_that_moves(tmp_path, monkeypatch) -> None:
+    flushes, positions, moving = [], itertools.count(2), True
+    monkeypatch.setattr(os, "fdatasync", lambda _: flushes.append(time.sleep(0.26)))
+    pulse = Pulse(tmp_path / "pulse", 1.5, lambda: next(positions) if moving else 1)
+    running = asyncio.create_task(pulse.run())
+    async with asyncio.timeout(60):
+        while pulse.flush_s < 0.26:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+        before = len(flushes)
+        await asyncio.sleep(2)
+        assert (len(flushes), pulse.state) == (before, "sound")
+        moving = False
+        while len(flushes) < before + 2:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+    running.cancel()

@@ -44,7 +44,7 @@ class Member:
         self._disk = disk
         self._etcd = etcd
         self._peers = peers
-        self._pulse = Pulse(disk.pulse, config.failover_after_s)
+        self._pulse = Pulse(disk.pulse, config.failover_after_s, self._logged)
         self._losses = Losses(peers.nodes, config.failover_after_s * 2 / 3)
         self._proven = False
         self._target: Position | None = None
@@ -282,6 +282,9 @@ class Member:
         statuses = self._statuses()
         fit = {node for node in statuses if not fitness.ailment(node, statuses)}
         return self._config.index not in fit and not fit.isdisjoint(rivals)
+
+    def _logged(self) -> int:
+        return self.reading.received if self.reading and self.reading.receiver else 0
 
     def _statuses(self) -> dict[int, Status]:
         return self._peers.current() | {self._config.index: self._condition()}

@@ -8,6 +8,7 @@ import shutil
 import statistics
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
@@ -17,6 +18,8 @@ DiskState = Literal["sound", "full", "stuck", "damaged"]
 _PERIOD_S = 0.25
 _REMEMBERED = 32
 """Flushes: 8 s of them on a disk that is well."""
+_SPARING_S = 8.0
+"""Between flushes of our own, while a very slow disk shows by the log that it works."""
 _LEAST_FREE = 32 << 20
 """Two files of PostgreSQL's log."""
 
@@ -24,8 +27,10 @@ _LEAST_FREE = 32 << 20
 class Pulse:
     """A margin between `prompt` and a bad `state` keeps disks that falter together from accusing anyone."""
 
-    def __init__(self, path: Path, patience_s: float) -> None:
+    def __init__(self, path: Path, patience_s: float, logged: Callable[[], int] = int) -> None:
+        """`logged` is how far a standby has flushed the log that it is receiving, or else 0."""
         self._path = path
+        self._logged = logged
         self._patience_s = patience_s
         self._flushed_at = time.monotonic()
         self._lapsed_at = -math.inf
@@ -59,6 +64,16 @@ class Pulse:
                     self._flushed_at = now
             # A slow disk needs its time for the log.
             await asyncio.sleep(min(max(_PERIOD_S, 3 * self._medians_s[-1]), self._patience_s / 3))
+            if min(self._took_s[-1], self._medians_s[-1]) > _PERIOD_S and self._logged() and not self.full:
+                await self._make_way()
+
+    async def _make_way(self) -> None:
+        """Our flushes would take a third of such a disk's time, and every commit would queue behind them."""
+        until, moved_at, logged = time.monotonic() + _SPARING_S, time.monotonic(), self._logged()
+        while time.monotonic() < min(until, moved_at + self._patience_s * 2 / 3):
+            await asyncio.sleep(_PERIOD_S / 2)
+            if logged != (logged := self._logged()) and logged:
+                moved_at = self._flushed_at = time.monotonic()
 
     def _flush(self) -> bool:
         """Rewrites one byte in place, which costs the file system's journal nothing. False if full."""
