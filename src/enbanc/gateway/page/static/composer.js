@@ -116,11 +116,12 @@ export class Composer {
   }
 
   get #values() {
-    return { ...Object.fromEntries(new FormData(this.#form)), masked: this.#fields.masked.checked };
+    const ticks = ["masked", "stop_at_clause_end"].map((name) => [name, this.#fields[name].checked]);
+    return Object.fromEntries([...new FormData(this.#form), ...ticks]);
   }
 
   get #request() {
-    const { precedent, opening, matter, max_tokens, temperature, seed } = this.#values;
+    const { precedent, opening, matter, max_tokens, temperature, frequency_penalty, stop_at_clause_end, seed } = this.#values;
     return {
       ...(this.#earlier && inherited(this.#earlier)),
       parent: this.#earlier?.deleted ? null : this.#earlier?.id,
@@ -128,6 +129,9 @@ export class Composer {
       matter: matter.replace(/[\s\p{Cc}]+/gu, " ").trim().toWellFormed(),
       max_tokens: Number(max_tokens),
       temperature: Number(temperature),
+      // A revision should repeat its clause word for word, and the answer to an instruction ends by itself.
+      frequency_penalty: this.#mode === "revise" ? 0 : Number(frequency_penalty),
+      stop_at_clause_end: stop_at_clause_end && ["new", "edit"].includes(this.#mode),
       seed: seed.trim() ? Number(seed) : null,
     };
   }

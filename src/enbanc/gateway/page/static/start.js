@@ -4,6 +4,10 @@ import { sleep } from "./api.js";
 import { STARTING, drop, keep, recall } from "./kept.js";
 
 const ATTEMPTS = 3;
+const INHERITED = [
+  "max_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty", "k", "reconstruction",
+  "stop", "stop_at_clause_end", "ignore_eos", "matter",
+];
 
 /**
  * Start `count` sessions that differ only in their seeds. `source` is the draft that the text comes from, if any.
@@ -35,6 +39,4 @@ async function post(api, body, once) {
 }
 
 /** The settings that a later session takes over from an earlier one. */
-export function inherited({ max_tokens, temperature, top_p, k, reconstruction, stop, ignore_eos, matter }) {
-  return { max_tokens, temperature, top_p, k, reconstruction, stop, ignore_eos, matter };
-}
+export const inherited = (session) => Object.fromEntries(INHERITED.map((name) => [name, session[name]]));
