@@ -28,7 +28,8 @@ def test_a_backlog_is_served_in_order_of_urgency_up_to_twice_the_usual():
 
 
 def test_a_long_prompt_is_read_in_parts_and_drafts_go_with_each():
-    assert fit(used_to(100), [(5, 1000, 99), (20, 0, 1)]) == ([100, 0], [True, True])
+    for unread, read in (150, 100), (300, 150), (1000, 200):
+        assert fit(used_to(100), [(5, unread, 99), (20, 0, 1)]) == ([read, 0], [True, True])
 
 
 def test_a_pile_of_urgent_new_sessions_does_not_crowd_out_those_under_way():

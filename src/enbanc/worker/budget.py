@@ -14,6 +14,9 @@ from enbanc.tuning import Tuning
 
 _PASSES = 32
 """How many recent passes say what is usual."""
+_MOST_HURRIED = 2
+"""A pass reads half of the queued prompts, up to this multiple of its usual reading. A slow server spends
+nearly half of its time on prompts anyway, and would otherwise take seconds to clear those of one stall."""
 
 
 class Budget:
@@ -32,7 +35,8 @@ class Budget:
         """
         tuning, prompts = self._tuning, unread * new
         queued = int(prompts.sum())
-        allowance = min(queued, max(reading, int(queued / tuning.drain_passes)))
+        hurried = min(queued // 2, _MOST_HURRIED * reading)
+        allowance = min(queued, max(reading, hurried, int(queued / tuning.drain_passes)))
         self._demands.append(int(nodes[unread <= reading].sum()) + allowance)
         reserved = reading * (queued > tuning.pile_up * reading)  # for the sessions under way
         budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading, allowance + reserved)
