@@ -47,6 +47,10 @@ class Tuning:
     overdue_server_s: float = 1.0
     """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
 
+    # Copying from the session's own text: policy/copying.py
+    longest_match: int = 32
+    """The most tokens that are compared. At 0 nothing is copied."""
+
     # Who needs speed most: policy/need.py
     aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""

@@ -13,8 +13,8 @@ def test_the_chance_of_a_drafters_guess_becomes_its_rate_of_success(monkeypatch,
     rig = Rig([1, 1], models=[MadeUp(0, 0.02), MadeUp(1, 0.02)], drafter=MadeUp(9, spread), answer_s=0.01)
     extend, chances = drafting.extend, []
 
-    def watched(trees, evidence, odds, shapes, tips, lists):
-        further = extend(trees, evidence, odds, shapes, tips, lists)
+    def watched(nodes, trunks, evidence, odds, shapes, tips, *more):
+        further = extend(nodes, trunks, evidence, odds, shapes, tips, *more)
         beliefs = evidence.beliefs[tips]
         chances.extend(beliefs["chances"][beliefs["missing"] == 1, 0])
         return further

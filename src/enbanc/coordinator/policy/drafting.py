@@ -27,6 +27,7 @@ class Drafts:
         self._trees, self._counters, self._draft_tokens, self._tuning = trees, counters, draft_tokens, tuning
         self._drafter: Guarded | None = None
         self._known, self._odds = Evidence.empty(), new_odds()
+        self._recent = np.zeros(int(tuning.longest_match), np.int32)
         self.shapes: Records = np.zeros(0, SHAPE)
         """A row for each slot."""
 
@@ -77,7 +78,9 @@ class Drafts:
         tips = tips[np.argsort(trees.nodes.slot[tips], kind="stable")]
         while len(tips):
             lists = self._guesses(tips, GUESSES)
-            tips = self._add(extend(trees.nodes, self._evidence, odds, shapes, tips, lists))
+            tips = self._add(
+                extend(trees.nodes, trees.trunks, self._evidence, odds, shapes, tips, lists, self._recent)
+            )
 
     def lengthen(self, tips: I64) -> None:
         """Give each tip one chain of the drafter's first guesses, however unlikely, up to its horizon."""
@@ -99,8 +102,7 @@ class Drafts:
         return self._known
 
     def _limit_runs(self) -> None:
-        in_context = self.shapes["horizon"] < (self._drafter.context if self._drafter else 0)
-        self.shapes["longest_run"] = self._draft_tokens * (in_context & (self._trees.slots["audit"] == 0))
+        self.shapes["longest_run"] = self._draft_tokens * (self._trees.slots["audit"] == 0)
 
     def _add(self, shoots: Shoots) -> I64:
         """Returns the new nodes to guess at."""
@@ -110,5 +112,10 @@ class Drafts:
     def _guesses(self, tips: I64, guesses: int) -> Lists:
         if self._drafter is None:
             return no_guesses(len(tips))
+        nodes, trunks = self._trees.nodes, self._trees.trunks
+        fitting = nodes.size[tips] <= self._drafter.context
+        if not fitting.all():
+            lists = self._guesses(tips[fitting], guesses) if fitting.any() else no_guesses(0)
+            return lists._replace(ends=lists.ends[np.append(0, np.cumsum(fitting))])
         self._counters["drafter_positions"] += len(tips)
-        return self._drafter.score(questions(self._trees.nodes, self._trees.trunks, tips, guesses))
+        return self._drafter.score(questions(nodes, trunks, tips, guesses))

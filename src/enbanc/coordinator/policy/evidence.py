@@ -21,6 +21,7 @@ GUESSES = 6
 """How many of the candidates get a chance, and so may get a child."""
 KINDS = 6
 """Of sampling: three bands of temperature, with and without `top_p`."""
+UNSEEN = -2
 
 DRAFTED, HEARD, LOUDEST, EARLIER = range(4)
 """A candidate's scores: the drafter's; the weighted sum of the firms' so far; the largest part of that
@@ -41,6 +42,11 @@ BELIEF = np.dtype(
         ("guess", np.int32),  # the drafter's choice, or NONE until it has been asked
         ("run", np.int32),  # how many tokens in a row, up to this node, rest on the drafter alone
         ("likely", np.float32),  # the chance that the node lies on the final text
+        ("untold", np.int32),  # whether the chances hold something that the drafter has not been told
+        ("copied", np.int32),  # the token that the session's own text suggests; NONE; or UNSEEN
+        ("match", np.int32),  # the class of that match
+        ("copy_cell", np.int32),  # of the table by which it was last weighed, or NONE
+        ("copy_due", np.float32),  # its chance before that
         ("guesses", np.int32, GUESSES),
         ("chances", np.float32, GUESSES),
     ]
@@ -77,7 +83,7 @@ def belief_of(nodes: Nodes, trunks: Trunks, evidence: Evidence, node: int) -> np
         belief["heat"], belief["kind"] = trunks.heat[slot], kind_of(trunks.heat[slot], trunks.top_p[slot])
         belief["born"], belief["missing"], belief["guess"] = nodes.born[node], 1, NONE
         belief["weighings"] = belief["stale"] = belief["run"] = 0
-        belief["weakest"] = 0
+        belief["weakest"], belief["untold"], belief["copied"], belief["copy_cell"] = 0, 0, UNSEEN, NONE
         for place in range(CANDIDATES):
             evidence.tokens[node, place] = NONE
             for row in range(4):
@@ -135,6 +141,7 @@ def fold_guesses(evidence: Evidence, node: int, lists: Lists, index: int) -> boo
     if belief["guess"] != NONE or lists.ends[index + 1] <= lists.ends[index]:
         return False
     belief["guess"], belief["stale"] = _fold(evidence, node, lists, index, DRAFTED, 1.0), 1
+    belief["untold"] |= belief["missing"] < 1 or belief["copied"] >= 0
     return True
 
 
@@ -166,4 +173,5 @@ def fold_answer(
             belief = belief_of(nodes, trunks, evidence, scored[index])
             complete = nodes.heard[scored[index]] == firms
             belief["missing"], belief["stale"] = 0 if complete else max(belief["missing"] - share, 1e-6), 1
+            belief["untold"] = 1
             _fold(evidence, scored[index], lists, index, HEARD, share)

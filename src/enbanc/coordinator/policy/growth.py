@@ -10,9 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks, child_with
+from enbanc.coordinator.policy.copying import find_copy
 from enbanc.coordinator.policy.evidence import GUESSES, Evidence, belief_of, fold_guesses
 from enbanc.coordinator.policy.odds import Odds, weigh
-from enbanc.decoding.arrays import ASK, F32, I64, Batch, Lists, Records
+from enbanc.decoding.arrays import ASK, F32, I32, I64, Batch, Lists, Records
 from enbanc.jit import inline_kernel, kernel
 from enbanc.wire.forest import NONE
 
@@ -129,11 +130,21 @@ def adopt(nodes: Nodes, trunks: Trunks, evidence: Evidence, shapes: Records, new
 
 
 @kernel
-def extend(nodes: Nodes, evidence: Evidence, odds: Odds, shapes: Records, tips: I64, lists: Lists) -> Shoots:
-    """Branch on the drafter's lists for `tips`. A list is empty if the drafter has no guess yet."""
+def extend(
+    nodes: Nodes,
+    trunks: Trunks,
+    evidence: Evidence,
+    odds: Odds,
+    shapes: Records,
+    tips: I64,
+    lists: Lists,
+    recent: I32,
+) -> Shoots:
+    """Branch on the drafter's lists for `tips`, and on copies. A list is empty if there is no guess yet."""
     shoots, count = _room_for(len(tips) * GUESSES), 0
     for index, node in enumerate(tips):
-        if fold_guesses(evidence, node, lists, index):
+        find_copy(nodes, trunks, evidence.beliefs[node], node, recent)
+        if fold_guesses(evidence, node, lists, index) or evidence.beliefs[node]["stale"]:
             weigh(evidence, odds, node)
             count = _branch(nodes, evidence.beliefs[node], shapes[nodes.slot[node]], node, shoots, count)
     return Shoots(shoots.parents[:count], shoots.tokens[:count], shoots.likely[:count])

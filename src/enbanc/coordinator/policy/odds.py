@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.coordinator.policy.copying import learn_copy, new_copies, weigh_copy
 from enbanc.coordinator.policy.evidence import (
     CANDIDATES,
     DRAFTED,
@@ -51,6 +52,7 @@ _FORECAST = np.dtype([("score", np.float64), ("scale", np.float64), ("degree", n
 
 class Odds(NamedTuple):
     tables: Records
+    copies: Records
     forecasts: Records
     """Working memory from here on: a forecast for each candidate, and one more for none of them."""
     order: I32
@@ -67,7 +69,7 @@ def new_odds() -> Odds:
     tables["rivals"][..., 0] *= 2 ** (-0.75 * np.arange(_DISTANCES))
     tables["others"][..., 0] *= 0.01 * missing
     order, suggested = np.zeros(GUESSES, np.int32), np.zeros(CANDIDATES, np.float32)
-    return Odds(tables, np.zeros(CANDIDATES + 1, _FORECAST), order, suggested)
+    return Odds(tables, new_copies(), np.zeros(CANDIDATES + 1, _FORECAST), order, suggested)
 
 
 @lean_kernel
@@ -132,6 +134,8 @@ def weigh(evidence: Evidence, odds: Odds, node: int) -> None:
     for rank in range(GUESSES):
         belief["guesses"][rank] = evidence.tokens[node, odds.order[rank]] if rank < count else NONE
         belief["chances"][rank] = belief["chances"][rank] / total if belief["guesses"][rank] != NONE else 0
+    if missing == 1 and belief["copied"] >= 0:
+        weigh_copy(belief, odds.copies)
     belief["stale"] = 0
     if 0 < missing < 1:  # Each such moment is equally likely to be the one that is learnt from.
         belief["weighings"] += 1
@@ -178,6 +182,8 @@ def learn(evidence: Evidence, odds: Odds, decided: I64, verdicts: I32) -> tuple[
         if belief["guess"] != NONE:
             drafted, accepted = drafted + 1, accepted + int(belief["guess"] == verdict)
             _learn(odds, _table(odds, belief["kind"], 1.0), scores[DRAFTED], scores, tokens, verdict)
+        if belief["copy_cell"] != NONE:
+            learn_copy(belief, odds.copies, verdict)
         if belief["weighings"]:
             _learn(
                 odds,

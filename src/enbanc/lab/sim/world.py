@@ -7,7 +7,7 @@ import itertools
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import NamedTuple
 
@@ -78,9 +78,8 @@ class World:
         roster = Roster(tuple(members), Replay.vocabulary, Replay.context)
         drafter, timed = Replay("drafter", codes[-1]), scenario.conditions.drafter
         waited = partial(Waited, drafter, Pace(timed.pass_ms, timed.position_us), costs.drafted)
-        engine = partial(
-            Engine, draft_tokens=scenario.draft_tokens, policy=scenario.policy, tuning=scenario.tuning
-        )
+        tuning = replace(scenario.tuning, longest_match=0)  # A recording's tokens are not the text's.
+        engine = partial(Engine, draft_tokens=scenario.draft_tokens, policy=scenario.policy, tuning=tuning)
         self.coordinators = [
             Coordinator(time, number, engine(roster, None), waited(), costs, self._commit)
             for number in range(scenario.coordinators)
