@@ -39,8 +39,9 @@ def certain(firms):
     return codes
 
 
-def speeds(lanes=1, firm=FIRM, codes=None, **options):
-    scenario = Scenario(Conditions((firm,) * 3), Timing(3, 6, 9), coordinators=1, costs=FREE, **options)
+def speeds(lanes=1, firm=FIRM, codes=None, drafter=None, **options):
+    conditions = Conditions((firm,) * 3, drafter=drafter or Drafter())
+    scenario = Scenario(conditions, Timing(3, 6, 9), coordinators=1, costs=FREE, **options)
     records, _ = World(scenario, certain(3) if codes is None else codes, standin_tokenizer()).play(
         Same(lanes)
     )
@@ -81,10 +82,9 @@ def test_a_recording_of_the_stand_ins_replays_with_the_drafters_real_acceptance(
     assert list(run.lines([outcome]))[-1].startswith("slowest 1%: ")
 
 
-def test_a_guess_that_rests_on_a_guess_takes_a_later_pass_of_the_drafter():
-    scenario = Scenario(
-        Conditions((FIRM,) * 3, drafter=Drafter(pass_ms=100)), Timing(3, 30, 20), coordinators=1, costs=FREE
-    )
-    records, used = World(scenario, certain(3), standin_tokenizer()).play(Same(1))
-    assert 0 < used["engine_accepted"] <= 30 / 0.1 + 1
-    assert all(record.outcome == "finished" for record in records)
+def test_a_drafter_adds_a_token_for_each_pass_while_the_firms_verify():
+    assert 0.8 / 0.01 < np.median(speeds(drafter=Drafter(pass_ms=10))) < 1 / 0.01
+
+
+def test_a_drafter_that_is_slower_than_the_firms_costs_nothing():
+    assert np.median(speeds(drafter=Drafter(pass_ms=300))) > 0.99 * np.median(speeds(draft_tokens=0))

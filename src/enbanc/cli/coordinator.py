@@ -12,8 +12,8 @@ from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator.drafter_folder import DrafterFolder
 from enbanc.coordinator.engine import warm
 from enbanc.coordinator.node import Coordinator
+from enbanc.drafter.pace import Pace
 from enbanc.models.card import ModelError
-from enbanc.models.paced import Pace
 from enbanc.store import StoreError, open_store
 from enbanc.wire.credentials import Credentials, Role
 
@@ -30,7 +30,7 @@ def coordinator(config: CoordinatorConfig) -> None:
     structlog.get_logger().info("loading kernels; the first start on a machine compiles them")
     pace = Pace(config.drafter_pass_ms, config.drafter_position_us)
     try:
-        drafters = DrafterFolder(Path(config.drafter), pace) if config.drafter else None
+        drafters = DrafterFolder(f"{name}/drafter", Path(config.drafter), pace) if config.drafter else None
     except ModelError as error:
         raise ConfigError(f"drafter: {error}") from None
     warm()

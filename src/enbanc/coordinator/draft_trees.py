@@ -37,6 +37,7 @@ class Trunks(NamedTuple):
 
     root: I64
     size: I64
+    room: I64
     start: I64
     handle: I64
     top_p: I64

@@ -10,11 +10,11 @@ from enbanc.config import CoordinatorConfig
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.policy.drafting import Drafter
 from enbanc.coordinator.sessions import Sessions
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session, Transcript
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.models.base import Model
 from enbanc.store import Store
 
 _BATCH = 128
@@ -34,7 +34,7 @@ class Intake:
         self._name = name
         self._config = config
         self._store = store
-        self._drafters: list[Model] = []
+        self._drafters: list[Drafter] = []
         """The newest for each tokenizer, newest first."""
         self._links = links
         self._sessions = sessions
@@ -86,7 +86,7 @@ class Intake:
             if panel := await self._convene(needed[roster]):
                 self._links.add(panel)
 
-    def use_drafter(self, new: Model) -> None:
+    def use_drafter(self, new: Drafter) -> None:
         """Draft with it from now on, for every roster that has its tokenizer."""
         others = [old for old in self._drafters if not old.vocabulary.shares_tokens(new.vocabulary)]
         self._drafters = [new, *others]
@@ -94,7 +94,7 @@ class Intake:
             if self._drafter_for(panel.id, panel.tokenizer) is new:
                 panel.engine.use_drafter(new)
 
-    def _drafter_for(self, roster: str, tokenizer: Tokenizer) -> Model | None:
+    def _drafter_for(self, roster: str, tokenizer: Tokenizer) -> Drafter | None:
         for drafter in self._drafters:
             if tokenizer.suits(drafter.vocabulary):
                 _log.info("drafter in use", roster=roster, drafter=drafter.fingerprint)

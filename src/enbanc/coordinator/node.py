@@ -85,8 +85,7 @@ class Coordinator:
             for job in (self._steps(), self._commits(), self._ticks(), return_freed_memory()):
                 self._start(job)
             if self._drafters:
-                self._intake.use_drafter(self._drafters.drafter)
-                self._start(self._drafters.watch(self._intake.use_drafter))
+                self._start(self._drafters.watch(self._intake.use_drafter, self._work.set))
             self._start(repeat(0, self._intake.adopt))
             self._start(repeat(_REVIEW_S, self._review))
             self._start(repeat(_REVIEW_S, self._caching.review_deletions))

@@ -9,12 +9,12 @@ from pathlib import Path
 from enbanc.lab.cluster import ClusterError
 from enbanc.models.card import CARD
 
-_ROLES = ["enbanc.coordinator.engine", "enbanc.worker.scorer"]
+_ROLES = ["enbanc.coordinator.engine", "enbanc.worker.scorer", "enbanc.drafter.warm"]
 _PROBE = """
 import pathlib, sys
-from enbanc.models.drafters import open_any
+from enbanc.models.drafters import load_drafter
 from enbanc.models.probe import probe
-probe(open_any(pathlib.Path(sys.argv[1])))
+probe(load_drafter(pathlib.Path(sys.argv[1])))
 """
 
 

@@ -1,11 +1,17 @@
 """Loads every kernel of the engine before the first session needs it."""
 
+import itertools
+
+import msgspec
 import numpy as np
 
 from enbanc.coordinator.engine.core import Engine
 from enbanc.coordinator.policy import POLICIES
+from enbanc.coordinator.policy.drafting import Drafter
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
+from enbanc.drafter.messages import GUESS, Cost, Guesses, Hello
+from enbanc.drafter.remote import Remote
 from enbanc.memory import keep_freed_memory
 from enbanc.models.flat import FlatModel
 from enbanc.wire import scores, varint
@@ -17,8 +23,11 @@ def warm() -> None:
     keep_freed_memory()
     model = FlatModel()
     roster = Roster((Member("firm", 1, model.fingerprint),), model.vocabulary, model.context)
-    for policy in POLICIES:
-        engine = Engine(roster, model, policy=policy)
+    remote = Remote(Hello(model.fingerprint, model.vocabulary, model.context, Cost(1, 1)), lambda _: None)
+    drafters: list[Drafter] = [model, remote]
+    for policy, drafter in itertools.product(POLICIES, drafters):
+        engine = Engine(roster, drafter, policy=policy)
+        remote.receive(msgspec.msgpack.encode(Guesses(0, np.ones(1, GUESS).tobytes())))
         engine.attach(0, 0, 0, max_entries=64, audits=False)
         engine.open("warm", [1], 0, Settings(seed=0, max_tokens=4), 0)
         ((_, payload),) = engine.step(0).sends

@@ -7,9 +7,10 @@ drafter says, is learnt from verdicts in a table of counts that holds no text. S
 import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks
-from enbanc.coordinator.policy.evidence import GUESSES, UNSEEN
+from enbanc.coordinator.policy.evidence import UNSEEN
 from enbanc.decoding.arrays import I32, Records
 from enbanc.decoding.noise import boost
+from enbanc.drafter.messages import GUESSES
 from enbanc.jit import inline_kernel, lean_kernel
 from enbanc.wire.forest import NONE
 

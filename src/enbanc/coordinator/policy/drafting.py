@@ -6,18 +6,26 @@ from collections import Counter
 import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
-from enbanc.coordinator.policy.evidence import GUESSES, Evidence, fold_answer, take_guesses
+from enbanc.coordinator.policy.briefing import changed_sessions, fold_late_guesses, new_hints, unguessed
+from enbanc.coordinator.policy.evidence import Evidence, fold_answer, take_guesses
 from enbanc.coordinator.policy.growth import SHAPE, Shoots, adopt, extend, questions, survey
-from enbanc.coordinator.policy.odds import learn, new_odds
+from enbanc.coordinator.policy.odds import curves, learn, new_odds
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.decoding.arrays import F32, I64, Lists, Records
 from enbanc.drafter.guard import Guarded, no_guesses
+from enbanc.drafter.messages import GUESSES, SESSION, Brief
+from enbanc.drafter.remote import Remote
 from enbanc.models.base import Model
 from enbanc.tuning import Tuning
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
 
-Drafter = Model
+Drafter = Model | Remote
+"""A drafter that is cheap enough to call in line, or one that works by itself."""
+_BRIEF_EVERY_S = 2e-3
+"""The least time between two briefs. Each costs a pass over the nodes."""
+_CHAIN_BAR = 0.25
+"""Chains have no bar, so this one tells a drafter that works by itself how widely to prepare."""
 
 
 class Drafts:
@@ -25,7 +33,12 @@ class Drafts:
 
     def __init__(self, trees: DraftTrees, counters: Counter[str], draft_tokens: int, tuning: Tuning) -> None:
         self._trees, self._counters, self._draft_tokens, self._tuning = trees, counters, draft_tokens, tuning
-        self._drafter: Guarded | None = None
+        self._drafter: Guarded | Remote | None = None
+        self._told: Records = np.zeros(0, SESSION)
+        """For each slot, what a remote drafter was last told; size 0 if it does not know the session."""
+        self._told_at, self._guessed = -math.inf, 0
+        self._has_changed = self._has_grown = False
+        """Since the drafter was last told."""
         self._known, self._odds = Evidence.empty(), new_odds()
         self._recent = np.zeros(int(tuning.longest_match), np.int32)
         self.shapes: Records = np.zeros(0, SHAPE)
@@ -37,15 +50,20 @@ class Drafts:
         return self._evidence.beliefs["likely"]
 
     def use(self, drafter: Drafter | None) -> None:
-        self._drafter, self._odds = Guarded(drafter) if drafter else None, new_odds()
+        for slot in np.flatnonzero(self._trees.trunks.size).tolist():
+            self.release(slot)
+        self._drafter, self._odds = Guarded(drafter) if isinstance(drafter, Model) else drafter, new_odds()
+        self._known.beliefs["untold"] = self._known.beliefs["missing"] < 1
+        self._has_changed = self._has_grown = True
 
     def admit(self, slot: int) -> None:
         self.shapes = grown(self.shapes, len(self._trees.trunks.size))
-        self.shapes[slot] = 0
+        self.shapes[slot], self._told = 0, grown(self._told, len(self.shapes))
 
     def release(self, slot: int) -> None:
-        if self._drafter:
+        if self._drafter and (self._told[slot]["size"] or isinstance(self._drafter, Guarded)):
             self._drafter.forget(int(self._trees.trunks.handle[slot]))
+        self._told[slot] = 0
 
     def hear(self, taken: Taken, share: float) -> None:
         """Take in an answer from a firm with that share of the weight."""
@@ -53,6 +71,7 @@ class Drafts:
         if len(scores.nodes):
             answer = scores.nodes, scores.lists, taken.first, share, trees.firms
             fold_answer(trees.nodes, trees.trunks, self._evidence, *answer)
+            self._has_changed = True
 
     def learn(self, decided: I64) -> None:
         drafted, accepted = learn(self._evidence, self._odds, decided, self._trees.nodes.verdict[decided])
@@ -60,10 +79,31 @@ class Drafts:
 
     def has_news(self) -> bool:
         """Whether guesses have come since the last call that the trees were waiting for."""
-        return False
+        remote = self._drafter
+        if not isinstance(remote, Remote) or remote.guessed == self._guessed:
+            return False
+        self._guessed, nodes = remote.guessed, self._trees.nodes
+        self._counters["drafter_positions"] += remote.take_count()
+        waiting = unguessed(nodes, self._evidence)
+        found = fold_late_guesses(self._evidence, waiting, remote.lists(nodes.digest[waiting]))
+        self._has_changed |= found
+        return found
 
     def report(self, now: float) -> float:
         """Tell a drafter that works by itself what has changed. Returns when to call again, or infinity."""
+        remote = self._drafter
+        if not (isinstance(remote, Remote) and self._has_changed and remote.listens and len(self._told)):
+            return math.inf
+        if now < self._told_at + _BRIEF_EVERY_S:
+            return self._told_at + _BRIEF_EVERY_S
+        nodes, trunks = self._trees.nodes, self._trees.trunks
+        sessions, tokens = changed_sessions(nodes, trunks, self.shapes, self._told, remote.context)
+        hints = new_hints(nodes, self._evidence, self._odds, self._told)
+        if len(sessions) or len(hints):
+            drawn = curves(self._odds).tobytes() if self._has_grown else b""
+            remote.tell(Brief([], sessions.tobytes(), tokens.tobytes(), hints.tobytes(), drawn))
+            self._told_at, self._has_grown = now, False
+        self._has_changed = False
         return math.inf
 
     def grow(self) -> None:
@@ -86,6 +126,7 @@ class Drafts:
         """Give each tip one chain of the drafter's first guesses, however unlikely, up to its horizon."""
         trees, shapes = self._trees, self.shapes
         self._limit_runs()
+        shapes["bar"] = _CHAIN_BAR
         for run in range(self._draft_tokens):
             limits = shapes[trees.nodes.slot[tips]]
             if not len(
@@ -103,6 +144,7 @@ class Drafts:
 
     def _limit_runs(self) -> None:
         self.shapes["longest_run"] = self._draft_tokens * (self._trees.slots["audit"] == 0)
+        self._has_changed = self._has_grown = True
 
     def _add(self, shoots: Shoots) -> I64:
         """Returns the new nodes to guess at."""
@@ -113,6 +155,8 @@ class Drafts:
         if self._drafter is None:
             return no_guesses(len(tips))
         nodes, trunks = self._trees.nodes, self._trees.trunks
+        if isinstance(self._drafter, Remote):
+            return self._drafter.lists(nodes.digest[tips])
         fitting = nodes.size[tips] <= self._drafter.context
         if not fitting.all():
             lists = self._guesses(tips[fitting], guesses) if fitting.any() else no_guesses(0)

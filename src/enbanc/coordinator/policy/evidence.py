@@ -12,15 +12,12 @@ from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.decoding.arrays import F32, I32, I64, Flags, Lists, Records
 from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
+from enbanc.drafter.messages import GUESSES
 from enbanc.jit import inline_kernel, kernel, lean_kernel
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
 
 CANDIDATES = 16
-GUESSES = 6
-"""How many of the candidates get a chance, and so may get a child."""
-KINDS = 6
-"""Of sampling: three bands of temperature, with and without `top_p`."""
 UNSEEN = -2
 
 DRAFTED, HEARD, LOUDEST, EARLIER = range(4)

@@ -11,9 +11,10 @@ import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks, child_with
 from enbanc.coordinator.policy.copying import find_copy
-from enbanc.coordinator.policy.evidence import GUESSES, Evidence, belief_of, fold_guesses
+from enbanc.coordinator.policy.evidence import Evidence, belief_of, fold_guesses
 from enbanc.coordinator.policy.odds import Odds, weigh
 from enbanc.decoding.arrays import ASK, F32, I32, I64, Batch, Lists, Records
+from enbanc.drafter.messages import GUESSES
 from enbanc.jit import inline_kernel, kernel
 from enbanc.wire.forest import NONE
 
@@ -96,7 +97,7 @@ def survey(
                 belief["chances"][:], belief["guesses"][:] = 0, NONE
                 belief["chances"][0], belief["guesses"][0] = 1, nodes.verdict[node]
             elif belief["stale"]:
-                weigh(evidence, odds, node)
+                weigh(evidence, odds, node, True)
             child = nodes.child[node]
             while child != NONE:
                 below = belief_of(nodes, trunks, evidence, child)
@@ -145,7 +146,7 @@ def extend(
     for index, node in enumerate(tips):
         find_copy(nodes, trunks, evidence.beliefs[node], node, recent)
         if fold_guesses(evidence, node, lists, index) or evidence.beliefs[node]["stale"]:
-            weigh(evidence, odds, node)
+            weigh(evidence, odds, node, True)
             count = _branch(nodes, evidence.beliefs[node], shapes[nodes.slot[node]], node, shoots, count)
     return Shoots(shoots.parents[:count], shoots.tokens[:count], shoots.likely[:count])
 

@@ -20,15 +20,14 @@ from enbanc.coordinator.policy.evidence import (
     CANDIDATES,
     DRAFTED,
     EARLIER,
-    GUESSES,
     HEARD,
-    KINDS,
     LOUDEST,
     Evidence,
 )
 from enbanc.decoding.arrays import F32, I32, I64, Records
 from enbanc.decoding.noise import mix
-from enbanc.jit import lean_kernel
+from enbanc.drafter.messages import CURVE, GUESSES, KINDS, RATIOS
+from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.forest import NONE
 
 _BANDS, _SIDE, _DISTANCES, _TAILS = 14, 8, 24, 8
@@ -79,6 +78,29 @@ def _table(odds: Odds, kind: int, missing: float) -> np.void:
 
 
 @lean_kernel
+def _distance(lead: float, error: float) -> int:
+    return min(int(4 * np.log2(1 + lead / error)), _DISTANCES - 1)
+
+
+@kernel
+def curves(odds: Odds) -> Records:
+    """The odds that `weigh` gives before any firm has answered, as the drafter's process needs them."""
+    drawn = np.empty(KINDS, CURVE)
+    for kind in range(KINDS):
+        table = _table(odds, kind, 1.0)
+        for step in range(RATIOS):
+            ratio = (step + 0.5) / RATIOS
+            lead = (1 - ratio) * max(1 + table["correction"][_SIDE], 1e-3)
+            rivals = table["rivals"][_distance(lead, table["error"][_SIDE] * np.sqrt(1 + ratio**2))]
+            others = table["others"][int(ratio * _TAILS)]
+            drawn[kind]["rival"][step], drawn[kind]["others"][step] = (
+                rivals[0] / rivals[1],
+                others[0] / others[1],
+            )
+    return drawn
+
+
+@lean_kernel
 def _rank(odds: Odds, table: np.void, suggested: F32, drafted: F32) -> int:
     """Forecast the candidates, and put the best in `order` with their table cells. Returns how many."""
     forecasts, order, count = odds.forecasts, odds.order, 0
@@ -104,15 +126,15 @@ def _rank(odds: Odds, table: np.void, suggested: F32, drafted: F32) -> int:
         rival = forecasts[order[rank]]
         ours, theirs = table["error"][leader["degree"]], table["error"][rival["degree"]]
         error = np.sqrt((leader["scale"] * ours) ** 2 + (rival["scale"] * theirs) ** 2)
-        rival["cell"] = min(int(4 * np.log2(1 + (leader["score"] - rival["score"]) / error)), _DISTANCES - 1)
+        rival["cell"] = _distance(leader["score"] - rival["score"], error)
     closeness = forecasts[order[-1]]["score"] / leader["score"] if count == GUESSES else 0
     forecasts[CANDIDATES]["cell"] = min(int(closeness * _TAILS), _TAILS - 1)
     return count
 
 
 @lean_kernel
-def weigh(evidence: Evidence, odds: Odds, node: int) -> None:
-    """Set a node's guesses and their chances from its scores."""
+def weigh(evidence: Evidence, odds: Odds, node: int, acting: bool) -> None:
+    """Set a node's guesses and their chances. Only the moments of `acting` on them are learnt from."""
     belief, scores, suggested = evidence.beliefs[node], evidence.scores[node], odds.suggested
     missing = belief["missing"]
     for place in range(CANDIDATES):
@@ -136,8 +158,8 @@ def weigh(evidence: Evidence, odds: Odds, node: int) -> None:
         belief["chances"][rank] = belief["chances"][rank] / total if belief["guesses"][rank] != NONE else 0
     if missing == 1 and belief["copied"] >= 0:
         weigh_copy(belief, odds.copies)
-    belief["stale"] = 0
-    if 0 < missing < 1:  # Each such moment is equally likely to be the one that is learnt from.
+    belief["stale"] = not acting
+    if acting and 0 < missing < 1:  # Each such moment is equally likely to be the one that is learnt from.
         belief["weighings"] += 1
         if mix(belief["digest"], belief["weighings"]) % belief["weighings"] == 0:
             belief["earlier"] = missing

@@ -81,7 +81,7 @@ def _read_processes(cluster: Cluster, counters: dict[_Series, float]) -> dict[st
     """Add each node's CPU seconds to `counters`, and return the resident megabytes by role."""
     nodes = cluster.manifest.processes
     roles = {node.pid: node.role for node in nodes}
-    # The link emulator forks. All else that nodes start is the store's: SQLite's executors, or PostgreSQL.
+    # The link emulator forks. All else that nodes start is a drafter, or the store's.
     parents = {process.pid: process.info["ppid"] for process in psutil.process_iter(["ppid"])}
     while children := [pid for pid, parent in parents.items() if parent in roles and pid not in roles]:
         roles |= {pid: "link" if roles[parents[pid]] == "link" else "store" for pid in children}
@@ -89,6 +89,7 @@ def _read_processes(cluster: Cluster, counters: dict[_Series, float]) -> dict[st
     for pid, role in roles.items():
         with contextlib.suppress(psutil.Error):
             process = psutil.Process(pid)
+            role = "drafter" if "enbanc.drafter" in process.cmdline() else role
             counters[f"cpu_{role}", pid] = sum(process.cpu_times()[:2])
             resident[role] += process.memory_info().rss
     return {role: size >> 20 for role, size in resident.items()}

@@ -1,32 +1,71 @@
-"""A drafter that takes time, waited for as `Hurried` would."""
+"""What stands around a real drafter's core: its process's loop, and the time that its model takes."""
+
+from collections.abc import Callable
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists
+from enbanc.drafter.core import Lookahead, Pass
+from enbanc.drafter.messages import Cost
+from enbanc.drafter.pace import Cached, Pace
+from enbanc.lab.sim.timeline import Timeline
 from enbanc.models.base import Model
-from enbanc.models.drafters import LONGEST_WAIT_S, no_guesses
-from enbanc.models.paced import Cached, Pace
+from enbanc.tuning import Tuning
 
 
-class Waited(Model):
-    def __init__(self, model: Model, pace: Pace, real_token_s: float) -> None:
+class Timed(Model):
+    """Adds up what its passes would have taken: the injected time, or the real one if that is longer."""
+
+    def __init__(self, model: Model, pace: Pace, real_position_s: float) -> None:
         self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
-        self.now = 0.0
-        """The coordinator's time. It sets this before a step, and each wait moves it on."""
-        self._model, self._pace, self._real_token_s, self._cached = model, pace, real_token_s, Cached()
-        self._allowance_s, self._returned_at, self._free_at = LONGEST_WAIT_S, 0.0, 0.0
+        self.spent_s = 0.0
+        self._model, self._pace, self._real_position_s = model, pace, real_position_s
+        self._cached = Cached() if any(pace) else None
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         return self._model.probabilities(handle, prefix)
 
+    def forget(self, handle: int) -> None:
+        if self._cached:
+            self._cached.forget(handle)
+
     def score(self, batch: Batch) -> Lists:
-        lasts_s = len(batch.asks) * self._real_token_s
-        if not any(self._pace):
-            self.now += lasts_s
-            return self._model.score(batch)
-        if self.now < self._free_at:
-            return no_guesses(batch)
-        allowance_s = min(LONGEST_WAIT_S, self._allowance_s + self.now - self._returned_at)
-        lasts_s = max(lasts_s, self._pace.seconds(self._cached.run(batch)))
-        waited_s, self._free_at = min(lasts_s, max(allowance_s, 0)), self.now + lasts_s
-        self.now = self._returned_at = self.now + waited_s
-        self._allowance_s = allowance_s - waited_s
-        return self._model.score(batch) if waited_s == lasts_s else no_guesses(batch)
+        injected_s = self._pace.seconds(self._cached.run(batch)) if self._cached else 0
+        self.spent_s += max(injected_s, len(batch.asks) * self._real_position_s)
+        return self._model.score(batch)
+
+
+class DrafterNode:
+    def __init__(
+        self,
+        time: Timeline,
+        model: Timed,
+        cost: Cost,
+        between_passes_s: float,
+        tuning: Tuning,
+        answer: Callable[[bytes], None],
+    ) -> None:
+        self._time, self._model, self._between_passes_s, self._answer = time, model, between_passes_s, answer
+        self._drafter = Lookahead(model, cost, tuning)
+        self._briefs: list[bytes] = []
+        self._passing = False
+
+    def hear(self, payload: bytes) -> None:
+        self._briefs.append(payload)
+        if not self._passing:
+            self._begin()
+
+    def _begin(self) -> None:
+        for payload in self._briefs:
+            self._drafter.follow(payload)
+        self._briefs.clear()
+        work = self._drafter.next_pass()
+        self._passing = work is not None
+        if work:
+            before_s, lists = self._model.spent_s, self._drafter.run(work)
+            lasts_s = self._model.spent_s - before_s + self._between_passes_s
+            self._time.at(self._time.now + lasts_s, self._end, work, lists, lasts_s)
+        elif receipt := self._drafter.receipt():
+            self._answer(receipt)
+
+    def _end(self, work: Pass, lists: Lists, lasted_s: float) -> None:
+        self._answer(self._drafter.finish(work, lists, lasted_s))
+        self._begin()

@@ -8,9 +8,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from enbanc.coordinator.engine import Decided, Engine
+from enbanc.drafter.messages import Hello
+from enbanc.drafter.remote import Remote
+from enbanc.drafter.timing import is_cheap, measure
 from enbanc.lab.conditions import Firm
 from enbanc.lab.links.shaping import Cap
-from enbanc.lab.sim.drafter import Waited
+from enbanc.lab.sim.drafter import DrafterNode, Timed
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.tuning import Tuning
 from enbanc.worker.passes import Pass
@@ -29,6 +32,9 @@ class Costs:
     drafted: float = 11e-6
     send: float = 40e-6
     """A coordinator's time for each answer and each list in it, each step, token, batch, guess and server."""
+    brief: float = 150e-6
+    between_drafts: float = 1e-3
+    """With a drafter's process: a coordinator's time for a brief, and the drafter's around a pass."""
     passing: float = 6e-3
     scored: float = 13e-6
     """A stand-in's real time for each pass and each node, which rules if the injected time is shorter."""
@@ -74,17 +80,22 @@ class Coordinator:
         time: Timeline,
         number: int,
         engine: Engine,
-        drafter: Waited,
+        drafter: Timed,
+        tuning: Tuning,
         costs: Costs,
         commit: Callable[[Decided], None],
     ) -> None:
         self.engine, self.number, self.busy_s = engine, number, 0.0
         self.servers: list[Server] = []
-        self._drafter = drafter
-        engine.use_drafter(drafter)
         self._time, self._costs, self._commit = time, costs, commit
         self._inbox: list[tuple[int, bytes]] = []
         self._free_at, self._wake_at = 0.0, math.inf
+        self._drafter, self._guesses, self._briefs = drafter, list[bytes](), list[bytes]()
+        cost = measure(drafter, lambda: drafter.spent_s)
+        hello = Hello(drafter.fingerprint, drafter.vocabulary, drafter.context, cost)
+        self._remote = Remote(hello, self._briefs.append)
+        self._process = DrafterNode(time, drafter, cost, costs.between_drafts, tuning, self._hear_drafter)
+        engine.use_drafter(drafter if is_cheap(cost) else self._remote)
 
     def hear(self, link: int, payload: bytes) -> None:
         self._inbox.append((link, payload))
@@ -95,6 +106,10 @@ class Coordinator:
             self._wake_at = when
             self._time.at(when, self._turn, when)
 
+    def _hear_drafter(self, payload: bytes) -> None:
+        self._guesses.append(payload)
+        self.wake(self._time.now)
+
     def _turn(self, due: float) -> None:
         if due != self._wake_at:
             return
@@ -104,15 +119,22 @@ class Coordinator:
             self.engine.receive(link, payload, now)
         now += len(self._inbox) * costs.answer + (counters["lists"] - before[0]) * costs.list
         self._inbox.clear()
-        self._drafter.now = now
-        step = self.engine.step(now)
-        now = self._drafter.now + costs.step
+        for payload in self._guesses:
+            self._remote.receive(payload)
+        now += len(self._guesses) * costs.answer
+        self._guesses.clear()
+        drafted_s, step = self._drafter.spent_s, self.engine.step(now)
+        now += costs.step + self._drafter.spent_s - drafted_s
         now += (counters["tokens"] - before[1]) * costs.proof
         now += costs.batch * bool(step.sends)
         for link, payload in step.sends:
             now += costs.send
             server = self.servers[link]
             self._time.at(now, server.down.send, len(payload), server.hear, self.number, payload)
+        for payload in self._briefs:
+            now += costs.brief
+            self._time.at(now, self._process.hear, payload)
+        self._briefs.clear()
         for decided in step.decided:
             self._time.at(now + costs.commit, self._commit, decided)
         self.busy_s += now - self._time.now

@@ -19,16 +19,16 @@ from enbanc.decoding.arrays import U16
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.drafter.pace import Pace
 from enbanc.lab.bench.client import Record
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.workloads import Request, Workload, blinded
 from enbanc.lab.conditions import Conditions, firm_name
 from enbanc.lab.links.shaping import Cap
-from enbanc.lab.sim.drafter import Waited
+from enbanc.lab.sim.drafter import Timed
 from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
-from enbanc.models.paced import Pace
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
 from enbanc.wire.reuse import Tagged, handle_of
@@ -77,11 +77,11 @@ class World:
         members = (Member(m.fingerprint, f.weight, m.fingerprint) for m, f in zip(models, firms, strict=True))
         roster = Roster(tuple(members), Replay.vocabulary, Replay.context)
         drafter, timed = Replay("drafter", codes[-1]), scenario.conditions.drafter
-        waited = partial(Waited, drafter, Pace(timed.pass_ms, timed.position_us), costs.drafted)
+        timed_drafter = partial(Timed, drafter, Pace(timed.pass_ms, timed.position_us), costs.drafted)
         tuning = replace(scenario.tuning, longest_match=0)  # A recording's tokens are not the text's.
         engine = partial(Engine, draft_tokens=scenario.draft_tokens, policy=scenario.policy, tuning=tuning)
         self.coordinators = [
-            Coordinator(time, number, engine(roster, None), waited(), costs, self._commit)
+            Coordinator(time, number, engine(roster, None), timed_drafter(), tuning, costs, self._commit)
             for number in range(scenario.coordinators)
         ]
         self.servers: list[Server] = []

@@ -41,7 +41,7 @@ def hear(
 ) -> Hearing:
     """Run the sessions together to their ends. A firm sits out each turn with chance `lateness`."""
     rng = random.Random(sessions[0].settings.seed)
-    engine = Engine(panel.roster, panel.drafter if drafts else None)
+    engine = Engine(panel.roster, panel.drafter) if drafts else Engine(panel.roster, None, draft_tokens=0)
     scorers = [Scorer(max_entries=max_entries, audits=False) for _ in panel.models]
     for firm, model in enumerate(panel.models):
         scorers[firm].attach(0, model)

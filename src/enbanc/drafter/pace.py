@@ -1,11 +1,14 @@
 """Makes a tiny drafter as slow as a real one, under the rule of a server's pass."""
 
+import random
 import time
+from collections import defaultdict
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import ASK, F32, I32, I64, Batch, Lists
+from enbanc.decoding.arrays import F32, I32, I64, Batch, Lists
 from enbanc.decoding.noise import mix
 from enbanc.jit import kernel
 from enbanc.models.base import Model
@@ -22,12 +25,12 @@ class Pace(NamedTuple):
 
 
 @kernel
-def _run(cached: I64, batch: Batch) -> int:
+def _run(cached: I64, batch: Batch, salts: I64) -> int:
     tokens, trunk = 0, (0, 0, 0)
     digests = np.zeros(1 + (batch.asks["trunk_size"] + batch.asks["branch_size"]).max(), np.int64)
-    for ask in batch.asks:
+    for index, ask in enumerate(batch.asks):
         if trunk != (ask["handle"], ask["trunk"], ask["trunk_size"]):
-            trunk, digests[0] = (ask["handle"], ask["trunk"], ask["trunk_size"]), ask["handle"]
+            trunk, digests[0] = (ask["handle"], ask["trunk"], ask["trunk_size"]), salts[index]
             for at in range(ask["trunk_size"]):
                 digests[at + 1] = mix(digests[at], batch.tokens[ask["trunk"] + at])
         size = ask["trunk_size"]
@@ -45,14 +48,19 @@ class Cached:
 
     def __init__(self) -> None:
         self._digests = np.zeros(_CACHED, np.int64)
-        self.run(Batch(np.zeros(1, np.int32), np.zeros(1, ASK)))  # loads the kernel
+        self._salts: defaultdict[int, int] = defaultdict(partial(random.Random(0).getrandbits, 62))
+        """By handle. A session that is forgotten gets a new one, and so finds nothing cached."""
+
+    def forget(self, handle: int) -> None:
+        self._salts.pop(handle, None)
 
     def run(self, batch: Batch) -> int:
         """The tokens that a pass scores or must read first."""
-        return _run(self._digests, batch)
+        handles, places = np.unique(batch.asks["handle"], return_inverse=True)
+        return _run(self._digests, batch, np.array([self._salts[each] for each in handles.tolist()])[places])
 
 
-class Paced(Model):
+class _Paced(Model):
     def __init__(self, model: Model, pace: Pace) -> None:
         self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
         self._model, self._pace, self._cached = model, pace, Cached()
@@ -61,6 +69,7 @@ class Paced(Model):
         return self._model.probabilities(handle, prefix)
 
     def forget(self, handle: int) -> None:
+        self._cached.forget(handle)
         self._model.forget(handle)
 
     def score(self, batch: Batch) -> Lists:
@@ -68,3 +77,7 @@ class Paced(Model):
         lists = self._model.score(batch)
         time.sleep(max(end - time.monotonic(), 0))
         return lists
+
+
+def paced(model: Model, pace: Pace) -> Model:
+    return _Paced(model, pace) if any(pace) else model

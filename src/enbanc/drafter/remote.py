@@ -1,0 +1,87 @@
+"""The coordinator's end of a drafter that works by itself: briefs go out, and its guesses are kept."""
+
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from enbanc.decoding.arrays import I64, Lists, Records
+from enbanc.drafter.index import Index, claim, find
+from enbanc.drafter.messages import GUESS, GUESSES, Brief, Guesses, Hello
+from enbanc.jit import kernel, lean_kernel
+from enbanc.wire.forest import NONE
+
+_ROWS = 1 << 18
+"""Some seconds of a busy drafter's guesses. Nearly all that are ever used are used within one."""
+_MOST_UNHEARD = 8 << 20
+"""The bytes of briefs that may wait for a slow or frozen drafter."""
+_GUESSES = msgspec.msgpack.Decoder(Guesses)
+
+
+@lean_kernel
+def _keep(index: Index, entries: I64, guesses: Records, now: int) -> None:
+    for guess in guesses:
+        row, _ = claim(index, guess["digest"], guess["handle"], now)
+        for rank in range(GUESSES):
+            entries[row, rank] = guess["entries"][rank]
+
+
+@kernel
+def _look_up(index: Index, kept: I64, digests: I64) -> Lists:
+    ends, entries, end = np.zeros(len(digests) + 1, np.int64), np.empty(len(digests) * GUESSES, np.int64), 0
+    for number, digest in enumerate(digests):
+        row = find(index, digest)
+        for rank in range(0 if row == NONE else GUESSES):
+            entries[end] = kept[row, rank]
+            end += kept[row, rank] != 0
+        ends[number + 1] = end
+    return Lists(ends, entries, np.zeros(len(digests)))
+
+
+class Remote:
+    """Several engines may share one. `send` must not block."""
+
+    def __init__(self, hello: Hello, send: Callable[[bytes], None]) -> None:
+        self.fingerprint, self.vocabulary, self.context = hello.fingerprint, hello.vocabulary, hello.context
+        self.guessed = 0
+        """How many prefixes it has guessed at."""
+        self._send, self._sent, self._heard, self._uncounted = send, 0, 0, 0
+        self._index, self._entries = Index.empty(_ROWS), np.zeros((_ROWS, GUESSES), np.int64)
+        self._ended: deque[tuple[int, int]] = deque()
+        """The bytes sent up to each session's end, and its handle. Guesses come until that is heard."""
+
+    @property
+    def owes(self) -> bool:
+        """Whether it has yet to answer a brief."""
+        return self._heard < self._sent
+
+    @property
+    def listens(self) -> bool:
+        return self._sent - self._heard < _MOST_UNHEARD
+
+    def tell(self, brief: Brief) -> None:
+        payload = msgspec.msgpack.encode(brief)
+        self._sent += len(payload)
+        self._send(payload)
+
+    def forget(self, handle: int) -> None:
+        self.tell(Brief(ended=[handle]))
+        self._ended.append((self._sent, handle))
+
+    def receive(self, payload: bytes) -> None:
+        answer = _GUESSES.decode(payload)
+        guesses, self._heard = np.frombuffer(answer.guesses, GUESS), answer.heard
+        while self._ended and self._ended[0][0] <= self._heard:
+            self._entries[self._index.free(self._ended.popleft()[1])] = 0
+        self.guessed, self._uncounted = self.guessed + len(guesses), self._uncounted + len(guesses)
+        _keep(self._index, self._entries, guesses, self.guessed)
+
+    def take_count(self) -> int:
+        """How many prefixes it has guessed at since the last call."""
+        count, self._uncounted = self._uncounted, 0
+        return count
+
+    def lists(self, digests: I64) -> Lists:
+        """Its guesses after those prefixes, best first. A list that has not come is empty."""
+        return _look_up(self._index, self._entries, digests)

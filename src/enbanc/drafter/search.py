@@ -1,0 +1,200 @@
+"""The drafter's own trees, and the search for the prefixes that are most worth guessing at next.
+
+A tree is implicit: a prefix's row names its likely next tokens, and each of those gives a child's digest. So
+a verdict only moves the place where a search starts, and rows that no search reaches any more are reused.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.decoding.arrays import ASK, F64, I32, I64, Batch, Lists, Records
+from enbanc.decoding.codes import entry_mass, entry_token
+from enbanc.decoding.noise import boost, mix
+from enbanc.drafter.index import Index, claim, find
+from enbanc.drafter.messages import GUESS, GUESSES, RATIOS
+from enbanc.jit import inline_kernel, kernel, lean_kernel
+from enbanc.wire.forest import NONE
+
+ROWS = 1 << 17
+_MOST_VISITS = ROWS // 4
+"""In one search. The rows in use are then seldom displaced."""
+
+_ROW = np.dtype(
+    [
+        ("scored", np.int32),  # whether the model has run the prefix, and so has its last token cached
+        ("guesses", np.int32, GUESSES),
+        ("chances", np.float32, GUESSES),
+        ("hinted", np.int32, GUESSES),
+        ("hints", np.float32, GUESSES),
+    ]
+)
+VISIT = np.dtype(
+    [
+        ("digest", np.int64),
+        ("likely", np.float64),  # the chance that the prefix lies on the final text
+        ("seat", np.int32),
+        ("size", np.int32),
+        ("token", np.int32),
+        ("parent", np.int32),  # a visit
+    ]
+)
+TEXT = np.dtype([("start", np.int64), ("read", np.int64)])
+"""Where a session's trunk is kept, and how much of it the model has cached."""
+
+
+class Memory(NamedTuple):
+    prefixes: Index
+    rows: Records
+    visits: Records
+    """Those of the last search."""
+
+    @staticmethod
+    def empty() -> "Memory":
+        return Memory(Index.empty(ROWS), np.zeros(ROWS, _ROW), np.zeros(_MOST_VISITS, VISIT))
+
+
+@inline_kernel
+def _row_for(memory: Memory, digest: int, handle: int, now: int) -> np.void:
+    number, new = claim(memory.prefixes, digest, handle, now)
+    row: np.void = memory.rows[number]
+    if new:
+        row["scored"] = 0
+        for rank in range(GUESSES):
+            row["chances"][rank] = row["hints"][rank] = 0
+    return row
+
+
+@lean_kernel
+def take_hints(memory: Memory, hints: Records, now: int) -> None:
+    for hint in hints:
+        row = _row_for(memory, hint["digest"], hint["handle"], now)
+        for rank in range(GUESSES):
+            row["hinted"][rank], row["hints"][rank] = hint["guesses"][rank], hint["chances"][rank]
+
+
+@lean_kernel
+def advance(memory: Memory, session: np.void, text: np.void, tokens: I32, added: I32) -> None:
+    """Append to a trunk. The model's cache keeps the new tokens for as far as it had them as drafts."""
+    digest = session["digest"]
+    for index in range(len(added)):
+        size = session["size"] + index
+        tokens[text["start"] + size] = added[index]
+        if 0 < text["read"] == size:
+            digest = mix(digest, added[index])
+            row = find(memory.prefixes, digest)
+            text["read"] += row != NONE and memory.rows[row]["scored"] > 0
+
+
+@inline_kernel
+def _next_tokens(row: np.void, tokens: I64, chances: F64, fading: float) -> int:
+    """Write the row's hints, and its own guesses within the chance that they leave. Returns how many."""
+    count, left = 0, 1.0
+    while count < GUESSES and row["hints"][count] > 0:
+        tokens[count], chances[count] = row["hinted"][count], row["hints"][count]
+        left, count = left - chances[count], count + 1
+    hinted = count
+    for rank in range(GUESSES):
+        chance = left * fading * row["chances"][rank]
+        if chance > 0:
+            place = 0
+            while place < hinted and tokens[place] != row["guesses"][rank]:
+                place += 1
+            if place == hinted:
+                place, count = count, count + 1
+                tokens[place], chances[place] = row["guesses"][rank], 0
+            chances[place] += chance
+    return count
+
+
+@kernel
+def search(memory: Memory, sessions: Records, seats: I64, floors: F64, fading: float, now: int) -> I64:
+    """Visit every prefix whose chance reaches its seat's floor. Returns the unscored ones, parents first."""
+    visits, end, count = memory.visits, 0, 0
+    stack, unscored = np.empty(len(visits), np.int64), np.empty(len(visits), np.int64)
+    tokens, chances = np.empty(2 * GUESSES, np.int64), np.empty(2 * GUESSES)
+    for index, seat in enumerate(seats[: len(visits)]):
+        session, root = sessions[seat], visits[end]
+        root["digest"], root["size"], root["seat"] = session["digest"], session["size"], seat
+        root["likely"], stack[0], depth = 1, end, 1
+        limit, end = end + max((len(visits) - end) // (len(seats) - index), 1), end + 1
+        while depth:
+            depth, number = depth - 1, stack[depth - 1]
+            visit = visits[number]
+            row = find(memory.prefixes, visit["digest"])
+            if row == NONE or not memory.rows[row]["scored"]:
+                unscored[count], count = number, count + 1
+            if row == NONE or visit["size"] + 1 >= session["horizon"]:
+                continue
+            memory.prefixes.used[row] = now
+            for place in range(_next_tokens(memory.rows[row], tokens, chances, fading) - 1, -1, -1):
+                likely = visit["likely"] * min(chances[place], 1)
+                if likely >= floors[seat] and end < limit:
+                    child, stack[depth], depth, end = visits[end], end, depth + 1, end + 1
+                    child["digest"], child["token"] = mix(visit["digest"], tokens[place]), tokens[place]
+                    child["likely"], child["size"] = likely, visit["size"] + 1
+                    child["seat"], child["parent"] = seat, number
+    return unscored[:count]
+
+
+@kernel
+def spell(visits: Records, chosen: I64, sessions: Records, texts: Records, tokens: I32, branch: int) -> Batch:
+    """The batch that asks about the chosen visits. Their branches are written from `tokens[branch]` on."""
+    asks = np.zeros(len(chosen), ASK)
+    for index, number in enumerate(chosen):
+        ask, visit = asks[index], visits[number]
+        session = sessions[visit["seat"]]
+        depth = visit["size"] - session["size"]
+        ask["handle"], ask["trunk"] = session["handle"], texts[visit["seat"]]["start"]
+        ask["trunk_size"], ask["branch"], ask["branch_size"] = session["size"], branch, depth
+        ask["k"], ask["top_p"] = GUESSES, session["top_p"]
+        ask["key"], ask["heat"] = session["key"], session["heat"]
+        for at in range(branch + depth - 1, branch - 1, -1):
+            tokens[at] = visit["token"]
+            visit = visits[visit["parent"]]
+        branch += depth
+    return Batch(tokens, asks)
+
+
+@inline_kernel
+def _rank(lists: Lists, index: int, key: int, heat: int, entries: I64, scores: F64) -> int:
+    """Write the list's best entries in order, with their scores. Returns how many."""
+    count = 0
+    for entry in lists.entries[lists.ends[index] : lists.ends[index + 1]]:
+        score, rank = entry_mass(entry) * boost(key, entry_token(entry), heat), count
+        while rank and scores[rank - 1] < score:
+            if rank < GUESSES:
+                entries[rank], scores[rank] = entries[rank - 1], scores[rank - 1]
+            rank -= 1
+        if rank < GUESSES and score > 0:
+            entries[rank], scores[rank], count = entry, score, min(count + 1, GUESSES)
+    return count
+
+
+@kernel
+def take_lists(
+    memory: Memory, chosen: I64, sessions: Records, curves: Records, lists: Lists, vocabulary: int, now: int
+) -> Records:
+    """Keep the model's lists for the chosen visits, with their chances. Returns them for the coordinator."""
+    guesses, scores = np.zeros(len(chosen), GUESS), np.empty(GUESSES)
+    for index, number in enumerate(chosen):
+        visit, guess = memory.visits[number], guesses[index]
+        session = sessions[visit["seat"]]
+        guess["digest"], guess["handle"], curve = visit["digest"], session["handle"], curves[session["kind"]]
+        row = _row_for(memory, visit["digest"], session["handle"], now)
+        row["scored"] = 1
+        count = _rank(
+            lists, index, mix(session["key"], visit["size"]), session["heat"], guess["entries"], scores
+        )
+        total, odds = 0.0, 1.0
+        for rank in range(count):
+            ratio, token = (
+                min(int(RATIOS * scores[rank] / scores[0]), RATIOS - 1),
+                entry_token(guess["entries"][rank]),
+            )
+            odds = min(curve["rival"][ratio], odds) if rank else 1.0
+            row["guesses"][rank], row["chances"][rank] = token, odds * (0 <= token < vocabulary)
+            total += odds + (curve["others"][ratio if count == GUESSES else 0] if rank == count - 1 else 0)
+        for rank in range(count):
+            row["chances"][rank] /= total
+    return guesses
