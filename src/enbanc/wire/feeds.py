@@ -32,9 +32,9 @@ from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
-_HALVING_LAG_S = 0.05
-"""A coordinator that lags by so much gets half as many sessions. A round takes about twice this time, and
-waits twice for the loop. So the load leaves a slower machine without any session being moved."""
+_SLIGHT_LAG_S = 0.01
+"""A coordinator's share of the sessions falls with the square of this plus its lag. Much of a round's cost
+does not depend on the sessions, so a slower machine must shed more than its share."""
 
 
 class Feeds:
@@ -155,7 +155,7 @@ class Feeds:
         def burden(feed: _Feed) -> tuple[int, bool, float, float]:
             status = self.live[feed]
             doubtful = feed.quiet_s > _DOUBT_S or status.draining or not status.fit
-            load = (status.sessions + feed.chosen + 1) * (_HALVING_LAG_S + status.lag_s)
+            load = (status.sessions + feed.chosen + 1) * (_SLIGHT_LAG_S + status.lag_s) ** 2
             return len(status.absent[roster]), doubtful, load, random.random()
 
         able = [feed for feed, status in self.live.items() if roster in status.absent]
