@@ -105,19 +105,18 @@ def contenders(
 @lean_kernel
 def well_formed(lists: Lists, size: int, banned: I32) -> bool:
     """Whether each list names only allowed tokens, with no more than all the probability."""
+    entries, wrong = lists.entries[lists.ends[0] : lists.ends[-1]], False
+    for at in range(len(entries)):  # These loops have no branch, so they are vectorised.
+        wrong |= (entry_token(entries[at]) >= size) | (entries[at] & 0xFFFF > MAX_CODE)
+    for control in banned:
+        for at in range(len(entries)):
+            wrong |= entry_token(entries[at]) == control
     for index in range(len(lists.cutoffs)):
         total = 0
-        for at in range(lists.ends[index], lists.ends[index + 1]):
-            token, code = entry_token(lists.entries[at]), lists.entries[at] & 0xFFFF
-            if token >= size or code > MAX_CODE:
-                return False
-            for control in banned:
-                if token == control:
-                    return False
+        for at in range(np.uint64(lists.ends[index]), np.uint64(lists.ends[index + 1])):
             total += entry_mass(lists.entries[at])
-        if total > WHOLE + WHOLE // 64 or not 0 <= lists.cutoffs[index] < np.inf:
-            return False
-    return True
+        wrong |= total > WHOLE + WHOLE // 64 or not 0 <= lists.cutoffs[index] < np.inf
+    return not wrong
 
 
 @lean_kernel
