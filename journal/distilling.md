@@ -5,7 +5,7 @@
 The public trigram guessed 75% of tokens, so a chain of drafts broke after four on average. Its 8.7 MB had room for far more: 20 bytes
 a slot at a load of two thirds, and 6 an entry. An earlier trial of a pruned 4-gram on the blend's text reached 81.5% after 10 million
 tokens and 84.3% after 40 million. We expected about 90% from eight times as much. The result, 250a134, gives 96.4% at temperature 0.8,
-and [92.2% on 40 million](../docs/drafter.md#how-well-it-guesses). That seemed too good, so we checked it on a cluster of 24 firms, where the
+and [92.2% on 40 million](../docs/making-a-drafter.md#how-well-it-guesses). That seemed too good, so we checked it on a cluster of 24 firms, where the
 coordinators counted 95.0% of 319,680 drafts accepted at temperature 1, against 94.9% here.
 
 **Method.** 300 continuations a temperature were written by the reference rule from held-out prompts. Those from the even-numbered documents
