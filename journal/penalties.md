@@ -29,6 +29,19 @@ Firms count the output into a table for each position. The coordinator has few c
 One wrong turn: the helper that returns a node's output counts no references, and a kernel that does count them freed the trunks' memory through it.
 The seeded test of engine against reference crashed at once. Only lean kernels may call it.
 
+## Drafts
+
+The drafter ranks under the penalty, and then rounds it into the masses of its list, so nothing downstream needs the output again. The partial blend does the same to its copy of a firm's list.
+With three stand-ins and the distilled drafter, over 16 sessions of 400 tokens:
+
+| Frequency | Accepted, drafts blind to the penalty | Accepted now | Follow-ups | Entries a list |
+| --- | --- | --- | --- | --- |
+| 0 | 89.0% | 89.0% | 9 | 8.9 |
+| 0.2 | 80.5% | 87.0% | 11 | 8.5 |
+| 0.8 | 70.1% | 84.0% | 15 | 8.8 |
+
+Copying from the session's own text is still blind to it.
+
 ## The end of a clause
 
 A stop string will not do. `\n\n` ends a draft at its heading or before its list, and `.\n\n` eats the full stop. The setting ends at a blank line after a full stop,

@@ -29,6 +29,17 @@ def test_its_guesses_save_rounds_and_change_no_token(policy):
     assert write(Ahead(Watched(), policy=policy)) < 30
 
 
+def test_it_guesses_under_the_penalties():
+    rig, settings = (
+        Ahead(Watched()),
+        Settings(seed=1, max_tokens=200, frequency_penalty=2, presence_penalty=2, rule=2),
+    )
+    rig.engine.open("s", PROMPT, 0, settings, 0)
+    rig.rounds()
+    assert rig.written["s"] == rig.expected(PROMPT, settings)
+    assert rig.engine.counters["accepted"] > 0.9 * rig.engine.counters["drafted"] > 100
+
+
 def test_it_runs_on_without_a_verdict_then_sleeps_and_scores_nothing_twice():
     rig = Ahead(model := Watched(), passes=0)
     rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=12), 0)

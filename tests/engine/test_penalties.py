@@ -9,7 +9,7 @@ import pytest
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.lab.study.panel import standin_panel
 from enbanc.models.standins import standin_tokenizer
-from tests.engine.rig import Rig
+from tests.engine.rig import MadeUp, Rig
 from tests.engine.test_exact import SHAPES, Fixed, Hostile
 
 PROMPT = [1, 7, 3, 3]
@@ -87,6 +87,16 @@ def test_firms_rank_under_the_penalty_so_short_lists_still_prove():
     )
     rig.run()
     assert (rig.written["s"], rig.engine.counters["follow_ups"]) == (list(range(2, 62)), 0)
+
+
+def test_a_drafter_that_is_the_only_firm_is_always_right():
+    model = MadeUp(0)
+    rig = Rig((1,), models=[model], drafter=model)
+    settings = Settings(seed=1, frequency_penalty=2, presence_penalty=2, rule=2, max_tokens=200)
+    rig.engine.open("s", PROMPT, 0, settings, 0)
+    rig.run()
+    assert rig.written["s"] == rig.expected(PROMPT, settings)
+    assert rig.engine.counters["accepted"] == rig.engine.counters["drafted"] > 100
 
 
 def test_the_stand_ins_sparse_search_finds_every_penalised_and_rewarded_token():

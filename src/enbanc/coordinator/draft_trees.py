@@ -43,6 +43,9 @@ class Trunks(NamedTuple):
     top_p: I64
     key: I64
     heat: I64
+    frequency: I64
+    presence: I64
+    prompt: I64
     tokens: I32
 
 

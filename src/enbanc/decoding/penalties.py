@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I32
+from enbanc.decoding.codes import WHOLE, code_of, entry_mass, entry_token
 from enbanc.decoding.noise import STEPS, boost_of, noise_steps
 from enbanc.jit import inline_kernel, kernel, lean_kernel
 
@@ -68,6 +69,12 @@ def penalised_boost(position_key: int, token: int, heat: int, penalty: Penalty) 
     frequency, presence, output = penalty
     steps = drop(times_in(output, token), frequency, presence) if frequency | presence else 0
     return dropped_boost(position_key, token, heat, steps)
+
+
+@kernel
+def penalised_entry(entry: int, steps: int) -> int:
+    """The entry with its penalty rounded into its mass. That is good enough for a guess, and for no proof."""
+    return entry_token(entry) << 16 | code_of(entry_mass(entry) / WHOLE * boost_of(-steps))
 
 
 @lean_kernel

@@ -3,12 +3,28 @@
 import numpy as np
 import structlog
 
-from enbanc.decoding.arrays import I32, Batch, Lists
+from enbanc.decoding.arrays import I32, I64, Batch, Lists
+from enbanc.decoding.codes import entry_token
+from enbanc.decoding.penalties import drop, is_penalised, penalised_entry, times_in
+from enbanc.jit import kernel
 from enbanc.models.base import Model
 
 
 def no_guesses(positions: int) -> Lists:
     return Lists(np.zeros(positions + 1, np.int64), np.zeros(0, np.int64), np.zeros(positions))
+
+
+@kernel
+def _penalised(batch: Batch, ends: I64, listed: I64) -> I64:
+    entries = listed.copy()
+    for index, ask in enumerate(batch.asks):
+        if is_penalised(ask):
+            written = batch.tokens[ask["trunk"] + ask["prompt"] : ask["trunk"] + ask["trunk_size"]]
+            branch = batch.tokens[ask["branch"] : ask["branch"] + ask["branch_size"]]
+            for at in range(ends[index], ends[index + 1]):
+                times = times_in(written, entry_token(listed[at])) + times_in(branch, entry_token(listed[at]))
+                entries[at] = penalised_entry(listed[at], drop(times, ask["frequency"], ask["presence"]))
+    return entries
 
 
 class Guarded:
@@ -18,11 +34,12 @@ class Guarded:
         self.context, self._model, self._has_failed = model.context, model, False
 
     def score(self, batch: Batch) -> Lists:
+        """The masses bear the penalties, so whoever ranks these lists needs only the noise."""
         try:
             ends, entries, cutoffs = self._model.score(batch)
             ends, entries = np.ascontiguousarray(ends, np.int64), np.ascontiguousarray(entries, np.int64)
             if ends.shape == (len(batch.asks) + 1,) and 0 <= ends.min() <= ends.max() <= len(entries):
-                return Lists(ends, entries, cutoffs)
+                return Lists(ends, _penalised(batch, ends, entries), cutoffs)
             raise ValueError("the lists do not fit the batch")
         except Exception as error:
             self._note(error)

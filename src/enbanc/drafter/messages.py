@@ -22,6 +22,9 @@ SESSION = np.dtype(
         ("key", np.int64),
         ("heat", np.int64),
         ("top_p", np.int64),
+        ("frequency", np.int64),
+        ("presence", np.int64),
+        ("prompt", np.int64),
         ("kind", np.int64),
         ("horizon", np.int64),  # a prefix of this size or more needs no guess
         ("bar", np.float64),  # the least chance of a draft that goes to the firms

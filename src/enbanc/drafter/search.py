@@ -149,6 +149,8 @@ def spell(visits: Records, chosen: I64, sessions: Records, texts: Records, token
         ask["trunk_size"], ask["branch"], ask["branch_size"] = session["size"], branch, depth
         ask["k"], ask["top_p"] = GUESSES, session["top_p"]
         ask["key"], ask["heat"] = session["key"], session["heat"]
+        ask["frequency"], ask["presence"] = session["frequency"], session["presence"]
+        ask["prompt"] = session["prompt"]
         for at in range(branch + depth - 1, branch - 1, -1):
             tokens[at] = visit["token"]
             visit = visits[visit["parent"]]

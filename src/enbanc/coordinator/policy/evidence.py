@@ -12,6 +12,7 @@ from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.decoding.arrays import F32, I32, I64, Flags, Lists, Records
 from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
+from enbanc.decoding.penalties import drop, penalised_entry, times_in
 from enbanc.drafter.messages import GUESSES
 from enbanc.jit import inline_kernel, kernel, lean_kernel
 from enbanc.wire.arena import grown
@@ -153,6 +154,19 @@ def take_guesses(nodes: Nodes, trunks: Trunks, evidence: Evidence, tips: I64, li
     return guesses
 
 
+@inline_kernel
+def _penalise(nodes: Nodes, trunks: Trunks, node: int, entries: I64) -> None:
+    """Round a node's penalties into the entries. The table of answers has its own copy of them."""
+    slot = nodes.slot[node]
+    written = trunks.tokens[trunks.start[slot] + trunks.prompt[slot] : trunks.start[slot] + trunks.size[slot]]
+    for at in range(len(entries)):
+        token, above = entry_token(entries[at]), node
+        times = times_in(written, token)
+        while nodes.parent[above] != NONE:
+            times, above = times + int(nodes.token[above] == token), nodes.parent[above]
+        entries[at] = penalised_entry(entries[at], drop(times, trunks.frequency[slot], trunks.presence[slot]))
+
+
 @lean_kernel
 def fold_answer(
     nodes: Nodes,
@@ -171,4 +185,9 @@ def fold_answer(
             complete = nodes.heard[scored[index]] == firms
             belief["missing"], belief["stale"] = 0 if complete else max(belief["missing"] - share, 1e-6), 1
             belief["untold"] = 1
+            slot = nodes.slot[scored[index]]
+            if trunks.frequency[slot] | trunks.presence[slot]:
+                _penalise(
+                    nodes, trunks, scored[index], lists.entries[lists.ends[index] : lists.ends[index + 1]]
+                )
             _fold(evidence, scored[index], lists, index, HEARD, share)

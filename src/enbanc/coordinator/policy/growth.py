@@ -170,6 +170,8 @@ def questions(nodes: Nodes, trunks: Trunks, tips: I64, guesses: int) -> Batch:
         ask["handle"], ask["trunk"], ask["trunk_size"] = trunks.handle[slot], trunk, trunks.size[slot]
         ask["branch"], ask["branch_size"], ask["k"] = end, depth, guesses
         ask["top_p"], ask["key"], ask["heat"] = trunks.top_p[slot], trunks.key[slot], trunks.heat[slot]
+        ask["frequency"], ask["presence"] = trunks.frequency[slot], trunks.presence[slot]
+        ask["prompt"] = trunks.prompt[slot]
         for at in range(end + depth - 1, end - 1, -1):
             tokens[at], node = nodes.token[node], nodes.parent[node]
         end += depth
