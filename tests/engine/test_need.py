@@ -71,10 +71,12 @@ def test_the_forecast_is_of_lengths_between_what_is_written_and_the_limit():
     assert (lengths * chances).sum(axis=1) == pytest.approx([60 / 3 + 3000 * 2 / 3, 3000, 30], rel=0.01)
 
 
-def test_one_users_many_slow_sessions_do_not_set_the_usual_speed():
-    market = Market(Tuning())
+def test_one_users_many_slow_sessions_set_neither_the_usual_speed_nor_the_price():
+    market, without = Market(Tuning()), Market(Tuning())
+    without.note(np.full(100, 60), np.ones(100), 40_000, 1)
     market.note(np.repeat([60, 8], [100, 340]), np.repeat([1, 0.01], [100, 340]), 40_000, 1)
     assert market.speed == pytest.approx(60, rel=0.05)
+    assert market.price(100, 0.1, 0.03) == pytest.approx(without.price(100, 0.1, 0.03), rel=0.05)
 
 
 def test_the_price_follows_the_load_and_what_nodes_yield():

@@ -102,7 +102,9 @@ class Planner(Policy):
         need *= standing["need"]
         price_slow_servers(self.setting.sources, self._price, passed_s, tuning)
         if now < self._decided_at + STUCK_S:
-            self._market.note(self._gains, self._voices, self._asked, min(passed_s, STUCK_S))
+            sizes = self.setting.drafts.shapes["nodes"][live].clip(1)
+            asked = self._asked * float(np.average(progress.voice, weights=sizes))
+            self._market.note(self._gains, self._voices, asked, min(passed_s, STUCK_S))
             self._set_bars(live, need)
             self.setting.drafts.grow()
             front = progress.written + self.setting.drafts.shapes["ahead"][live]

@@ -49,11 +49,12 @@ class Market:
         """The tokens a second that a session has lately got."""
         return self._speed.value
 
-    def note(self, gains: F64, voices: F64, nodes: int, passed_s: float) -> None:
+    def note(self, gains: F64, voices: F64, nodes: float, passed_s: float) -> None:
         """`gains` are each session's tokens, with drafts counted by their chance: decided ones alone would
-        stop with every stalled firm. By `voices`, one user's many slow sessions do not set the usual speed.
+        stop with every stalled firm. They count by `voices`, as `nodes` must, so that one user's many
+        slow sessions set neither the usual speed nor the price.
         """
-        self._yield.add(float(gains.sum()), nodes, passed_s)
+        self._yield.add(float(gains @ voices), nodes, passed_s)
         self._speed.add(float(gains @ voices), float(voices.sum()) * passed_s, passed_s)
 
     def price(self, sessions: int, latency_s: float, fixed_s: float) -> float:
