@@ -76,3 +76,47 @@ rate at 400 lanes, 10.4, for its capacity. On a busy machine, with four firms an
 
 The goal of halving the p99 is missed. A first token needs every firm, and stalls last up to 0.8 s, so the p99 is 0.8 to 1.0 s with no rush at all.
 The shares play no part: the simulator gives 0.97 s with them and 1.01 s without.
+
+## Lists of one entry
+
+An outside check found that one user's 340 sessions with `k` 1 and a plain reconstruction cut the others from 55 tokens/s to between 27 and 41. I expected a
+charge that was too low. It was not: she was within her share. The harm went through three things that a coordinator learns from all its sessions.
+
+These are single runs of the real stand-ins on simulated time: four firms, three coordinators, 100 lawyers and a 15 s window.
+
+| On 8bb8af3 | Others' tokens/s, `renormalize` | `uniform` | What it showed |
+| --- | --- | --- | --- |
+| Nobody else | 57.6 | 57.6 | |
+| Her 340 sessions | 37.6 | 39.0 | Her tokens are not the drafter's, so the shared table of odds lost faith in it, and the others' trees halved. |
+| Nothing is learnt from her verdicts | 40.8 | | Her own drafts are then trusted and fail. The measured yield falls, so the price does, and every tree swells. |
+| Lists under 16 entries have tables of their own | 44.7 | | The usual speed, which sets need and patience, was still her 8 tokens/s averaged in: 31 against 60. |
+| And sessions count in that speed by their voice | 50.2 | 48.0 | |
+
+With the drafter in a process of its own, the last row gave 39.6 for `uniform`, against 52.4 with nobody else: the firms scored 108,000 nodes a second in place of 78,000.
+Counting the yield by voice too brought that to 82,000, and the others to 43.1. What is left is about her share.
+
+In the same simulation `hot` and `one-word` left the others 95%, even before these changes. It does not charge the stand-ins' dearer sorting for `top_p` 0.999.
+
+## A burst of connections
+
+In every case with 340 lanes, a key check on a new connection waited 3.5 to 6.9 s on an overloaded machine, although the store was idle. uvloop accepts one connection in each
+turn of the loop: 500 took 501 turns. So the wait is the number of connections times a busy turn. The gateway now listens on several copies of its socket.
+
+Pairs of clusters ran at the same time on one overloaded machine, once each. A cell is the slowest key check, and then the others' first token at p99, in seconds.
+
+| Accepted in a turn | `unread-answers` | `small-requests` | `nested-bodies` | `one-word` |
+| --- | --- | --- | --- | --- |
+| 1 | 8.1, 2.0 | 19.9, 1.8 | 9.2, 3.9 | 2.4, 1.7 |
+| 16 | 1.6, 2.0 | 6.5, 2.3 | 4.2, 7.1 | 1.1, 1.6 |
+| 1, second pair | 6.2, 1.2 | 1.1, 1.6 | 3.0, 3.4 | |
+| 4 | 2.9, 1.1 | 2.9, 1.7 | 3.1, 2.7 | |
+
+Sixteen moved the wait onto lawyers whose connections were open, so it is four. The second pair is too noisy to show how much that gains.
+
+## The cap on memory
+
+`bench heavy` now sets `RLIMIT_DATA` on the gateway and each helper, 880 MB in all, and keeps 120 MB back for mapped code. That counts threads' stacks and
+untouched pages, so it is stricter than resident memory. A process that is started later inherits the gateway's limit, and is not in the sum.
+
+Under that cap, six cases ran on SQLite and on the replicated store: `bodies`, `nested-bodies`, `many-exports`, `unread-answers`, `live-readers` and `small-requests`.
+No gateway died and she got no 5xx. Resident memory peaked at 417 MB and 395 MB. The machine was overloaded, so she got through less than she would on a quiet one.

@@ -145,7 +145,7 @@ def test_a_burst_of_connections_is_accepted_in_few_turns_of_the_loop(tmp_path: P
                     await asyncio.sleep(0)
                 return turns
 
-    assert uvloop.run(turns_until_answered(100)) < 25
+    assert uvloop.run(turns_until_answered(100)) < 40
 
 
 async def test_a_gateway_that_alone_lacks_the_store_fails_a_balancers_check(

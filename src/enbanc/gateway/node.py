@@ -23,9 +23,10 @@ from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
 
 _BACKLOG = 4096
-_ACCEPTS_A_TURN = 16
+_ACCEPTS_A_TURN = 4
 """uvloop accepts one connection for each listening descriptor in each turn of the loop. A busy loop's turns
-take milliseconds, so with one descriptor a burst of connections holds up every other new one for seconds."""
+take milliseconds, so with one descriptor a burst of connections holds up every other new one for seconds.
+Many more would lengthen the turns for the connections that are open already."""
 _RECEIVE_BUFFER = 32768
 """Linux doubles it. It bounds how much of its body a request that waits for a turn has in memory."""
 _STORE_TRY_S = 3.0
