@@ -7,7 +7,7 @@ import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.policy.briefing import changed_sessions, fold_late_guesses, new_hints, unguessed
-from enbanc.coordinator.policy.evidence import Evidence, fold_answer, take_guesses
+from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses
 from enbanc.coordinator.policy.growth import SHAPE, Shoots, adopt, extend, questions, survey
 from enbanc.coordinator.policy.odds import curves, learn, new_odds
 from enbanc.coordinator.verify.answers import Taken
@@ -70,7 +70,8 @@ class Drafts:
         trees, scores = self._trees, taken.scores
         if len(scores.nodes):
             answer = scores.nodes, scores.lists, taken.first, share, trees.firms
-            fold_answer(trees.nodes, trees.trunks, self._evidence, *answer)
+            spare = np.empty(len(scores.lists.entries), CREDIT)
+            fold_answer(trees.nodes, trees.trunks, self._evidence, *answer, spare)
             self._has_changed = True
 
     def learn(self, decided: I64) -> None:

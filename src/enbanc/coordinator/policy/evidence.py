@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks
+from enbanc.coordinator.policy.candidates import CANDIDATES, ROWS, credit
 from enbanc.decoding.arrays import F32, I32, I64, Flags, Lists, Records
 from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
@@ -18,12 +19,10 @@ from enbanc.jit import inline_kernel, kernel, lean_kernel
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
 
-CANDIDATES = 16
 UNSEEN = -2
 
-DRAFTED, HEARD, LOUDEST, EARLIER = range(4)
-"""A candidate's scores: the drafter's; the weighted sum of the firms' so far; the largest part of that
-sum; and what the firms' scores suggested at one earlier moment, kept to learn from."""
+_STREAMS = 4
+"""An entry must wait for the one before it in its list, so this many lists are credited in turn."""
 
 BELIEF = np.dtype(
     [
@@ -35,7 +34,6 @@ BELIEF = np.dtype(
         ("missing", np.float32),  # the share of the weight that has yet to answer
         ("earlier", np.float32),  # what that was when the EARLIER scores were kept
         ("weighings", np.int32),  # how many moments those were drawn from
-        ("weakest", np.float32),  # no candidate has less than this in all
         ("stale", np.int32),  # whether the scores have changed since the chances were set
         ("guess", np.int32),  # the drafter's choice, or NONE until it has been asked
         ("run", np.int32),  # how many tokens in a row, up to this node, rest on the drafter alone
@@ -49,6 +47,7 @@ BELIEF = np.dtype(
         ("chances", np.float32, GUESSES),
     ]
 )
+CREDIT = np.dtype([("node", np.int32), ("token", np.int32), ("score", np.float32)])
 
 
 class Evidence(NamedTuple):
@@ -60,7 +59,7 @@ class Evidence(NamedTuple):
 
     @staticmethod
     def empty() -> "Evidence":
-        tokens, scores = np.zeros((0, CANDIDATES), np.int32), np.zeros((0, 4, CANDIDATES), np.float32)
+        tokens, scores = np.zeros((0, CANDIDATES), np.int32), np.zeros((0, ROWS, CANDIDATES), np.float32)
         return Evidence(np.zeros(0, BELIEF), tokens, scores)
 
     def widened(self, nodes: int) -> "Evidence":
@@ -81,55 +80,19 @@ def belief_of(nodes: Nodes, trunks: Trunks, evidence: Evidence, node: int) -> np
         belief["heat"], belief["kind"] = trunks.heat[slot], kind_of(trunks.heat[slot], trunks.top_p[slot])
         belief["born"], belief["missing"], belief["guess"] = nodes.born[node], 1, NONE
         belief["weighings"] = belief["stale"] = belief["run"] = 0
-        belief["weakest"], belief["untold"], belief["copied"], belief["copy_cell"] = 0, 0, UNSEEN, NONE
+        belief["untold"], belief["copied"], belief["copy_cell"] = 0, UNSEEN, NONE
         for place in range(CANDIDATES):
             evidence.tokens[node, place] = NONE
-            for row in range(4):
+            for row in range(ROWS):
                 evidence.scores[node, row, place] = 0
         for rank in range(GUESSES):
             belief["guesses"][rank], belief["chances"][rank] = NONE, 0
     return belief
 
 
-@lean_kernel
-def _place_of(evidence: Evidence, node: int, token: int, score: float) -> int:
-    """The token's place among the candidates. A new one displaces the weakest, or else gets NONE."""
-    beliefs, tokens, scores = evidence
-    found = np.int32(0)
-    for place in range(CANDIDATES):
-        found += np.int32(place + 1) if tokens[node, place] == np.int32(token) else np.int32(0)
-    if found or score <= beliefs[node]["weakest"]:
-        return int(found - 1)
-    weakest, least = 0, np.inf
-    for place in range(CANDIDATES):
-        total = scores[node, DRAFTED, place] + scores[node, HEARD, place]
-        if total < least:
-            weakest, least = place, total
-    beliefs[node]["weakest"] = least
-    if score <= least:
-        return NONE
-    tokens[node, weakest] = token
-    for row in range(4):
-        scores[node, row, weakest] = 0
-    return weakest
-
-
-@lean_kernel
-def _fold(evidence: Evidence, node: int, lists: Lists, index: int, row: int, share: float) -> int:
-    """Add `share` of list number `index` to that row of a node's scores. Returns the list's best token."""
-    belief, scores = evidence.beliefs[node], evidence.scores
-    key, heat, best, best_score = belief["key"], belief["heat"], NONE, 0.0
-    for at in range(lists.ends[index], lists.ends[index + 1]):
-        token = entry_token(lists.entries[at])
-        score = share / WHOLE * entry_mass(lists.entries[at]) * boost(key, token, heat)
-        if score > best_score:
-            best, best_score = token, score
-        place = _place_of(evidence, node, token, score)
-        if place != NONE:
-            scores[node, row, place] += score
-            if row == HEARD:
-                scores[node, LOUDEST, place] = max(scores[node, LOUDEST, place], score)
-    return best
+@inline_kernel
+def _score(belief: np.void, entry: int) -> float:
+    return float(entry_mass(entry) / WHOLE * boost(belief["key"], entry_token(entry), belief["heat"]))
 
 
 @lean_kernel
@@ -138,7 +101,12 @@ def fold_guesses(evidence: Evidence, node: int, lists: Lists, index: int) -> boo
     belief = evidence.beliefs[node]
     if belief["guess"] != NONE or lists.ends[index + 1] <= lists.ends[index]:
         return False
-    belief["guess"], belief["stale"] = _fold(evidence, node, lists, index, DRAFTED, 1.0), 1
+    best, belief["stale"] = 0.0, 1
+    for entry in lists.entries[lists.ends[index] : lists.ends[index + 1]]:
+        score = _score(belief, entry)
+        credit(evidence.tokens, evidence.scores, node, entry_token(entry), np.float32(score), np.float32(0))
+        if score > best:
+            best, belief["guess"] = score, entry_token(entry)
     belief["untold"] |= belief["missing"] < 1 or belief["copied"] >= 0
     return True
 
@@ -177,8 +145,10 @@ def fold_answer(
     first: Flags,
     share: float,
     firms: int,
+    spare: Records,
 ) -> None:
-    """Take in the lists that are their firm's first for their node."""
+    """Take in the lists that are their firm's first for their node. `spare` has a `CREDIT` for each entry."""
+    count = 0
     for index in range(len(scored)):
         if first[index]:
             belief = belief_of(nodes, trunks, evidence, scored[index])
@@ -190,4 +160,12 @@ def fold_answer(
                 _penalise(
                     nodes, trunks, scored[index], lists.entries[lists.ends[index] : lists.ends[index + 1]]
                 )
-            _fold(evidence, scored[index], lists, index, HEARD, share)
+            for at in range(np.uint64(lists.ends[index]), np.uint64(lists.ends[index + 1])):
+                due, entry = spare[np.uint64(count)], lists.entries[at]
+                due["node"], due["token"] = scored[index], entry_token(entry)
+                due["score"], count = share * _score(belief, entry), count + 1
+    stride = (count + _STREAMS - 1) // _STREAMS
+    for start in range(stride):
+        for at in range(start, count, stride):
+            due = spare[np.uint64(at)]
+            credit(evidence.tokens, evidence.scores, due["node"], due["token"], np.float32(0), due["score"])

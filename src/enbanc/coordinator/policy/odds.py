@@ -15,15 +15,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.coordinator.policy.candidates import CANDIDATES, DRAFTED, EARLIER, HEARD, LOUDEST
 from enbanc.coordinator.policy.copying import learn_copy, new_copies, weigh_copy
-from enbanc.coordinator.policy.evidence import (
-    CANDIDATES,
-    DRAFTED,
-    EARLIER,
-    HEARD,
-    LOUDEST,
-    Evidence,
-)
+from enbanc.coordinator.policy.evidence import Evidence
 from enbanc.decoding.arrays import F32, I32, I64, Records
 from enbanc.decoding.noise import mix
 from enbanc.drafter.messages import CURVE, GUESSES, KINDS, RATIOS
