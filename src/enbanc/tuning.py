@@ -51,15 +51,11 @@ class Tuning:
     longest_match: int = 32
     """The most tokens that are compared. At 0 nothing is copied."""
 
-    # What a drafter in its own process works on: drafter/core.py
+    # What a drafter in its own process works on: drafter/core.py, journal/drafting-ahead.md
     drafter_floor: float = 0.15
     """It never guesses after a prefix whose chance is below this share of its session's bar."""
     drafter_price: float = 1
     """The price of a token in its pass, as a multiple of what would give the most worth a second."""
-    drafter_need: float = 1
-    """A prefix's worth is its chance, over its session's bar to this power."""
-    drafter_fading: float = 1
-    """The worth left for each further guess that no firm has answered for, since it is needed later."""
     drafter_reading: float = 1
     """A pass reads prompts for at most this multiple of its fixed time."""
 

@@ -126,21 +126,15 @@ class Lookahead:
         return order[:fitting], [(int(seat), left) for seat in order[fitting : fitting + 1] if left]
 
     def _choose(self, seats: I64) -> I64:
-        tuning, visits, bars = self._tuning, self._memory.visits, np.maximum(self._sessions["bar"], 1e-9)
-        units = bars**tuning.drafter_need
-        floors = np.maximum(tuning.drafter_floor * bars, _LEAST_CHANCE)
+        visits, bars = self._memory.visits, np.maximum(self._sessions["bar"], _LEAST_CHANCE)
+        floors = np.maximum(self._tuning.drafter_floor * bars, _LEAST_CHANCE)
         for least in self._price / 2, 0:  # Most of what lies below the last price need not be visited.
             found = search(
-                self._memory,
-                self._sessions,
-                seats,
-                np.maximum(floors, least * units),
-                tuning.drafter_fading,
-                self._passes,
+                self._memory, self._sessions, seats, np.maximum(floors, least * bars), self._passes
             )
             if len(found) or not least:
                 break
-        worth = visits["likely"][found] / units[visits["seat"][found]]
+        worth = visits["likely"][found] / bars[visits["seat"][found]]
         chosen: I64 = found[worth >= self._set_price(worth)]
         return chosen
 

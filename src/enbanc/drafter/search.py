@@ -87,7 +87,7 @@ def advance(memory: Memory, session: np.void, text: np.void, tokens: I32, added:
 
 
 @inline_kernel
-def _next_tokens(row: np.void, tokens: I64, chances: F64, fading: float) -> int:
+def _next_tokens(row: np.void, tokens: I64, chances: F64) -> int:
     """Write the row's hints, and its own guesses within the chance that they leave. Returns how many."""
     count, left = 0, 1.0
     while count < GUESSES and row["hints"][count] > 0:
@@ -95,7 +95,7 @@ def _next_tokens(row: np.void, tokens: I64, chances: F64, fading: float) -> int:
         left, count = left - chances[count], count + 1
     hinted = count
     for rank in range(GUESSES):
-        chance = left * fading * row["chances"][rank]
+        chance = left * row["chances"][rank]
         if chance > 0:
             place = 0
             while place < hinted and tokens[place] != row["guesses"][rank]:
@@ -108,7 +108,7 @@ def _next_tokens(row: np.void, tokens: I64, chances: F64, fading: float) -> int:
 
 
 @kernel
-def search(memory: Memory, sessions: Records, seats: I64, floors: F64, fading: float, now: int) -> I64:
+def search(memory: Memory, sessions: Records, seats: I64, floors: F64, now: int) -> I64:
     """Visit every prefix whose chance reaches its seat's floor. Returns the unscored ones, parents first."""
     visits, end, count = memory.visits, 0, 0
     stack, unscored = np.empty(len(visits), np.int64), np.empty(len(visits), np.int64)
@@ -127,7 +127,7 @@ def search(memory: Memory, sessions: Records, seats: I64, floors: F64, fading: f
             if row == NONE or visit["size"] + 1 >= session["horizon"]:
                 continue
             memory.prefixes.used[row] = now
-            for place in range(_next_tokens(memory.rows[row], tokens, chances, fading) - 1, -1, -1):
+            for place in range(_next_tokens(memory.rows[row], tokens, chances) - 1, -1, -1):
                 likely = visit["likely"] * min(chances[place], 1)
                 if likely >= floors[seat] and end < limit:
                     child, stack[depth], depth, end = visits[end], end, depth + 1, end + 1
