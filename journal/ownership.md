@@ -9,7 +9,7 @@ with clocks that may be minutes wrong.
 ## Safety first, and apart
 
 The store accepts an append only at the session's epoch and next position. That condition is the whole of safety.
-Everything about who takes a session and when is in `coordinator/ownership.py`, and can be wrong at the cost of time
+Everything about who takes a session and when is in `coordinator/ownership/`, and can be wrong at the cost of time
 alone. This let me use short time-outs and even an unchecked hint.
 
 Two simplifications follow from the text being a function of the prefix. A takeover hands nothing over: the new owner
@@ -42,6 +42,8 @@ With 24 firms, 400 sessions and running ahead (78c257a, load average 13 to 16 on
 1.3 to 2.0 s with no fault, 1.7 s for SIGKILL, 2.3 s twice for SIGSTOP and 2.7 s for SIGTERM.
 
 ## Overload looks like death
+
+This section and the next two describe the rules up to 5b9b6e0. [The redesign](#the-redesign) replaced them.
 
 I feared that a 1 s time-out would make overloaded coordinators take each other's sessions in circles, and at first
 dismissed it: four minutes at a load average of 60, still in lockstep, showed none. That was wrong. With running ahead and
@@ -98,6 +100,69 @@ so the sessions pile up on the few who remain, until those fall silent too. We w
 
 With 2 coordinators, 2 firms and 20 sessions, cutting one firm's path to one coordinator paused clients for 1.89 and
 1.71 s (towards the coordinator), 1.55 s (towards the firm) and 1.83 s (both ways).
+
+## The redesign
+
+An outside check of 5b9b6e0 measured what I had only guessed at, with 96 firms on 32 machines: 28 takeovers in 8 minutes with no fault.
+
+- **A heartbeat was one of six trips to the store in a row**, and each waited behind the firms' answers. The rounds that got a healthy coordinator declared dead took 0.9 to 3.2 s, with no step over 0.11 s.
+  The store's client timed its barrier on the same loop, blamed the store, and took more trips.
+- **"Lacks a firm" was always a firm that stalled in two passes running**, with a pass between that answered only some coordinators. There was no retransmission, so that suspect was innocent.
+- **A wary coordinator still counted as an heir**, so its share stood for 5 to 7 s.
+
+Each old rule had answered one of these symptoms. 5481b75 removes the causes instead.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Where do heartbeats run? | On a thread with its own loop and connections, one write each. They stop when a probe on the engine's loop is 1.5 s old. | A process would not share the interpreter lock, but kernels and sockets release that often enough. Claims run on the thread too, or a takeover would take six slow turns. |
+| Is the link or the firm at fault? | A ping, in place of the heartbeat on any link that has brought no scores. A coordinator is cut off after four rounds in which its echo is overdue and another's is fresh. | Owed answers, as before: they mix the link with the firm's queue, and an idle coordinator has none, which is what needed shunning. |
+| Is this coordinator slow? | The time by which its probes are late, less all that the process computed meanwhile, against the median of the others. | The loop's lag. It also rises with load, so an idle peer would be handed an overload and hand it back, and one heavy session would tour the cluster. Lag only steers new sessions. |
+| When is a slow one well again? | While it is empty it keeps half a core busy, and the same test goes on. | A time-out, which is shunning again. With no load it would pass at once, since schedulers serve an idle process promptly. |
+| Who moves the sessions? | The owner asks in its note, and heirs claim as they do from the dead, at most 64 a round. | The owner could write the transfer itself and save a round, but that is a second mechanism, and only the heir knows its own pace. |
+
+Nothing in the last column was built; the reasons are arguments, not measurements.
+
+A tally goes below zero while nobody hears a firm, so a firm that returns has up to 3 s to reach everybody. The grace after a gap in our own heartbeats now applies only if nobody else's went on meanwhile.
+Otherwise a coordinator that had just thawed would be counted as an heir and abstain, which is the wary heir again.
+
+### Measured
+
+These are single runs of 5481b75 with `peak`, on virtual machines: 24 for the firms (2 vCPUs, or 4 with four firms on each), six coordinators on 2 vCPUs each, PostgreSQL on three of 4, a gateway and the load.
+Round trips and caps were set in the network. The machines' speeds differ, and their host took 1 to 7% of the coordinators' time. No compared session differed from the reference.
+
+| Case | 5b9b6e0, in the outside check | Goal | Measured |
+| --- | --- | --- | --- |
+| No fault, 96 firms, 20 minutes | 28 takeovers in 8 | No move | None, in 32,627 sessions |
+| The same, 24 firms | | No move | None, in 47,388 sessions |
+| All six stopped for 80 ms in every 100, for 40 s | | No move | None |
+| One killed at 4,000 sessions | Two more takeovers | Only its own move | Only its 721, within 0.8 s |
+| Longest pause, each frozen in turn for 9 s | 3.6 to 12 s | 2 s more than the 1.9 s with no fault | 3.06 s |
+| The same, cut in turn: from everything, from the firms, from the store, and one way from one firm | | The same | 3.00 s |
+| Slowest 1%, one stopped for 80 ms in every 100 | 41% of the usual, on one machine | 80% | 32.8 against 35.0, or 94%. Its 58 sessions moved once. |
+| The same, with nine busy loops on its two vCPUs instead | | 80% | 29.2, or 83%. Nothing moved. |
+| Slowest 1%, `96-firms` | 4.8 to 23 | 18.5 in every run | 19.5 in 90 s, but **15.0** in the 20 minutes |
+
+The last is a miss. In pieces of 90 s the long run gave 12.0 to 21.3, with a median speed of 29 throughout the run. Coordinators took 0.8 of a core, and in a later run the two whose host took most from them
+wrote 23 to 30 tokens a second for a session where the others wrote 28 to 36. That is too little starvation for a move, so [the cost of an answer](answer-path.md) is what is left to cut.
+With that cut, one run gave 23.3. Four more, with the square below and the engine of 6d29a4c, gave 19.5, 18.8, **17.5** and 18.8; the host had just been taking two fifths of one coordinator's machine. Nothing moved in any.
+
+### Steering new sessions
+
+The measure of starvation is a lower bound, and a loose one for a loop that is never idle. That machine was never called slow, so only the gateway's choice could help its sessions.
+
+| A coordinator's share falls with | Four servers a firm, that machine among the six | 24 firms, nine busy loops beside one | 24 firms, no fault |
+| --- | --- | --- | --- |
+| Its lag plus 50 ms (5481b75) | 11.1; it kept about 52 sessions of 400 | 29.2 | 35.0, 33.6, and 32.4 in 20 minutes |
+| The square of its lag plus 10 ms (38d38c1). Kept. | 13.0; about 35 | 31.7 | 31.2, 32.9 |
+
+The figures are the slowest 1%, from single runs. The first column is 1b82dda under `old-accelerator` with the public drafter, and its median was 19.5 both times. The square may cost a healthy cluster a little, but that is within the spread of these machines.
+The sessions that remain on a robbed machine still run at two thirds of the others' speed. Timing a turn of the loop in which it cannot idle would measure starvation exactly, and is the next thing to try.
+
+The first version hurried a heartbeat whenever the list of lost firms changed. When 24 links came back one by one, rounds came 50 ms apart, and four of them could have passed for a second of the others' silence.
+Nobody was accused, but only the start of trouble hurries one now (84f8f90).
+
+The simulation of faults now draws users, room and caps, and loses the request or the reply of a commit (625de96). Holding a commit up at random did not catch an append that is settled without its epoch in 300 seeds, since the heir must
+reach exactly the same token meanwhile. A fault that waits for the heir caught it in 2 seeds of 120, and is now drawn twice as often. Its sessions are too short to be sent back to the queue for their user's debt.
 
 ## A firm that returns
 
