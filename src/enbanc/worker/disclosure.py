@@ -69,6 +69,11 @@ def _cut_to_caps(
     return np.flatnonzero(withheld), np.flatnonzero(special)
 
 
+def reserve(cap: int, size: int) -> int:
+    """How many tokens may be named at one position, in a vocabulary of that size."""
+    return size if cap >= size else cap // _RESERVED_ONE_IN
+
+
 class Disclosure:
     def __init__(self, *, max_entries: int, audits: bool) -> None:
         self._caps = np.array([max_entries, max_entries if audits else 0])
@@ -119,10 +124,9 @@ class Disclosure:
         granted = self._named[key] = self._named.pop(key, set())
         if len(self._named) > _REMEMBERED:
             self._named.popitem(last=False)
-        size = model.vocabulary.size
-        reserve = size if special.cap >= size else special.cap // _RESERVED_ONE_IN
+        room = reserve(special.cap, model.vocabulary.size)
         for token in beyond:
-            if len(granted) < reserve:
+            if len(granted) < room:
                 granted.add(token)
         return np.union1d(listed, np.array([token for token in beyond if token in granted], np.int64))
 

@@ -14,14 +14,13 @@ from enbanc.models.base import Model
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluate, Evaluated, Refusal
 from enbanc.worker import containment
+from enbanc.worker.disclosure import reserve
 from enbanc.worker.pacer import Pacer
 
 _SLICE_TOKENS = 32
 _PASSES_A_SLICE = 4
 """While sessions want passes."""
 _MOST_WAITING = 256
-_LEAST_CAP = 4
-"""A quarter of a cap is for named tokens."""
 
 
 @dataclass(slots=True)
@@ -63,7 +62,7 @@ class Evaluations:
     def ask(self, feed: int, model: Model, question: Evaluate) -> None:
         if max(question.tokens) >= model.vocabulary.size or len(question.tokens) > model.context:
             raise ProtocolError("a passage does not fit the model")
-        if refusal := self._refusal():
+        if refusal := self._refusal(model):
             self._answer(feed, Evaluated(question.number, refusal=refusal))
         else:
             self._jobs.append(_Job(feed, model, question))
@@ -82,8 +81,8 @@ class Evaluations:
                 self._answer(job.feed, answer)
         return True
 
-    def _refusal(self) -> Refusal | None:
+    def _refusal(self, model: Model) -> Refusal | None:
         config = self._config
-        if config.evaluations == "never" or config.max_entries < _LEAST_CAP:
+        if config.evaluations == "never" or not reserve(config.max_entries, model.vocabulary.size):
             return "refused"
         return "firm_unavailable" if len(self._jobs) >= _MOST_WAITING else None
