@@ -17,7 +17,7 @@ from enbanc.models.distilled import generating
 from enbanc.models.distilled.generating import Request
 from enbanc.models.distilled.prompts import Prompts
 
-DEFAULT_TOKENS = 30_000
+DEFAULT_TOKENS = 15_000
 TEMPERATURE = 0.7
 """The gateway's default, so most users'."""
 _OPTIONS = Options(max_tokens=128, temperature=TEMPERATURE, top_p=1)

@@ -5,7 +5,6 @@ same token win under that noise, which says far more of the blend's scores than 
 See journal/real-drafters.md.
 """
 
-import itertools
 import math
 import random
 import shutil
@@ -26,11 +25,10 @@ from enbanc.jit import kernel
 from enbanc.memory import keep_freed_memory
 from enbanc.models.distilled.lessons import TEMPERATURE, Lesson
 
-_TOKENIZER_FILES = "tokenizer", "tokenizer.json", "tokenizer_config.json", "chat_template.jinja"
-_EPOCHS = 2
+_TOKENIZER_FILES = "tokenizer*", "special_tokens_map.json", "added_tokens.json", "chat_template.jinja"
 _LESSONS_A_STEP = 2
 _RANK = 16
-_RATE = 5e-4
+_RATE = 2e-4
 _SOFTNESS = 0.3
 """In nats: a token counts as having won once it leads by a few times this."""
 _RIVALS = 32
@@ -69,8 +67,7 @@ def tune(
     network = peft.get_peft_model(network.to(_precision()), config).eval()
     trained = [each for each in network.parameters() if each.requires_grad]
     optimizer = torch.optim.AdamW(trained, lr=_RATE, fused=True)
-    choose = random.Random(0)
-    order = list(itertools.chain(*(choose.sample(lessons, len(lessons)) for _ in range(_EPOCHS))))
+    order = random.Random(0).sample(lessons, len(lessons))
     steps = math.ceil(len(order) / _LESSONS_A_STEP)
     schedule = transformers.get_linear_schedule_with_warmup(optimizer, int(steps * _WARM_UP), steps)
     for step in range(steps):
@@ -82,9 +79,9 @@ def tune(
         optimizer.zero_grad()
         progress("Tuning the drafter", step + 1, steps)
     network.merge_and_unload().to(stored).save_pretrained(out)
-    for name in _TOKENIZER_FILES:  # saving them again could change how text is split
-        if (base / name).exists():
-            shutil.copyfile(base / name, out / name)
+    for pattern in _TOKENIZER_FILES:  # saving them again could change how text is split
+        for path in filter(Path.is_file, base.glob(pattern)):
+            shutil.copyfile(path, out / path.name)
 
 
 def _precision() -> Any:
@@ -97,7 +94,9 @@ def _loss(network: Any, lesson: Lesson, vocabulary: Vocabulary) -> Any:
     _log_boosts(session_key(lesson.seed), len(lesson.prompt), fixed(TEMPERATURE), noise)
     noise[:, list(vocabulary.banned)] = -np.inf
     read = torch.tensor([lesson.prompt + lesson.output[:-1]])
-    logits = network(read, use_cache=False, logits_to_keep=len(lesson.output)).logits[0]
+    # Given a count in place of the positions, PyTorch would copy the whole output layer each time.
+    positions = torch.arange(len(lesson.prompt) - 1, read.shape[1])
+    logits = network(read, use_cache=False, logits_to_keep=positions).logits[0]
     boosts, winners = torch.from_numpy(noise), torch.tensor(lesson.output)[:, None]
     with torch.no_grad():
         rivals = (logits[:, : vocabulary.size] + boosts).scatter_(1, winners, -np.inf).topk(_RIVALS).indices
