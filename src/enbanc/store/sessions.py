@@ -150,8 +150,10 @@ class Sessions:
         return await self.get(session)
 
     async def delete(self, session: str) -> bool:
-        """Erases the session and leaves a tombstone. False if there never was such a session."""
-        await self.cancel(session)
+        """Erases the session and leaves a tombstone. False if there never was such a session.
+
+        It is one write, so no reader finds the session merely cancelled.
+        """
         await self._database.write(f"{_BURY} WHERE id = $2 ON CONFLICT DO NOTHING", time.time(), session)
         return await self.deleted_at(session) is not None
 
