@@ -106,7 +106,7 @@ def test_running_ahead_of_an_absent_firm_comes_to_a_stop():
 def steps_until_a_long_prompt_is_read(tuning):
     """Each step brings a short prompt that is longer than a pass may read, so the queue only grows."""
     rig = Rig([1], tuning=tuning)
-    rig.models[0].read_tokens = 20
+    rig.models[0].read_tokens = 10  # and twice that while prompts are queued
     rig.step()
     rig.engine.open("long", [1] * 300, 0, Settings(seed=1, max_tokens=1), 0)
     for step in range(100):

@@ -56,7 +56,7 @@ def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: fl
         work_s = lanes / servers * token_s * (nodes + read * tokens + copies * (1 + read) * tokens)
         for groups in range(1, min(lanes, 2) + 1):
             round_s = max(
-                groups * pass_s + work_s, trip_s + pass_s + work_s / groups, lanes * nodes * upload_s
+                groups * pass_s + work_s, trip_s + pass_s + work_s / groups, lanes * nodes * upload_s, 1e-6
             )
             stalls = np.array([firm.stall_rate * groups / round_s + firm.stalls_per_s for firm in firms])
             stalls *= not copies
