@@ -315,7 +315,13 @@ async def test_a_roster_with_a_chat_template_gets_the_roles(
     second = await client.responses.create(
         model="enbanc", previous_response_id=first, instructions="Be full.", input="More.", background=True
     )
-    said = [("system", "Be full."), ("user", "Draft."), ("assistant", "Pay."), ("user", "More.")]
+    said = [
+        ("system", "Be full."),
+        ("system", "Be brief."),
+        ("user", "Draft."),
+        ("assistant", "Pay."),
+        ("user", "More."),
+    ]
     assert await turns(second.id) == said
 
 
