@@ -40,6 +40,7 @@ class Trunks(NamedTuple):
     room: I64
     start: I64
     handle: I64
+    k: I64
     top_p: I64
     key: I64
     heat: I64

@@ -9,8 +9,8 @@ from enbanc.domain.roster import Vocabulary
 
 GUESSES = 6
 """How many tokens get a chance after each prefix."""
-KINDS = 6
-"""Of sampling: three bands of temperature, with and without `top_p`."""
+KINDS = 12
+"""Of sampling: three bands of temperature, with and without `top_p`, with long lists and short."""
 RATIOS = 64
 
 SESSION = np.dtype(

@@ -29,7 +29,7 @@ def changed_sessions(
         session["size"], session["bar"], session["horizon"] = size, shape["bar"], horizon
         session["handle"], session["room"] = trunks.handle[slot], trunks.room[slot]
         session["key"], session["heat"] = trunks.key[slot], trunks.heat[slot]
-        session["top_p"], session["kind"] = trunks.top_p[slot], kind_of(trunks.heat[slot], trunks.top_p[slot])
+        session["top_p"], session["kind"] = trunks.top_p[slot], kind_of(trunks, int(slot))
         session["frequency"], session["presence"] = trunks.frequency[slot], trunks.presence[slot]
         session["prompt"] = trunks.prompt[slot]
         session["digest"] = nodes.digest[trunks.root[slot]]

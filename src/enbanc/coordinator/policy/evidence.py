@@ -20,6 +20,8 @@ from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
 
 UNSEEN = -2
+_SHORT_LIST = 16
+"""Shorter lists blend to other tokens than the drafter's. What they teach would shrink everybody's trees."""
 
 _STREAMS = 4
 """An entry must wait for the one before it in its list, so this many lists are credited in turn."""
@@ -67,8 +69,9 @@ class Evidence(NamedTuple):
 
 
 @inline_kernel
-def kind_of(heat: int, top_p: int) -> int:
-    return int(heat > 0.55 * UNIT) + int(heat > 0.9 * UNIT) + 3 * int(top_p < UNIT)
+def kind_of(trunks: Trunks, slot: int) -> int:
+    heat, cut, short = trunks.heat[slot], trunks.top_p[slot] < UNIT, trunks.k[slot] < _SHORT_LIST
+    return int(heat > 0.55 * UNIT) + int(heat > 0.9 * UNIT) + 3 * int(cut) + 6 * int(short)
 
 
 @inline_kernel
@@ -77,7 +80,7 @@ def belief_of(nodes: Nodes, trunks: Trunks, evidence: Evidence, node: int) -> np
     if belief["born"] != nodes.born[node]:
         slot = nodes.slot[node]
         belief["digest"], belief["key"] = nodes.digest[node], mix(trunks.key[slot], nodes.size[node])
-        belief["heat"], belief["kind"] = trunks.heat[slot], kind_of(trunks.heat[slot], trunks.top_p[slot])
+        belief["heat"], belief["kind"] = trunks.heat[slot], kind_of(trunks, slot)
         belief["born"], belief["missing"], belief["guess"] = nodes.born[node], 1, NONE
         belief["weighings"] = belief["stale"] = belief["run"] = 0
         belief["untold"], belief["copied"], belief["copy_cell"] = 0, UNSEEN, NONE
