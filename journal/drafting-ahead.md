@@ -57,7 +57,7 @@ Considered and not built: a process that only scores what the coordinator asks. 
 
 ## What each choice gains
 
-Simulated. Each row changes one constant of `tuning.py`. The last three are `drafter_need` and `drafter_fading` of 1eb53f0, which we then removed.
+Simulated. Each row changes one constant of `tuning.py`. Those on worth are `drafter_need` and `drafter_fading` of 1eb53f0, which we then removed.
 
 | Change | Drafter | Slowest 1% | Median | Guesses for each token |
 | --- | --- | --- | --- | --- |
@@ -73,13 +73,19 @@ Simulated. Each row changes one constant of `tuning.py`. The last three are `dra
 | Worth as chance over the bar's square root | full | 21.1 | 25.4 | 7.3 |
 | Over the bar to the power 1.6 | full | 21.4 | 25.2 | 5.9 |
 | Each further guess worth 0.85 of the last, as it is needed later | full | 20.9 | 26.0 | 6.7 |
+| The planner's `price` 0.5, and 1.3 | full | 21.4, 21.3 | 25.4, 24.8 | 6.6, 5.3 |
+| `spacing` 0.48; `patience` 0.08; `depth` 0.85 | full | 21.2; 20.7; 21.1 | 25.7; 25.7; 25.0 | 6 |
 
 Every optimum is flat, so we kept the plain rule. The floor saves the drafter's core and nothing else.
+
+**One batch in flight suits the full drafter.** With two seeds it gave 22.2, 25.8 against 20.7, 25.5: the drafter sets the pace, so half as many passes lose nothing, and bring half the stalls.
+With the small drafter it gave 20.8, 24.1 against 21.9, 25.5. We did not build a switch. It would have to tell a drafter that sets the pace from one that is too slow to matter,
+and to notice when the firms are the limit, since sessions need the second batch in both of those cases.
 
 ## Wrong guesses, and what is left
 
 - **We expected to tune the passes.** The first run already matched the free trigram, and no constant moved either drafter beyond the noise.
-- **We expected the planner to gain from a retuning.** None of the four settings that we tried did, so `small-drafter` stays short of 23.
+- **We expected the planner to gain from a retuning.** For `small-drafter` no setting that we tried did, so it stays short of 23.
 - **Simulated trees are larger than with a free drafter** (4 to 5 nodes a token, against 3.6) for the same speed. Our guess is that a batch's latency no longer includes drafting, so the load looks lighter.
 - **A drafter whose pass is longer than the firms' round never gets ahead.** It costs the sessions nothing, but it goes on using its cores.
 

@@ -6,9 +6,11 @@ from numba.core.errors import TypingError
 
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.planner import Planner
+from enbanc.coordinator.trees import Editor
 from enbanc.decoding.arrays import Lists
 from enbanc.domain.settings import Settings
 from enbanc.jit import kernel
+from enbanc.wire.forest import Forest
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT, SETTINGS = [1, 7, 9], Settings(seed=1, max_tokens=20)
@@ -43,7 +45,13 @@ def test_a_policy_can_write_no_column(monkeypatch):
     with_slip(monkeypatch, write)
 
 
-def test_nor_can_its_kernels():
+def test_nothing_that_a_policy_is_given_holds_the_editor():
+    setting = Rig(drafter=MadeUp(9)).engine._policy.setting
+    for part in setting.drafts, setting.fairness:
+        assert not any(isinstance(value, Editor | Forest) for value in vars(part).values())
+
+
+def test_a_policys_kernels_can_write_no_column():
     def decide(nodes):
         nodes.verdict[0] = 33
 

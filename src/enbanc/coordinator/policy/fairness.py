@@ -19,6 +19,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from enbanc.coordinator.draft_trees import DraftTrees, Nodes
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.terms import Arrival
@@ -74,11 +75,11 @@ class _Account:
 
 
 @kernel
-def _charge(nodes: Records, marks: Records, seats: Records, numbers: I64, ends: I64, serial: int) -> None:
+def _charge(nodes: Nodes, seats: Records, numbers: I64, ends: I64, serial: int) -> None:
     """A list counts even if its node has been dropped, unless the node's number is in use again."""
     for index, number in enumerate(numbers):
-        if marks[number]["born"] <= serial and 0 <= nodes[number]["slot"] < len(seats):
-            seat, entries = seats[nodes[number]["slot"]], ends[index + 1] - ends[index]
+        if nodes.born[number] <= serial and 0 <= nodes.slot[number] < len(seats):
+            seat, entries = seats[nodes.slot[number]], ends[index + 1] - ends[index]
             seat["spent"] += max(entries / _ENTRIES_A_TOKEN, seat["effort"])
 
 
@@ -89,7 +90,7 @@ def _effort(top_p: int) -> float:
 
 class Fairness:
     def __init__(self, editor: Editor, tuning: Tuning) -> None:
-        self._editor, self._tuning = editor, tuning
+        self._trees, self._tuning = DraftTrees(editor, vocabulary=0), tuning  # It only reads.
         self._seats: Records = np.zeros(0, _SEAT)
         self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
         self._present: Counter[int] = Counter()
@@ -122,7 +123,7 @@ class Fairness:
             self._forgive()
             if self._debt(user) > _WAIT * burst:
                 return True
-        sizes = self._editor.forest.slots["size"][: len(seats)]
+        sizes = self._trees.trunks.size[: len(seats)]
         unread = (seats["user"] == user) & (seats["prompt"] == sizes)
         return bool(seats["prompt"] @ unread > self._tuning.least_unread + _UNREAD * burst)
 
@@ -152,10 +153,9 @@ class Fairness:
 
     def hear(self, taken: Taken) -> None:
         """Every firm is asked the same, so of as many answers as there are firms, one is charged."""
-        editor, scores = self._editor, taken.scores
-        if next(self._answers) % editor.cells.shape[1] == 0:
-            columns = editor.forest.nodes, editor.marks, self._seats, scores.nodes, scores.lists.ends
-            _charge(*columns, taken.head.serial)
+        if next(self._answers) % self._trees.firms == 0:
+            scores = taken.scores
+            _charge(self._trees.nodes, self._seats, scores.nodes, scores.lists.ends, taken.head.serial)
 
     def review(self, now: float, load: float) -> list[int]:
         """Settle the accounts, a few times a second. Returns the slots whose sessions must now wait.
@@ -167,7 +167,7 @@ class Fairness:
             return []
         seats, passed_s = self._seats, now - self._reviewed_at
         self._set_share(load, self._spenders if now < self._overheard_at + _STALE_S else Spenders(0, {}))
-        live = np.flatnonzero(self._editor.forest.slots["size"])
+        live = np.flatnonzero(self._trees.trunks.size)
         users, places = np.unique(seats["user"][live], return_inverse=True)
         spent = dict(zip(users.tolist(), np.bincount(places, seats["spent"][live]).tolist(), strict=True))
         seats["spent"] = 0
@@ -239,6 +239,6 @@ class Fairness:
 
     def _longest_served(self, slots: I64, part: float) -> Iterable[int]:
         """That part of the slots. None goes without having written, so every session ends some time."""
-        written = self._editor.forest.slots["size"][slots] - self._seats["began_with"][slots]
+        written = self._trees.trunks.size[slots] - self._seats["began_with"][slots]
         order = np.argsort(-written)[: int(part * len(slots))]
         return list(slots[order[written[order] > 0]].tolist())
