@@ -93,7 +93,8 @@ These are single runs of the real stand-ins on simulated time: four firms, three
 | And sessions count in that speed by their voice | 50.2 | 48.0 | |
 
 With the drafter in a process of its own, the last row gave 39.6 for `uniform`, against 52.4 with nobody else: the firms scored 108,000 nodes a second in place of 78,000.
-Counting the yield by voice too brought that to 82,000, and the others to 43.1. What is left is about her share.
+Counting the yield by voice too brought that to 82,000, and the others to 43.1, or 82%. On 2178f82 with another seed they kept 35.0 of 44.2, or 79%,
+and the nodes again rose from 82,000 to 106,000. So the goal of 80% is borderline, and the cause of that rise was not traced.
 
 In the same simulation `hot` and `one-word` left the others 95%, even before these changes. It does not charge the stand-ins' dearer sorting for `top_p` 0.999.
 
