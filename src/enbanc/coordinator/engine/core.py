@@ -2,14 +2,15 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import KeysView, Sequence
 
 import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
+from enbanc.coordinator.placement.admission import Admission
 from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.placement.lag import Lag
+from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.base import Setting
 from enbanc.coordinator.policy.drafting import Drafter, Drafts
@@ -19,12 +20,13 @@ from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.events import Decided, Halted, Reason, Step
 from enbanc.coordinator.verify.servers import Server
-from enbanc.coordinator.verify.terms import Arrival, arrive, as_it_stands, with_proofs
+from enbanc.coordinator.verify.terms import arrive, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
+from enbanc.wire.reuse import handle_of
 
 COUNTERS = (
     "tokens",
@@ -39,16 +41,8 @@ COUNTERS = (
     "follow_ups",
     "drafter_positions",
     "parked",
+    "space_waits",
 )
-
-LONG_LIST = 1024
-"""Sessions with a larger `k` take turns, within a quarter of the entries that may be asked of a firm."""
-
-
-class _Asker(NamedTuple):
-    started: float
-    user: int
-    tag: int | None
 
 
 class Engine:
@@ -74,19 +68,32 @@ class Engine:
         self._drafts = Drafts(trees, self.counters, draft_tokens, tuning)
         self._policy = POLICIES[policy](Setting(trees, self._drafts, shares, sources, tuning, self.fairness))
         self.use_drafter(drafter)
-        self._askers: dict[str, _Asker] = {}
-        self._arrivals: dict[str, Arrival] = {}
-        self._slots: dict[str, int] = {}
+        self.states = States()
+        """To read. Only the engine moves a session."""
+        long_lists = window(len(roster.members)) // 4
+        self._admission = Admission(
+            self.states, self._dispatch, self.fairness.must_wait, long_lists, self.counters
+        )
         self._names: dict[int, str] = {}
-        self.held_back: set[str] = set()
-        """The sessions that wait because their users are over their shares."""
+        self._now = 0.0
+        self._resumed: list[str] = []
         self._halted: list[Halted] = []
         self._unverified = False
         """Whether an answer has come that may decide or end a session."""
 
     @property
     def sessions(self) -> int:
-        return len(self._askers)
+        return len(self.states.entries)
+
+    @property
+    def held_back(self) -> KeysView[str]:
+        """The sessions that wait because their users are over their shares."""
+        return self.states[State.HELD_BACK].keys()
+
+    @property
+    def full_firm(self) -> int | None:
+        """The firm for whose room sessions wait, if any do."""
+        return self._admission.full_firm
 
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Draft with this model from now on. Open sessions carry on."""
@@ -108,22 +115,19 @@ class Engine:
         """Go on from `prefix`: the prompt and `done` written tokens. `tag` is the prefix cache's."""
         self.close(session)
         if done < settings.max_tokens:
-            rule, tokens = Rule.of(settings, self._roster.vocabulary.size), np.array(prefix, np.int64)
-            arrival = arrive(session, tokens, done, settings.max_tokens, rule, audit=audit)
-            self._queue(session, arrival, _Asker(started, user, tag))
+            entry = Entry(session, settings, len(prefix) - done, list(prefix), started, audit, user, tag)
+            self._rebuild(entry)
+            self.states.add(entry, self._now)
+            self.fairness.enter(user)
+            self._policy.wanted = True
 
     def close(self, session: str) -> None:
-        if asker := self._askers.pop(session, None):
-            self.fairness.leave(asker.user, self._slots.get(session))
-        self._arrivals.pop(session, None)
-        self.held_back.discard(session)
-        if (slot := self._slots.pop(session, None)) is not None:
-            del self._names[slot]
-            self._drafts.release(slot)
-            self._policy.release(slot)
-            if self._editor.forest.slots[slot]["size"]:
-                self._editor.close(slot)
-            self._policy.wanted = True
+        self.notify(session, Event.CLOSED)
+
+    def notify(self, session: str, event: Event) -> None:
+        """Tell of something that has happened to a session outside the engine, if it is open."""
+        if entry := self.states.entries.get(session):
+            self._move(entry, event)
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
         self._dispatch.attach(link, Server(firm, server, (max_entries, max_entries if audits else 0)))
@@ -136,6 +140,10 @@ class Engine:
         """Note the least time in which a server can answer."""
         if source := self._dispatch.sources.get(link):
             source.quickest_s = quickest_s
+
+    def limit(self, link: int, open_tokens: int | None) -> None:
+        """Note how many tokens of open sessions a server can hold, if there is a limit."""
+        self._dispatch.limit(link, math.inf if open_tokens is None else open_tokens)
 
     def lag(self, link: int) -> Lag | None:
         source = self._dispatch.sources.get(link)
@@ -157,34 +165,68 @@ class Engine:
     def step(self, now: float) -> Step:
         """Act on all that has happened. A new mirror gets its snapshot without waiting for the policy."""
         self._editor.set_time(now)
+        self._now, self._resumed = now, []
+        for entry in self.states.timed_out(now) if now >= self.states.next_timeout else ():
+            self._move(entry, Event.TIME_UP)
         decided = self._verify(now) if self._unverified else []
         for slot, firm in self._dispatch.inspect(now):
             self._halt(slot, firm, "omission")
-        self._policy.wanted |= bool(self.held_back) and now >= self.fairness.review_at
+        self._policy.wanted |= self.states.waiting and now >= self.fairness.review_at
         self._policy.wanted |= self._drafts.has_news()
         sends, send_at = [], self._policy.send_at(now)
         if now >= send_at or self._dispatch.pressing:
             sends, self._policy.wanted = self._send(now), False
             send_at = self._policy.send_at(now)
-        if self.held_back and not self._policy.wanted:
+        if self.states.waiting and not self._policy.wanted:
             send_at = min(send_at, self.fairness.review_at)
         halted, self._halted = self._halted, []
-        wake_at = min(send_at, self._drafts.report(now), self._dispatch.overdue_at)
-        return Step(sends, decided, halted, wake_at if wake_at < math.inf else None)
+        wake_at = min(send_at, self._drafts.report(now), self._dispatch.overdue_at, self.states.next_timeout)
+        return Step(sends, decided, halted, wake_at if wake_at < math.inf else None, self._resumed)
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
         return self._dispatch.owed_since(link)
 
-    def _queue(self, session: str, arrival: Arrival, asker: _Asker) -> None:
-        self._arrivals[session], self._askers[session], self._policy.wanted = arrival, asker, True
-        self.fairness.enter(asker.user)
+    def _move(self, entry: Entry, event: Event) -> None:
+        """Only sessions that run, or are asking to, count when the firms' time is shared out."""
+        before, slot = entry.state, entry.slot
+        if not self.states.move(entry, event, self._now) or (before in SEATED and entry.state in SEATED):
+            return
+        self._policy.wanted = True
+        if before in SEATED or before in WAITING:
+            self.fairness.leave(entry.user, slot)
+        if slot is not None:
+            self._unseat(slot)
+            entry.slot = None
+        if entry.state is State.QUEUED:
+            self._rebuild(entry)
+            self.fairness.enter(entry.user)
 
-    def _requeue(self, slot: int, arrival: Arrival) -> None:
-        session = self._names[slot]
-        asker = self._askers[session]
-        self.close(session)
-        self._queue(session, arrival, asker)
+    def _rebuild(self, entry: Entry) -> None:
+        settings, done = entry.settings, len(entry.tokens) - entry.prompt
+        rule, tokens = Rule.of(settings, self._roster.vocabulary.size), np.array(entry.tokens, np.int64)
+        entry.arrival = arrive(entry.session, tokens, done, settings.max_tokens, rule, audit=entry.audit)
+
+    def _seat(self, now: float) -> None:
+        for entry, room in self._admission.admit(now):
+            self.states.move(entry, Event.ADMITTED, now)
+            entry.slot = slot = self._editor.open(*entry.arrival)
+            self._names[slot] = entry.session
+            self.fairness.seat(slot, entry.user, entry.arrival)
+            self._drafts.admit(slot)
+            # With no tag, a session that resumes still prefers the homes that have read it.
+            untagged = entry.tag is None and entry.has_waited
+            self._dispatch.admit(slot, handle_of(entry.session) if untagged else entry.tag, room)
+            self._policy.admit(slot, entry.started, now)
+            if entry.has_waited:
+                self._resumed.append(entry.session)
+
+    def _unseat(self, slot: int) -> None:
+        del self._names[slot]
+        self._drafts.release(slot)
+        self._policy.release(slot)
+        if self._editor.forest.slots[slot]["size"]:
+            self._editor.close(slot)
 
     def _verify(self, now: float) -> list[Decided]:
         self._unverified, self._policy.wanted = False, True
@@ -192,41 +234,32 @@ class Engine:
         if decided:
             self._drafts.learn(nodes)
             self._policy.learn(nodes, now)
-        slots = self._editor.forest.slots
+        slots, entries = self._editor.forest.slots, self.states.entries
         for run in decided:
-            if not slots[self._slots[run.session]]["size"]:
-                self.close(run.session)
+            entry = entries[run.session]
+            entry.tokens += run.tokens
+            if not slots[entry.slot]["size"]:
+                self._move(entry, Event.CLOSED)
         for slot, firm, reason in self._verdicts.dead_ends():
             if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
-                self._requeue(slot, with_proofs(self._editor, slot))
+                entry, proven = entries[self._names[slot]], with_proofs(self._editor, slot)
+                self._move(entry, Event.GAVE_WAY)
+                entry.arrival = proven
             else:
                 self._halt(slot, firm, reason)
         return decided
 
     def _admit(self, now: float) -> None:
         for slot in self.fairness.review(now, self._policy.load):
-            self._requeue(slot, as_it_stands(self._editor, slot))
+            self.notify(self._names[slot], Event.GAVE_WAY)
             self.counters["parked"] += 1
-        slots, indebted = self._editor.forest.slots, set()
-        long_lists = int(slots["k"][(slots["size"] > 0) & (slots["k"] > LONG_LIST)].sum())
-        for session, arrival in list(self._arrivals.items()):
-            started, user, tag = self._askers[session]
-            if user in indebted or self.fairness.must_wait(user):
-                indebted.add(user)
-                self.held_back.add(session)
-                continue
-            if arrival.terms.k > LONG_LIST:
-                if long_lists >= window(len(self._roster.members)) // 4:
-                    continue
-                long_lists += arrival.terms.k
-            slot = self._editor.open(*self._arrivals.pop(session))
-            self._slots[session], self._names[slot] = slot, session
-            self.fairness.seat(slot, user, arrival)
-            self._drafts.admit(slot)
-            self._dispatch.admit(slot, tag)
-            # A wait that she brought on herself does not make the session urgent.
-            self._policy.admit(slot, now if session in self.held_back else started, now)
-            self.held_back.discard(session)
+        for entry in self._admission.crowded_out():
+            self._move(entry, Event.GAVE_WAY)
+        self._seat(now)
+        if finished := self._admission.turns_over():
+            for entry in finished:
+                self._move(entry, Event.GAVE_WAY)
+            self._seat(now)
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         self._admit(now)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from enbanc.coordinator.placement.homes import Homes
 from enbanc.coordinator.placement.loads import SERVER
 from enbanc.coordinator.placement.mirrors import Contents, Order, Updates
+from enbanc.coordinator.placement.room import Room
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
@@ -29,6 +30,7 @@ _OVERDUE_ANSWERS = 3
 class _Link:
     server: Server
     source: Source
+    budget: float
     contents: Contents = field(default_factory=Contents)
     roles: bytes = b""
     heard_at: float | None = None
@@ -47,15 +49,14 @@ class Dispatch:
         self._links: dict[int, _Link] = {}
         self._firms: list[list[Server]] = [[] for _ in range(editor.cells.shape[1])]
         self._columns = 1
-        self._arrivals: dict[int, int | None] = {}
         self._debts: F64 | None = None
         self._now = self._inspected_at = -math.inf
         self.pressing = False
         """Whether work must go now, whatever the policy says: a server is new or gone, or a session moved."""
 
-    def attach(self, link: int, server: Server) -> None:
+    def attach(self, link: int, server: Server, budget: float = math.inf) -> None:
         self.sources[link] = source = Source(server.firm)
-        self._links[link] = _Link(server, source)
+        self._links[link] = _Link(server, source, budget)
         self._firms[server.firm] = [x.server for x in self._links.values() if x.server.firm == server.firm]
         self._columns, self._debts, self.pressing = max(self._columns, server.server + 1), None, True
 
@@ -68,15 +69,30 @@ class Dispatch:
         self.pressing |= bool(self._firms[gone.server.firm])
         for twin, other in list(self._links.items()):
             if any(other.server.outranked([gone.server])):
-                self.attach(twin, other.server.afresh())
+                self.attach(twin, other.server.afresh(), other.budget)
 
     def server(self, link: int) -> tuple[Server, list[Server]]:
         """A link's server, and all those of its firm."""
         server = self._links[link].server
         return server, self._firms[server.firm]
 
-    def admit(self, slot: int, tag: int | None) -> None:
-        self._arrivals[slot] = tag
+    def limit(self, link: int, budget: float) -> None:
+        if link in self._links:
+            self._links[link].budget, self.pressing = budget, True
+
+    @property
+    def is_limited(self) -> bool:
+        return any(held.budget < math.inf for held in self._links.values())
+
+    def room(self) -> Room:
+        """A lost server's sessions are first given their new homes, so that they count there."""
+        servers = self._table()
+        if self.pressing and self.is_limited:
+            self._homes.review(servers, np.zeros(0))
+        return self._homes.room(servers)
+
+    def admit(self, slot: int, tag: int | None, room: Room) -> None:
+        self._homes.place(slot, tag, room)
 
     def hear(self, link: int, taken: Taken, now: float) -> None:
         held = self._links[link]
@@ -121,15 +137,13 @@ class Dispatch:
     def send(self, urgencies: bytes, worth: F32, need: F64, *, awaited: bool) -> list[tuple[int, bytes]]:
         """The work for every server, if there is any. The farthest set the pace, so they go first."""
         editor, servers, self._debts = self._editor, self._table(), None
-        if self._arrivals:
-            self._homes.place(self._arrivals, servers)
         roles, updates = self._homes.review(servers, need), Updates(editor, worth)
         links = sorted(self._links.items(), key=lambda item: -(item[1].source.quickest_s or 0))
         orders = [Order(roles[x.server.firm, x.server.server].tobytes(), x.source.price) for _, x in links]
         due = [updates.of(held.contents, order) for (_, held), order in zip(links, orders, strict=True)]
         recast = any(held.roles != order.roles for (_, held), order in zip(links, orders, strict=True))
         changed = self.pressing or editor.changed or recast or not all(update.is_empty for update in due)
-        self._arrivals, self.pressing = {}, False
+        self.pressing = False
         if not changed:
             return []
         sends, payloads, holding = [], {}, (roles.max(axis=2, initial=0) > 0).tolist()
@@ -166,5 +180,5 @@ class Dispatch:
             lately = held.heard_at is not None and self._now < held.heard_at + _BELIEVED_S
             load = head.elsewhere * lately, head.token_s
             row = True, fit, head.leaving, head.serial, *source.lag.done, *load, server.caps, held.overdue
-            table[server.firm, server.server] = row
+            table[server.firm, server.server] = *row, held.budget
         return table

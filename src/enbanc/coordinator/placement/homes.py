@@ -12,6 +12,7 @@ import itertools
 import numpy as np
 
 from enbanc.coordinator.placement.loads import Loads, costs, other_than
+from enbanc.coordinator.placement.room import Room, is_limited, trim_copies
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.decoding.arrays import F64, I64, U8, Records
@@ -121,20 +122,23 @@ class Homes:
         self._sessions: Records = np.zeros(0, _SESSION)
         self._admitted = itertools.count(1)
 
-    def place(self, tags: dict[int, int | None], servers: Records) -> None:
-        """Find homes for these new slots.
+    def room(self, servers: Records) -> Room:
+        slots = self._editor.forest.slots
+        return Room(slots, self._places, servers, Loads(servers, _count(slots, self._places, servers)))
+
+    def place(self, slot: int, tag: int | None, room: Room) -> None:
+        """Find homes for a new slot.
 
         Sessions with one prefix-cache tag prefer the same homes, the more so the more there is to read.
         """
         slots = self._editor.forest.slots
         self._places, self._sessions = grown(self._places, len(slots)), grown(self._sessions, len(slots))
-        self._places[list(tags)] = NONE, NONE, 0, 0
-        loads = Loads(servers, _count(slots, self._places, servers))
-        for slot, tag in tags.items():
-            salt, position = divmod(int(slots[slot]["handle"] if tag is None else tag) % 2**62, 2**32)
-            loyalty = min(slots[slot]["size"] / self._tuning.loyal_tokens, _MOST_LOYALTY)
-            self._places["home"][slot] = loads.choose(position / 2**32, 0 if tag is None else loyalty)
-            self._sessions[slot] = salt, next(self._admitted) % CHECK_EVERY == 0
+        salt, position = divmod(int(slots[slot]["handle"] if tag is None else tag) % 2**62, 2**32)
+        size = int(slots[slot]["size"])
+        loyalty = 0 if tag is None else min(size / self._tuning.loyal_tokens, _MOST_LOYALTY)
+        self._places[slot] = NONE, NONE, 0, 0
+        self._places["home"][slot] = room.choose(size, position / 2**32, loyalty)
+        self._sessions[slot] = salt, next(self._admitted) % CHECK_EVERY == 0
 
     def review(self, servers: Records, need: F64) -> U8:
         """Returns the roles by firm, server and slot. `need` has a row for each slot, or is empty."""
@@ -148,7 +152,11 @@ class Homes:
             tokens = (sizes + _COPY_TOKENS) / (need[:count] if len(need) else 1)
             prices = np.outer(tokens, crowds_s) / self._tuning.copy_worth
         few = int(np.count_nonzero(sizes)) < FEWEST_SESSIONS
-        return _review(slots, self._sessions, self._places, servers, prices, self._editor.serial, few)
+        copies = self._places["copy"].copy() if is_limited(servers) else None
+        roles = _review(slots, self._sessions, self._places, servers, prices, self._editor.serial, few)
+        if copies is not None:
+            trim_copies(slots, self._places, copies, servers, roles)
+        return roles
 
     def debts(self, servers: Records) -> tuple[F64, I64]:
         """For each server, when the oldest root that it owes was asked, or infinity.
@@ -166,11 +174,14 @@ class Homes:
                 self._move(slot, firm, other_than(servers[firm], number, self._sessions[slot]["salt"]))
         loads = np.where(each < np.inf, (sessions + 1) * each, np.nan)
         most, least = np.fmax.reduce(loads, axis=1), np.fmin.reduce(loads, axis=1)
+        room = None
         for firm in np.flatnonzero(most > _LOPSIDED * least + _SPARE_SESSIONS).tolist():
             full, empty = np.nanargmax(loads[firm]), int(np.nanargmin(loads[firm]))
             here = np.flatnonzero((sizes > 0) & (self._places["home"][:, firm] == full))
             if len(here) and (servers[firm, empty]["caps"] >= servers[firm, full]["caps"]).all():
-                self._move(here[sizes[here].argmin()], firm, empty)
+                slot, room = here[sizes[here].argmin()], room or self.room(servers)
+                if room.takers(sizes[slot])[firm, empty]:
+                    self._move(slot, firm, empty)
 
     def refer(self, slot: int, firm: int, servers: Records) -> None:
         """Move a session to the server of this firm that discloses most, unless it is at such a one."""

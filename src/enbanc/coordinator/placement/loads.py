@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64, Records
+from enbanc.decoding.arrays import F64, I64, Flags, Records
 from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.forest import NONE
 
@@ -20,6 +20,7 @@ SERVER = np.dtype(
         ("token_s", np.float64),  # its time for one more token, or 0 if that is not known
         ("caps", np.int64, 2),  # as `Server.caps`
         ("overdue", np.bool_),  # it has owed an answer for so long that it may be frozen
+        ("budget", np.float64),  # the tokens of open sessions that it can hold for us; infinite if unlimited
     ]
 )
 """A table has a row for each firm, and a column for each server's number."""
@@ -86,12 +87,12 @@ class Loads:
         ranks = ((np.arange(positions)[:, None] + 0.5) / positions * counts).astype(np.int64)
         self._homes = np.argsort(~servers["present"], axis=1, kind="stable")[self._firms, ranks]
 
-    def choose(self, position: float, loyalty: float) -> I64:
-        """A home at each firm, or NONE.
+    def choose(self, position: float, loyalty: float, takers: Flags | bool = True) -> I64:
+        """A home among the `takers` at each firm, or NONE.
 
         The session gets `position` unless its servers have `loyalty` more load, as a share, than the best.
         """
-        loads = (self._sessions + 1) * self._costs
+        loads = np.where(takers, (self._sessions + 1) * self._costs, np.inf)
         least = loads.min(axis=1)
         served = least < np.inf
         least[~served] = 1

@@ -1,0 +1,111 @@
+"""Which waiting sessions run next, and which running ones give way.
+
+Admission is decided once, from a user's debt, a session's list size and the firms' room, in that order. So
+room is neither kept nor made for a session that would then be held back.
+"""
+
+import heapq
+from collections import Counter, deque
+from collections.abc import Callable, Iterator
+
+from enbanc.coordinator.placement.dispatch import Dispatch
+from enbanc.coordinator.placement.room import Room
+from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
+
+LONG_LIST = 1024
+"""Sessions with a larger `k` take turns."""
+LEAST_TURN = 256
+"""Tokens that a session may write before it gives way to those that await room."""
+
+
+class Admission:
+    def __init__(
+        self,
+        states: States,
+        dispatch: Dispatch,
+        over_share: Callable[[int], bool],
+        most_entries: int,
+        counters: Counter[str],
+    ) -> None:
+        """No more long lists start once those that run have `most_entries` together."""
+        self._states, self._dispatch, self._counters = states, dispatch, counters
+        self._over_share, self._most_entries = over_share, most_entries
+        self.full_firm: int | None = None
+        """The firm whose room the last admission ran out of."""
+
+    def admit(self, now: float) -> Iterator[tuple[Entry, Room]]:
+        """The sessions that may run, each with the room that it must be given before the next is asked for.
+
+        They go in order of arrival, except that where room is limited the user who holds least goes first.
+        None passes for being short, so a long one cannot starve.
+        """
+        self.full_firm = None
+        if not self._states.waiting:
+            return
+        room, queues, held = self._dispatch.room(), self._queues(), Counter[int]()
+        for entry in self._seated() if room.is_limited else ():
+            held[entry.user] += len(entry.tokens)
+        long_lists = any(_long_list(entry) for queue in queues.values() for entry in queue)
+        entries = sum(map(_long_list, self._seated())) if long_lists else 0
+        turns = sorted((held[user], queue[0].order, user) for user, queue in queues.items())
+        while turns:
+            queue = queues[user := heapq.heappop(turns)[2]]
+            if self.full_firm is not None and queue[-1].state is not State.QUEUED:
+                continue  # Nothing more can start, and all of hers have been told why.
+            if self._over_share(user):
+                self._turn_away(queue, Event.OVER_SHARE, now)
+            elif _long_list(queue[0]) and entries >= self._most_entries:
+                self._states.move(queue.popleft(), Event.LISTS_BUSY, now)
+            elif self._fits(queue[0], room):
+                entries += _long_list(queue[0])
+                held[user] += len(queue[0].tokens) * room.is_limited
+                yield queue.popleft(), room
+            else:
+                self._counters["space_waits"] += self._turn_away(queue, Event.NO_ROOM, now)
+            if queue:
+                heapq.heappush(turns, (held[user], queue[0].order, user))
+
+    def crowded_out(self) -> list[Entry]:
+        """The sessions that must give way because they have outgrown a server, or lost another.
+
+        First go those that have written most for what would have to be read again, and then the latest. So
+        the earliest session that has yet to write is the last to be stopped.
+        """
+        if not (self._dispatch.is_limited and (room := self._dispatch.room()).overflows):
+            return []
+        seated = sorted(self._seated(), key=lambda x: (len(x.arrival.prefix) / len(x.tokens), -x.order))
+        return [entry for entry in seated if entry.slot is not None and room.relieve(entry.slot)]
+
+    def turns_over(self) -> list[Entry]:
+        """While others await room, a turn ends once the session has doubled, which bounds what is read again.
+
+        Usually the prefix cache still has the text, and nothing is.
+        """
+        return [
+            entry
+            for entry in (self._seated() if self.full_firm is not None else ())
+            if len(entry.tokens) >= (began_with := len(entry.arrival.prefix)) + max(began_with, LEAST_TURN)
+        ]
+
+    def _fits(self, entry: Entry, room: Room) -> bool:
+        if self.full_firm is None:
+            self.full_firm = room.full_firm(len(entry.tokens))
+        return self.full_firm is None
+
+    def _turn_away(self, queue: deque[Entry], event: Event, now: float) -> int:
+        """Returns how many were not already waiting for that reason."""
+        return sum(self._states.move(queue.popleft(), event, now) for _ in range(len(queue)))
+
+    def _seated(self) -> list[Entry]:
+        return [entry for state in SEATED for entry in self._states[state].values()]
+
+    def _queues(self) -> dict[int, deque[Entry]]:
+        queues: dict[int, deque[Entry]] = {}
+        waiting = [entry for state in WAITING for entry in self._states[state].values()]
+        for entry in sorted(waiting, key=lambda entry: entry.order):
+            queues.setdefault(entry.user, deque()).append(entry)
+        return queues
+
+
+def _long_list(entry: Entry) -> int:
+    return entry.arrival.terms.k if entry.arrival.terms.k > LONG_LIST else 0
