@@ -3,19 +3,22 @@
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
-from unittest.mock import create_autospec
 
 import pytest
 
 from enbanc.coordinator.engine import Decided, Engine, Halted
 from enbanc.coordinator.panel import Panel
-from enbanc.coordinator.sessions import LINGER_TICKS, MAX_UNSAVED, RETRY_S, Sessions
+from enbanc.coordinator.placement.states import LINGER_S, RETRY_S, State
+from enbanc.coordinator.sessions import MAX_UNSAVED, Sessions
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import NewSession, Span
 from enbanc.domain.settings import Settings
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
 from enbanc.wire.feed import Commit
+from tests.engine.rig import Rig
+from tests.engine.test_room import Roomy
+from tests.simulation.parts import Letters
 
 TOKENIZER = standin_tokenizer()
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 1, "n")), TOKENIZER.vocabulary, 4096)
@@ -29,19 +32,26 @@ class Desk:
     def __init__(self, store: Store) -> None:
         self.store = store
         self.sessions = Sessions()
-        self.engine = create_autospec(Engine, instance=True)
+        self.panel = Panel(ROSTER, TOKENIZER, Engine(ROSTER, None), 0)
+        self.engine = self.panel.engine
         self.id = ""
 
-    async def start(self, **settings: Any) -> None:
+    async def start(self, prompt: list[int] = PROMPT, **settings: Any) -> None:
         user = await self.store.accounts.add_user("ada", "a")
-        new = NewSession(user=user.id, roster=ROSTER.id, prompt=PROMPT, settings=Settings(seed=1, **settings))
+        new = NewSession(
+            user=user.id, roster=self.panel.id, prompt=prompt, settings=Settings(seed=1, **settings)
+        )
         self.id = (await self.store.sessions.create(new, owner="me"))[0].id
         await self.adopt()
 
     async def adopt(self) -> None:
-        self.sessions.adopt(
-            await self.store.sessions.read(self.id), Panel(ROSTER, TOKENIZER, self.engine, 0), 0
-        )
+        self.sessions.adopt(await self.store.sessions.read(self.id), self.panel, 0)
+
+    def running_at(self, now: float) -> dict[str, tuple[list[int], int]]:
+        """The text that each running session was opened with, and how much of it is output."""
+        self.engine.step(now)
+        arrivals = {name: entry.arrival for name, entry in self.engine.states[State.RUNNING].items()}
+        return {name: (x.prefix.tolist(), len(x.prefix) - x.plan["prompt"]) for name, x in arrivals.items()}
 
     def decide(self, start: int, stop: int, servers: bytes = b"\0\0") -> None:
         count = stop - start
@@ -77,7 +87,7 @@ async def test_a_stop_string_across_a_restart_cuts_tokens_provenance_and_mass(de
     await desk.commit()
     desk.sessions = Sessions()
     await desk.adopt()
-    assert desk.engine.open.call_args.args[1:3] == (PROMPT + WORDS[:2], 2)
+    assert desk.running_at(0) == {desk.id: (PROMPT + WORDS[:2], 2)}
     desk.decide(2, 6)
     assert await desk.commit() == [Commit(desk.id, 2, WORDS[2:3], True)]
     session = await desk.store.sessions.get(desk.id)
@@ -98,51 +108,68 @@ async def test_a_fenced_owner_tells_nobody_and_lets_go(desk: Desk) -> None:
 async def test_a_contradiction_pauses_then_retries_from_the_last_decided_token(desk: Desk) -> None:
     await desk.start()
     desk.decide(0, 2)
-    desk.sessions.halted(Halted(desk.id, 1, "contradiction"), 0)
-    desk.sessions.tick(RETRY_S / 2)
+    desk.sessions.halted(Halted(desk.id, 1, "contradiction"))
+    assert desk.running_at(RETRY_S / 2) == {}
     assert desk.sessions.paused == {desk.id: ["b"]}
-    desk.sessions.tick(RETRY_S)
+    assert desk.running_at(RETRY_S) == {desk.id: (PROMPT + WORDS[:2], 2)}
     assert desk.sessions.paused == {}
-    assert desk.engine.open.call_args.args[1:3] == (PROMPT + WORDS[:2], 2)
 
 
 async def test_a_disclosure_cap_fails_the_session_and_keeps_its_tokens(desk: Desk) -> None:
     await desk.start()
     desk.decide(0, 2)
-    desk.sessions.halted(Halted(desk.id, 0, "disclosure_cap"), 0)
+    desk.sessions.halted(Halted(desk.id, 0, "disclosure_cap"))
     assert await desk.commit() == [Commit(desk.id, 0, WORDS[:2], True)]
     session = await desk.store.sessions.get(desk.id)
     assert session.state == "failed"
     assert session.failure.startswith("a discloses too few")
 
 
-async def test_a_moved_session_stays_open_at_the_firms_for_a_moment(desk: Desk) -> None:
+@pytest.mark.parametrize("cancelled", [False, True])
+async def test_a_moved_session_stays_open_at_the_firms_for_a_moment(desk: Desk, cancelled: bool) -> None:
     await desk.start()
+    desk.engine.step(0)
     desk.sessions.surrender([desk.id])
     desk.decide(0, 2)
     assert desk.sessions.appends() == []
-    for _ in range(LINGER_TICKS):
-        desk.engine.close.assert_not_called()
-        desk.sessions.tick(0)
-    desk.engine.close.assert_called_once_with(desk.id)
+    desk.engine.step(0.9 * LINGER_S)
+    assert desk.engine.states[State.LEAVING][desk.id].slot is not None
+    if cancelled:
+        desk.sessions.drop([desk.id])
+    else:
+        desk.engine.step(LINGER_S)
+    assert not desk.engine.sessions
 
 
 async def test_a_session_stops_asking_while_the_store_is_away_and_then_goes_on(desk: Desk) -> None:
-    await desk.start(max_tokens=4000)
-    tokens = WORDS[:1] * MAX_UNSAVED
-    desk.sessions.decided(Decided(desk.id, 0, tokens, bytes(2 * MAX_UNSAVED), [0.0] * MAX_UNSAVED))
-    desk.engine.close.assert_called_once_with(desk.id)
-    assert await desk.commit() == [Commit(desk.id, 0, tokens, False)]
-    assert desk.engine.open.call_args.args[1:3] == (PROMPT + tokens, MAX_UNSAVED)
+    rig, prompt = Rig([1], models=[Roomy(0)]), [1, 7]
+    await desk.store.rosters.add(rig.roster)
+    desk.panel, desk.engine = Panel(rig.roster, Letters(rig.models[0]), rig.engine, 0), rig.engine
+    await desk.start(prompt, max_tokens=MAX_UNSAVED + 20, ignore_eos=True)
+
+    def play(rounds: int) -> None:
+        for _ in range(rounds):
+            rig.step()
+            rig.score(0)
+            rig.deliver(0)
+            while rig.decided:
+                desk.sessions.decided(rig.decided.pop())
+
+    expected = rig.expected(prompt, Settings(seed=1, max_tokens=MAX_UNSAVED + 20, ignore_eos=True))
+    play(MAX_UNSAVED + 30)
+    assert not rig.scorers[0].sessions
+    assert await desk.commit() == [Commit(desk.id, 0, expected[:MAX_UNSAVED], False)]
+    play(30)
+    assert await desk.commit() == [Commit(desk.id, MAX_UNSAVED, expected[MAX_UNSAVED:], True)]
 
 
 async def test_a_session_that_does_not_fit_is_opened_when_another_ends(desk: Desk) -> None:
-    desk.sessions.limit_space({ROSTER.id: 100})
+    desk.engine.attach(0, 0, 0, max_entries=128, audits=True)
+    desk.engine.limit(0, 100)
     await desk.start(max_tokens=2)
     first = desk.id
     await desk.start()
-    desk.sessions.share_space()
-    assert [call.args[0] for call in desk.engine.open.call_args_list] == [first]
+    assert list(desk.running_at(0)) == [first]
     desk.sessions.decided(Decided(first, 0, WORDS[:2], bytes(4), [0.0] * 2))
-    desk.sessions.share_space()
-    assert [call.args[0] for call in desk.engine.open.call_args_list] == [first, desk.id]
+    assert desk.engine.step(1).resumed == [desk.id]
+    assert list(desk.running_at(1)) == [desk.id]

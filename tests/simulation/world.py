@@ -126,9 +126,10 @@ class World:
         mine = [
             each.session for each in at_once(self.store.ledger.leases()) if each.owner == coordinator.name
         ]
-        coordinator.sessions.tick(self.now)
         if self.limits.random() < 0.3:
-            coordinator.sessions.limit_space({self.roster.id: self.limits.choice(self.rooms)})
+            for connection in self.connections:
+                if connection.coordinator is coordinator:
+                    coordinator.engine.limit(connection.id, self.limits.choice(self.rooms))
         coordinator.sessions.surrender([each for each in coordinator.sessions.held if each not in mine])
         for session in mine:
             coordinator.sessions.adopt(
@@ -137,7 +138,6 @@ class World:
 
     def step(self, coordinator: Coordinator) -> None:
         self.now += self.random.choice([0.001, 0.01, 0.1])
-        coordinator.sessions.share_space()
         step = coordinator.engine.step(self.now)
         connections = {connection.id: connection for connection in self.connections}
         for link, payload in step.sends:
@@ -145,11 +145,11 @@ class World:
         for decided in step.decided:
             coordinator.sessions.decided(decided)
         for halted in step.halted:
-            coordinator.sessions.halted(halted, self.now)
+            coordinator.sessions.halted(halted)
         self.check_step(step)
         reached = {
             "held back": coordinator.engine.held_back,
-            "waited for room": coordinator.sessions.counters["space_waits"],
+            "waited for room": coordinator.engine.counters["space_waits"],
         }
         self.seen.update(limit for limit, count in reached.items() if count)
 

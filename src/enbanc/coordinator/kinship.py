@@ -44,7 +44,7 @@ class Kinship:
         self.shares = CacheShares()
         self._common: dict[str, Prefixes[str]] = {}
         self.news: list[tuple[Panel, Tagged]] = []
-        """To send before the engines next step, so that tags come ahead of their sessions."""
+        """To send before the engines' next work, so that tags come ahead of their sessions."""
         self._followed: dict[int, _Followed] = {}
 
     def set_common(self, common: dict[str, Prefixes[str]]) -> None:
@@ -79,6 +79,12 @@ class Kinship:
                 followed.tagged = Tagged(handle, followed.tagged.tags, expendable=True)
         if followed.tagged and followed.tagged is not told:
             self.news.append((followed.panel, followed.tagged))
+
+    def resumed(self, sessions: list[str]) -> None:
+        """Servers forget the tags of a session that is not open."""
+        for session in sessions:
+            if (followed := self._followed.get(handle_of(session))) and followed.tagged:
+                self.news.append((followed.panel, followed.tagged))
 
     def closed(self, session_id: str) -> None:
         self._followed.pop(handle_of(session_id), None)

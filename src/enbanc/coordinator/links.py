@@ -75,12 +75,6 @@ class Links:
             total.update(panel.engine.counters)
         return total
 
-    def open_tokens(self, panel: Panel) -> int | None:
-        """The least that any of a roster's servers can hold for this coordinator, if one has a limit."""
-        offers = (panel.match(server.hello) for server in self.servers.values() if server.hello)
-        limits = (offer.open_tokens for offer in offers if isinstance(offer, Offer))
-        return min((limit for limit in limits if limit is not None), default=None)
-
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
         for server in list(self.servers.values()):
@@ -223,7 +217,8 @@ class Downlink(Channel[FromWorker]):
         if answered and answered in self._lanes.values() and self._report.quickest_s is not None:
             panel, seat = answered
             if (lag := panel.engine.lag(seat)) and lag.answer_s:
-                self._delays = with_sample(self._delays, lag, self._report, full=False)
+                full = panel.engine.full_firm == panel.seats[seat].firm
+                self._delays = with_sample(self._delays, lag, self._report, full=full)
 
     def _admit(self, hello: Hello) -> None:
         name = f"{hello.firm}/{hello.server}"
@@ -248,7 +243,7 @@ class Downlink(Channel[FromWorker]):
         self.frames.max_payload = link.MAX_ANSWER
         banned = panel.roster.vocabulary.banned
         self.send(Serve(lane, offer.model, None if banned == offer.vocabulary.banned else banned))
-        panel.seat(seat, self, lane, hello)
+        panel.seat(seat, self, lane, hello, offer.open_tokens)
 
     def _object(self, objection: str, hello: Hello) -> None:
         if objection and objection != self._objection:

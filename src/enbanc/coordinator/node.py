@@ -127,8 +127,6 @@ class Coordinator:
         while True:
             await self._work.wait()
             self._work.clear()
-            self._sessions.share_space()
-            self._caching.send_tags()
             self._step()
             if self._sessions.unsaved:
                 self._unsaved.set()
@@ -141,6 +139,8 @@ class Coordinator:
         for panel in self._links.panels.values():
             now = time.monotonic()
             step = panel.engine.step(now)
+            self._sessions.kinship.resumed(step.resumed)
+            self._caching.send_tags()
             for link, payload in step.sends:
                 panel.send(link, payload, now)
             for decided in step.decided:
@@ -151,7 +151,7 @@ class Coordinator:
                 if halted.session in audited:
                     self._audits.halted(halted)
                 else:
-                    self._sessions.halted(halted, now)
+                    self._sessions.halted(halted)
             if step.wake_at is not None:
                 wake_at.append(step.wake_at)
         if self._alarm:
@@ -173,13 +173,8 @@ class Coordinator:
                     self._audience.tell(Commits(commits))
 
     async def _ticks(self) -> NoReturn:
-        links = self._links
         while True:
             await asyncio.sleep(_TICK_S)
-            self._sessions.tick(time.monotonic())
-            self._sessions.limit_space(
-                {name: links.open_tokens(panel) for name, panel in links.panels.items()}
-            )
             self._change()
 
     def _change(self) -> None:

@@ -59,10 +59,11 @@ class Panel:
             return f"model {wanted} has a shorter context than roster {self.id}"
         return offer
 
-    def seat(self, link: int, line: Line, lane: int, hello: Hello) -> None:
+    def seat(self, link: int, line: Line, lane: int, hello: Hello, open_tokens: int | None = None) -> None:
         firm = self.firms.index(hello.firm)
         self.seats[link] = Seat(line, lane, firm)
         self.engine.attach(link, firm, hello.server, max_entries=hello.max_entries, audits=hello.audits)
+        self.engine.limit(link, open_tokens)
 
     def unseat(self, link: int) -> None:
         del self.seats[link]

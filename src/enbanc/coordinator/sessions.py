@@ -6,14 +6,14 @@ Deciding never waits for the store. A session has at most one append out at a ti
 decided meanwhile goes into its next one.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from weakref import WeakSet
 
 from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.kinship import Kinship
 from enbanc.coordinator.panel import Panel
-from enbanc.coordinator.space import Space
+from enbanc.coordinator.placement.states import Event, State
 from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
@@ -21,14 +21,11 @@ from enbanc.store import Append, Receipt
 from enbanc.wire.feed import Commit, Queued
 from enbanc.wire.reuse import handle_of
 
-RETRY_S = 5.0
-"""How long a session rests after a firm contradicted itself, or left out one of its lists."""
 MAX_UNSAVED = 512
 """With this many tokens waiting for the store, a session stops asking the firms for more."""
-LINGER_TICKS = 4
 
 _COUNTERS = ("opened", "finished", "committed", "dropped_ppm", "commits", "refused", "halted")
-_CACHE_COUNTERS = ("prompt_tokens", "cached_tokens", "space_waits")
+_CACHE_COUNTERS = ("prompt_tokens", "cached_tokens")
 _FAILURES = {
     "disclosure_cap": "{firm} discloses too few scores for this session's settings",
     "model_failed": "the model of {firm} cannot score this text",
@@ -49,7 +46,8 @@ class _Draft:
     dropped: float = 0.0
     finish_reason: FinishReason | None = None
     failure: str | None = None
-    parked: bool = False
+    blamed: str = ""
+    """The firm that last made it rest."""
 
     @property
     def size(self) -> int:
@@ -62,13 +60,13 @@ class Sessions:
         self.unsaved: dict[str, _Draft] = {}
         self.counters = dict.fromkeys(_COUNTERS + _CACHE_COUNTERS, 0)
         self.kinship = Kinship()
-        self._spaces: defaultdict[str, Space] = defaultdict(Space)
-        self._leaving: dict[str, tuple[int, Panel]] = {}
-        self._resting: dict[str, tuple[float, str]] = {}
+        self._panels: WeakSet[Panel] = WeakSet()
+        """Those at which a session that is no longer held may still be leaving."""
 
     @property
     def paused(self) -> dict[str, list[str]]:
-        return {session: [firm] for session, (_, firm) in self._resting.items()}
+        resting = (name for panel in self._panels for name in panel.engine.states[State.RESTING])
+        return {name: [self.held[name].blamed] for name in resting}
 
     def queue(self) -> dict[str, Queued]:
         return {
@@ -93,6 +91,7 @@ class Sessions:
         stream.feed(tokens)
         draft = _Draft(session, panel, started, stream, tokens, len(tokens))
         self.held[session.id] = draft
+        self._panels.add(panel)
         self.counters["opened"] += 1
         if session.settings.rule in RULES:
             self._open(draft)
@@ -103,17 +102,15 @@ class Sessions:
         """Forget sessions and all their unsaved work."""
         for session in sessions:
             self.surrender([session])
-            if leaving := self._leaving.pop(session, None):
-                leaving[1].engine.close(session)
+            for panel in self._panels:
+                panel.engine.close(session)
 
     def surrender(self, sessions: Iterable[str]) -> None:
         """As `drop`, but stay open at the firms for a moment, so that a new owner inherits their caches."""
         for session in sessions:
             if draft := self.held.pop(session, None):
-                self._leaving[session] = LINGER_TICKS, draft.panel
+                draft.panel.engine.notify(session, Event.SURRENDERED)
                 self.unsaved.pop(session, None)
-                self._resting.pop(session, None)
-                self._spaces[draft.panel.id].leave(session)
                 self.kinship.closed(session)
 
     def decided(self, decided: Decided) -> None:
@@ -129,45 +126,23 @@ class Sessions:
         draft.dropped += sum(decided.dropped[:taken])
         self.unsaved[decided.session] = draft
         self.kinship.grew(decided.session)
-        self._spaces[draft.panel.id].grow(decided.session, draft.size)
         if draft.stream.finish_reason:
             self._end(draft, draft.stream.finish_reason)
         elif len(draft.tokens) - draft.sent >= MAX_UNSAVED:
-            draft.parked = True
-            draft.panel.engine.close(decided.session)
+            draft.panel.engine.notify(decided.session, Event.STORE_BEHIND)
 
-    def halted(self, halted: Halted, now: float) -> None:
+    def halted(self, halted: Halted) -> None:
         draft = self.held.get(halted.session)
         if draft is None or draft.finish_reason:
             return
         self.counters["halted"] += 1
         firm = draft.panel.firms[halted.firm]
         if halted.reason in ("contradiction", "omission"):
-            self._resting[halted.session] = now + RETRY_S, firm
+            draft.blamed = firm
+            self._open(draft)
+            draft.panel.engine.notify(halted.session, Event.DISPUTED)
         else:
             self._end(draft, "failed", _FAILURES[halted.reason].format(firm=firm))
-
-    def tick(self, now: float) -> None:
-        for session, (until, _) in list(self._resting.items()):
-            if now >= until:
-                del self._resting[session]
-                self._open(self.held[session])
-        self._leaving = {session: (ticks - 1, panel) for session, (ticks, panel) in self._leaving.items()}
-        self.drop([session for session, (ticks, _) in self._leaving.items() if ticks == 0])
-
-    def limit_space(self, open_tokens: Mapping[str, int | None]) -> None:
-        """Set each roster's budget for open sessions."""
-        for roster, limit in open_tokens.items():
-            self._spaces[roster].limit = limit
-
-    def share_space(self) -> None:
-        """Close the sessions whose turn is over, and open the waiting ones for which there is room."""
-        for space in self._spaces.values():
-            for session in space.stop():
-                self.counters["space_waits"] += 1
-                self.held[session].panel.engine.close(session)
-            for session in space.admit():
-                self._open(self.held[session])
 
     def appends(self) -> list[Append]:
         """Everything unsaved, as one batch. Pass its receipt to `saved` before asking again."""
@@ -194,8 +169,7 @@ class Sessions:
             )
             draft.servers.clear()
             draft.dropped = 0.0
-            if draft.parked and not draft.finish_reason and name not in self._resting:
-                self._open(draft)
+            draft.panel.engine.notify(name, Event.STORE_CAUGHT_UP)
         self.unsaved.clear()
         return appends
 
@@ -220,11 +194,7 @@ class Sessions:
         return [a.session for a in appends if a.session in held and held[a.session].session.epoch == a.epoch]
 
     def _open(self, draft: _Draft) -> None:
-        draft.parked = False
         session, tokens = draft.session, draft.tokens
-        if not self._spaces[draft.panel.id].enter(session.id, draft.size, session.user):
-            self.counters["space_waits"] += 1
-            return
         self.kinship.opened(session, draft.panel, tokens)
         engine = draft.panel.engine
         prefix, user = session.prompt + tokens, handle_of(session.user)
@@ -233,6 +203,5 @@ class Sessions:
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
         draft.finish_reason, draft.failure = reason, failure
-        self._spaces[draft.panel.id].leave(draft.session.id)
         draft.panel.engine.close(draft.session.id)
         self.unsaved[draft.session.id] = draft

@@ -205,7 +205,8 @@ class Engine:
     def _rebuild(self, entry: Entry) -> None:
         settings, done = entry.settings, len(entry.tokens) - entry.prompt
         rule, tokens = Rule.of(settings, self._roster.vocabulary.size), np.array(entry.tokens, np.int64)
-        entry.arrival = arrive(entry.session, tokens, done, settings.max_tokens, rule, audit=entry.audit)
+        arrival = arrive(entry.session, tokens, done, settings.max_tokens, rule, audit=entry.audit)
+        entry.arrival = with_proofs(arrival) if entry.needs_proofs else arrival
 
     def _seat(self, now: float) -> None:
         for entry, room in self._admission.admit(now):
@@ -242,9 +243,9 @@ class Engine:
                 self._move(entry, Event.CLOSED)
         for slot, firm, reason in self._verdicts.dead_ends():
             if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
-                entry, proven = entries[self._names[slot]], with_proofs(self._editor, slot)
+                entry = entries[self._names[slot]]
+                entry.needs_proofs = True
                 self._move(entry, Event.GAVE_WAY)
-                entry.arrival = proven
             else:
                 self._halt(slot, firm, reason)
         return decided

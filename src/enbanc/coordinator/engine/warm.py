@@ -29,6 +29,7 @@ def warm() -> None:
         engine = Engine(roster, drafter, policy=policy)
         remote.receive(msgspec.msgpack.encode(Guesses(0, np.ones(1, GUESS).tobytes())))
         engine.attach(0, 0, 0, max_entries=64, audits=False)
+        engine.limit(0, 1000)
         engine.open("warm", [1], 0, Settings(seed=0, max_tokens=4), 0)
         ((_, payload),) = engine.step(0).sends
         engine.receive(0, _first_answer(model, Work.decode(payload)), 0)

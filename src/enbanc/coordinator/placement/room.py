@@ -25,27 +25,36 @@ def is_limited(servers: Records) -> bool:
     return bool((servers["present"] & (servers["budget"] < np.inf)).any())
 
 
+def _takes(slots: Records) -> I64:
+    """The room that each slot takes at a server that holds it."""
+    return np.where(slots["size"] > 0, slots["size"] + DRAFTS, 0).astype(np.int64)
+
+
 @kernel
-def _used(slots: Records, places: Records, servers: Records) -> F64:
+def _used(takes: I64, places: Records, servers: Records) -> F64:
     used = np.zeros(servers.shape)
     for slot, firm in np.ndindex(places.shape):
-        if slots[slot]["size"] and places[slot, firm]["home"] != NONE:
-            used[firm, places[slot, firm]["home"]] += slots[slot]["size"] + DRAFTS
+        if takes[slot] and places[slot, firm]["home"] != NONE:
+            used[firm, places[slot, firm]["home"]] += takes[slot]
     return used
 
 
 @kernel
-def trim_copies(slots: Records, places: Records, former: I64, servers: Records, roles: U8) -> None:
-    """Drop the copies that do not fit. Those that were among the `former` ones have the first claim."""
-    used = _used(slots, places, servers)
+def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8) -> None:
+    used = _used(takes, places, servers)
     for new in (False, True):
         for slot, firm in np.ndindex(places.shape):
-            copy, size = places[slot, firm]["copy"], slots[slot]["size"]
-            if size and copy != NONE and (copy != former[slot, firm]) == new:
-                if used[firm, copy] + size + DRAFTS <= (FILL if new else 1) * servers[firm, copy]["budget"]:
-                    used[firm, copy] += size + DRAFTS
+            copy = places[slot, firm]["copy"]
+            if takes[slot] and copy != NONE and (copy != former[slot, firm]) == new:
+                if used[firm, copy] + takes[slot] <= (FILL if new else 1) * servers[firm, copy]["budget"]:
+                    used[firm, copy] += takes[slot]
                 else:
                     places[slot, firm]["copy"], roles[firm, copy, slot] = NONE, ABSENT
+
+
+def trim_copies(slots: Records, places: Records, former: I64, servers: Records, roles: U8) -> None:
+    """Drop the copies that do not fit. Those that were among the `former` ones have the first claim."""
+    _trim(_takes(slots), places, former, servers, roles)
 
 
 class Room:
@@ -54,7 +63,7 @@ class Room:
     def __init__(self, slots: Records, places: Records, servers: Records, loads: Loads) -> None:
         self.is_limited = is_limited(servers)
         self._slots, self._places, self._loads = slots, places, loads
-        self._used = _used(slots, places, servers) if self.is_limited else np.zeros(servers.shape)
+        self._used = _used(_takes(slots), places, servers) if self.is_limited else np.zeros(servers.shape)
         self._willing = costs(servers) < np.inf
         self._budgets = np.where(servers["present"], servers["budget"], np.inf)
         self._offered = np.where(self._willing, self._budgets, 0)

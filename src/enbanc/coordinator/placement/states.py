@@ -107,6 +107,8 @@ class Entry:
     """Its place in the queue while it waits, and among the admissions while it runs."""
     until: float = math.inf
     has_waited: bool = False
+    needs_proofs: bool = False
+    """Whether its plain `k` has proved to be above a firm's cap."""
 
 
 class States:

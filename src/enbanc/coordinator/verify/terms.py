@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from enbanc.coordinator.trees import PLAN, Editor
+from enbanc.coordinator.trees import PLAN
 from enbanc.decoding.arrays import I64, Records
 from enbanc.decoding.blend import EXACT
 from enbanc.decoding.rule import Rule
@@ -36,19 +36,12 @@ def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *,
     return Arrival(_proven(terms, plan) if rule.mode == EXACT else terms, prefix, plan)
 
 
-def as_it_stands(editor: Editor, slot: int) -> Arrival:
-    """An open session, to go on with later."""
-    forest = editor.forest
-    plan = editor.plans[slot, ...].copy()  # np.array of one record is a view, and the slot will be reused
-    return Arrival(forest.terms(slot), forest.trunk(slot).astype(np.int64), plan)
-
-
-def with_proofs(editor: Editor, slot: int) -> Arrival:
-    """An open plain session, asked so that its top K need not leave the firms. Its tokens stay the same.
+def with_proofs(arrival: Arrival) -> Arrival:
+    """A plain session, asked so that its top K need not leave the firms. Its tokens stay the same.
 
     Each firm rebuilds its own row from its top K, and the winner of those rows is proven as under `exact`.
     """
-    plain, prefix, plan = as_it_stands(editor, slot)
+    plain, prefix, plan = arrival.terms, arrival.prefix, arrival.plan.copy()
     terms = replace(_proven(plain, plan), rebuild=int(plan["mode"]), top_k=plain.k)
     plan["mode"] = EXACT
     return Arrival(terms, prefix, plan)
