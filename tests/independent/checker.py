@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -14,6 +15,8 @@ STATUSES = {
     "start": {201, 429},
     "completion": {200, 429},
     "user": {201},
+    "publish": {201},
+    "search": {200, 429},
     "key": {200, 401},
     "foreign": {404},
     "delete": {200, 204, 404},
@@ -31,7 +34,7 @@ def tokens_never_change(record: Record) -> Iterator[str]:
         if not last["text"].startswith(seen["text"]):
             yield f"{last['id']}: text was taken back"
         fixed = ("finish_reason", "tokens", "text") if seen["finish_reason"] else ()
-        if any(seen[name] != last[name] for name in (*SETTINGS, "roster", *fixed)):
+        if any(seen[name] != last[name] for name in (*SETTINGS, "roster", "masking", *fixed)):
             yield f"{last['id']}: its settings or its ending changed"
 
 
@@ -87,12 +90,48 @@ def output_is_the_references(record: Record) -> Iterator[str]:
         if last["finish_reason"] == "cancelled":
             same = right["tokens"][: len(last["tokens"])] == last["tokens"]
         else:
-            same = (right["tokens"], right["text"]) == (last["tokens"], last["text"])
+            same = right["tokens"] == last["tokens"] and (last["masking"] or right["text"] == last["text"])
         if not same:
             yield f"{session}: differs from the reference"
     for start in record.answered("start"):
-        if any(start["body"][name] != value for name, value in start["request"].items()):
+        if any(start["body"][name] != value for name, value in start["request"].items() if name != "mask"):
             yield f"{start['body']['id']}: does not use the settings that were sent"
+
+
+def masked_names_reach_only_their_owner(record: Record) -> Iterator[str]:
+    """The rule above shows that `masking.prompt` is what the firms got."""
+    for start in record.answered("start"):
+        if "mask" in start["request"]:
+            last = record.last[start["body"]["id"]]
+            sent = (last["masking"] or last)["prompt"].casefold()
+            if any(term.casefold() in sent for term in start["request"]["mask"]["hide"]):
+                yield f"{last['id']}: the firms got a hidden term"
+            elif any(mask["placeholder"] in last["text"] for mask in last["masking"]["masks"]):
+                yield f"{last['id']}: its owner was shown a placeholder"
+
+
+def _common(a: list[int], b: list[int]) -> int:
+    return sum(itertools.takewhile(bool, map(operator.eq, a, b)))
+
+
+def no_user_reuses_anothers_reading(record: Record) -> Iterator[str]:
+    """Many users send the same prompts. One that starts like no published text is warm only from her own."""
+    published = tuple(entry["request"]["text"][:4] for entry in record.kinds["publish"])
+    texts = defaultdict(list)
+    for session, owner in {read["session"]: read["owner"] for read in record.answered("read")}.items():
+        texts[owner].append(
+            (record.last[session]["prompt_token_ids"] + record.last[session]["tokens"], session)
+        )
+    for hers in map(sorted, texts.values()):
+        for place, (tokens, session) in enumerate(hers):
+            last, nearest = (
+                record.last[session],
+                hers[max(place - 1, 0) : place] + hers[place + 1 : place + 2],
+            )
+            shared = max((_common(tokens, other) for other, _ in nearest), default=0)
+            bound = last["prompt_tokens"] if last["prompt"].startswith(published) else max(shared, 1)
+            if last["cached_tokens"] > bound:
+                yield f"{session}: {last['cached_tokens']} tokens were cached, and at most {bound} could be"
 
 
 def every_token_names_every_firm(record: Record) -> Iterator[str]:
@@ -108,6 +147,8 @@ def every_token_names_every_firm(record: Record) -> Iterator[str]:
         for span in entry["body"]["spans"]:
             named = [workers[index] for index in span["workers"]]
             seats = sorted((firm, model, weight) for firm, _, model, weight in named)
+            if any(not server.startswith(f"{firm}/") for firm, server, _, _ in named):
+                yield f"{session}: the span at {span['start']} credits a firm with another's server"
             if seats != rosters[record.last[session]["roster"]] or span["start"] != len(servers):
                 yield f"{session}: the span at {span['start']} is out of place or is not its roster"
             servers += [tuple(server for _, server, _, _ in named)] * span["count"]
@@ -187,6 +228,8 @@ RULES = [
     nothing_shown_is_lost,
     streams_only_grow,
     output_is_the_references,
+    masked_names_reach_only_their_owner,
+    no_user_reuses_anothers_reading,
     every_token_names_every_firm,
     episodes.nothing_is_written_without_a_firm_or_a_second_disk,
     episodes.no_token_names_a_server_that_was_down,

@@ -27,8 +27,9 @@ def _begun_within(record: Record, episode: Entry) -> dict[str, int]:
 
 
 def _open_at_start(record: Record, episode: Entry) -> Iterator[Entry]:
+    heavy = record.heavy()
     for stream in record.answered("stream"):
-        spared = stream["gateway"] not in episode.get("gateways", ())
+        spared = stream["gateway"] not in episode.get("gateways", ()) and stream["session"] not in heavy
         if spared and stream["events"] and stream["events"][0]["at"] < episode["start"] < stream["got"]:
             yield stream
 
@@ -74,8 +75,9 @@ def sessions_carry_on_through_a_survivable_fault(record: Record) -> Iterator[str
 
 
 def _waits(record: Record) -> Iterator[list[float]]:
-    """For each session, when it was submitted and when each commit reached its first reader."""
-    times, readers = {session: [at] for session, at in record.births().items()}, {}
+    """For each ordinary session, when it was submitted and when each commit reached its first reader."""
+    heavy = record.heavy()
+    times, readers = {session: [at] for session, at in record.births().items() if session not in heavy}, {}
     for stream in record.kinds["stream"]:
         session = stream["session"]
         if session in times and readers.setdefault(session, stream["reader"]) == stream["reader"]:
@@ -86,13 +88,16 @@ def _waits(record: Record) -> Iterator[list[float]]:
 def describe(record: Record) -> Iterator[str]:
     """What each episode met. A quiet system, or one that nobody read back, would prove little."""
     waits, reads = list(_waits(record)), record.answered("read")
-    pauses = [(a, b) for times in waits for a, b in itertools.pairwise(times) if b - a > 0.5]
+    pauses = [(a, b) for times in waits for a, b in itertools.pairwise(times[1:]) if b - a > 0.5]
+    firsts = [(times[0], times[1]) for times in waits if times[1:]]
     for episode in sorted(record.kinds["episode"], key=lambda episode: episode["start"]):
         start, end = episode["start"], episode["end"]
         running = sum(times[0] < start < times[-1] for times in waits)
-        pause = max((b - a for a, b in pauses if a < end and b > start), default=0.5)
+        pause, first = (
+            max((b - a for a, b in gaps if a < end and b > start), default=0.5) for gaps in (pauses, firsts)
+        )
         read = {entry["session"] for entry in reads if start < entry["sent"] and entry["got"] < end}
         yield (
             f"{episode['fault']}: {end - start:.0f} s, {running} sessions running, "
-            f"no pause over {pause:.1f} s, {len(read)} read back"
+            f"no pause over {pause:.1f} s, no first token over {first:.1f} s, {len(read)} read back"
         )

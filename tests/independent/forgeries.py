@@ -20,7 +20,7 @@ def _change_a_token(seen: Record) -> None:
 
 
 def _forget_a_token(seen: Record) -> None:
-    read = seen.answered("read")[-1]
+    read = next(read for read in reversed(seen.answered("read")) if read["body"]["tokens"])
     stale = {**read["body"], "tokens": read["body"]["tokens"][:-1]}
     seen.entries.append({**read, "sent": read["got"] + 1, "got": read["got"] + 2, "body": stale})
 
@@ -32,6 +32,18 @@ def _skip_a_token(seen: Record) -> None:
 def _disagree_with_the_reference(seen: Record) -> None:
     for reference in seen.kinds["reference"]:
         reference["body"]["tokens"][0] += 1
+
+
+def _send_a_name(seen: Record) -> None:
+    start = max(seen.answered("start"), key=lambda start: "mask" in start["request"])
+    last = seen.last[start["body"]["id"]]
+    start["request"].setdefault("mask", {"hide": [last["prompt"][:9]]})
+    last["masking"] = {"prompt": last["prompt"], "masks": []}
+
+
+def _borrow_a_cache(seen: Record) -> None:
+    for last in seen.last.values():
+        last["cached_tokens"] = last["prompt_tokens"] - 1
 
 
 def _drop_a_firm(seen: Record) -> None:
@@ -89,6 +101,8 @@ FORGERIES: list[Callable[[Record], None]] = [  # one for each rule, in their ord
     _forget_a_token,
     _skip_a_token,
     _disagree_with_the_reference,
+    _send_a_name,
+    _borrow_a_cache,
     _drop_a_firm,
     _write_while_a_firm_is_away,
     _credit_a_dead_server,

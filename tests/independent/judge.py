@@ -7,12 +7,12 @@ import argparse
 import asyncio
 import gc
 import json
-import os
 import sys
 import tempfile
+from collections import defaultdict
 from pathlib import Path
 
-from tests.independent.bodies import THINGS
+from tests.independent.bodies import CLIENTS, THINGS
 from tests.independent.checker import RULES, check
 from tests.independent.cluster import enbanc
 from tests.independent.episodes import describe
@@ -21,23 +21,26 @@ from tests.independent.record import Entry, Record, read_lines, reference_reques
 
 
 async def _references(folder: Path, seen: Record) -> list[Entry]:
-    requests = sorted({reference_request(session) for session in seen.last.values()})
-    requests.sort(key=lambda request: json.loads(request)["max_tokens"])
-    shares = min(len(os.sched_getaffinity(0)), 1 + len(requests) // 30)
-
-    async def run(mine: list[str]) -> list[Entry]:
-        with tempfile.NamedTemporaryFile("w") as file:
-            print(*mine, sep="\n", file=file, flush=True)
-            answers = (await enbanc("reference", "--dir", folder, "--requests", file.name)).stdout
-        pairs = zip(mine, map(json.loads, answers.split("\n")[:-1]), strict=True)
-        return [{"kind": "reference", "request": request, "body": body} for request, body in pairs]
-
-    parts = await asyncio.gather(*(run(requests[share::shares]) for share in range(shares)))
-    return [entry for part in parts for entry in part]
+    """A request whose sessions were all cancelled is replayed only as far as the longest of them got."""
+    needed: dict[str, int] = defaultdict(lambda: 1)
+    for session in seen.last.values():
+        count = len(session["tokens"]) if session["finish_reason"] == "cancelled" else session["max_tokens"]
+        request = reference_request(session)
+        needed[request] = max(needed[request], count)
+    requests = sorted(needed, key=needed.__getitem__, reverse=True)
+    with tempfile.NamedTemporaryFile("w") as file:
+        write_lines(Path(file.name), (json.loads(r) | {"max_tokens": needed[r]} for r in requests))
+        answers = (await enbanc("reference", "--dir", folder, "--requests", file.name)).stdout
+    pairs = zip(requests, map(json.loads, answers.split("\n")[:-1]), strict=True)
+    return [{"kind": "reference", "request": request, "body": body} for request, body in pairs]
 
 
 def _leaks(logs: Path, seen: Record) -> list[Entry]:
-    secrets = {*THINGS, *(user["body"]["key"] for user in seen.answered("user") + seen.kinds["admin"])}
+    secrets = {
+        *THINGS,
+        *CLIENTS,
+        *(user["body"]["key"] for user in seen.answered("user") + seen.kinds["admin"]),
+    }
     texts = {str(log): log.read_text(errors="replace") for log in logs.rglob("*.log")}
     if not texts:
         raise FileNotFoundError(f"no *.log under {logs}")
@@ -57,6 +60,9 @@ def report(seen: Record) -> int:
     """Print the verdict, and give the exit status."""
     tokens = sum(len(session["tokens"]) for session in seen.last.values())
     print(*describe(seen), f"{len(seen.last)} sessions, {tokens} tokens", sep="\n")
+    for name in ("masking", "cached_tokens", "frequency_penalty", "presence_penalty"):
+        print(f"{sum(bool(session[name]) for session in seen.last.values())} with {name}")
+    print(f"{len(seen.heavy())} of the heavy user, {len({s['roster'] for s in seen.last.values()})} rosters")
     breaches = check(seen)
     for rule in RULES:
         found = breaches.get(rule.__name__, [])

@@ -18,6 +18,9 @@ SETTINGS = (
     "reconstruction",
     "stop",
     "ignore_eos",
+    "frequency_penalty",
+    "presence_penalty",
+    "stop_at_clause_end",
 )
 _EPOCH = time.time() - time.monotonic()
 
@@ -38,7 +41,9 @@ def write_lines(file: Path, entries: Iterable[Entry]) -> None:
 
 
 def reference_request(session: Entry) -> str:
-    return json.dumps({name: session[name] for name in (*SETTINGS, "roster")})
+    """What fixes its text. A masked session's is fixed by the prompt that the firms got."""
+    prompt = (session["masking"] or session)["prompt"]
+    return json.dumps({name: session[name] for name in (*SETTINGS, "roster")} | {"prompt": prompt})
 
 
 class Record:
@@ -72,6 +77,10 @@ class Record:
         """When each native session was first asked for."""
         first_sent = {start["label"]: start["sent"] for start in reversed(self.kinds["start"])}
         return {start["body"]["id"]: first_sent[start["label"]] for start in self.answered("start")}
+
+    def heavy(self) -> set[str]:
+        """The heavy user's sessions, which may have to take turns."""
+        return {start["body"]["id"] for start in self.answered("start") if start["heavy"]}
 
     def episodes(self, trait: str) -> list[Entry]:
         return [episode for episode in self.kinds["episode"] if episode.get(trait)]

@@ -102,20 +102,20 @@ class Recorder:
         await asyncio.sleep(self.rng.uniform(0.1, 1))
 
     async def about(self, kind: str, session: str, method: str = "GET", suffix: str = "") -> Entry:
-        route = f"{method} /v1/sessions/{session}{suffix}"
-        return await self.insist(kind, route, self.owners[session], session=session)
+        route, key = f"{method} /v1/sessions/{session}{suffix}", self.owners[session]
+        return await self.insist(kind, route, key, session=session, owner=key)
 
     async def add_user(self, name: str) -> Entry:
         body = {"name": name, "firm": "firm-00"}
         return (await self.insist("user", "POST /v1/admin/users", self.admin_key, body))["body"]
 
-    async def start(self, key: str, body: Entry) -> str | None:
+    async def start(self, key: str, body: Entry, heavy: bool = False) -> str | None:
         """Retry under one idempotency key while the outcome is unknown. Take a first refusal as final."""
         label = next(self.labels)
         request = ("start", "POST /v1/sessions", key, body | {"matter": label})
-        entry = await self.call(*request, label=label)
+        entry = await self.call(*request, label=label, heavy=heavy)
         if entry["status"] in (0, 504) or (entry["status"] == 201 and self.rng.random() < 0.1):
-            entry = await self.insist(*request, label=label)
+            entry = await self.insist(*request, label=label, heavy=heavy)
         if entry["status"] != 201:
             return None
         self.owners[entry["body"]["id"]] = key

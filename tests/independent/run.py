@@ -14,13 +14,13 @@ from tests.independent.faults import Faults
 from tests.independent.judge import report, with_evidence
 from tests.independent.record import Record
 from tests.independent.users import Users, at_work
-from tests.independent.watch import add_size
+from tests.independent.watch import add_load
 
 
 def parse(argv: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", type=Path, required=True, help="a new folder for the cluster and the record")
-    add_size(parser)
+    add_load(parser)
     parser.add_argument("--conditions", default="reference")
     parser.add_argument("--store", default="postgres")
     parser.add_argument("--coordinators", default="3")
@@ -40,12 +40,11 @@ def record(options: argparse.Namespace) -> Record:
 async def _play(folder: Path, file: Path, options: argparse.Namespace) -> None:
     names = ("conditions", "store", "coordinators", "gateways", "servers_per_firm")
     flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in names]
-    size = {"sessions": options.sessions, "tokens": options.tokens, "seed": options.seed}
     cluster = Cluster(folder, flags)
     cluster.launch()
     try:
         await cluster.whole()
-        async with at_work(cluster.info["urls"], cluster.info["admin_key"], file, **size) as users:
+        async with at_work(cluster.info["urls"], cluster.info["admin_key"], file, options) as users:
             await _inject(cluster, users, options)
     finally:
         await cluster.stop()

@@ -1,13 +1,15 @@
 """The people at the front end, who between them use the API in every way that matters."""
 
+import argparse
 import asyncio
 import contextlib
 import math
 import random
+import re
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from tests.independent.bodies import make_requests
+from tests.independent.bodies import Visit, make_bulk, make_requests, make_templates, make_visits
 from tests.independent.cluster import until
 from tests.independent.record import Entry, now, write_lines
 from tests.independent.recorder import Recorder
@@ -36,6 +38,29 @@ class Users:
                     count = len((await client.about("read", session)).get("body", {}).get("tokens", []))
                     await client.follow(session, after=self.rng.randint(0, count))
                 continue
+            await client.back_off()
+
+    async def visitor(self, key: str, visits: list[Visit]) -> None:
+        """Cancel each draft when it is long enough, and then try another seed or continue a part of it."""
+        client = self.client
+        while not self.closing:
+            body, drafts = self.rng.choice(visits)
+            for seed, tokens, keep in drafts:
+                if self.closing or not (session := await client.start(key, body | {"seed": seed})):
+                    await client.back_off()
+                    break
+                await client.follow(session, cancel_at=tokens)
+                if keep is not None:
+                    text = (await client.about("read", session))["body"].get("text", "")[:keep]
+                    words = [*re.findall(r"[A-Za-z,.;]+", text), "and the other party shall"]
+                    body = body | {"prompt": " ".join([body["prompt"], *words])}
+
+    async def heavy_user(self, key: str, bodies: list[Entry]) -> None:
+        client = self.client
+        while not self.closing:
+            if session := await client.start(key, self.rng.choice(bodies), heavy=True):
+                await client.follow(session)
+            await client.call("search", "GET /v1/sessions?limit=200&q=licensee+warrants", key)
             await client.back_off()
 
     async def onlooker(self) -> None:
@@ -100,17 +125,31 @@ class Users:
 
 @contextlib.asynccontextmanager
 async def at_work(
-    urls: list[str], admin_key: str, file: Path, *, sessions: int, tokens: int, seed: int
+    urls: list[str], admin_key: str, file: Path, load: argparse.Namespace
 ) -> AsyncIterator[Users]:
-    """Keep that many sessions running. Afterwards let them end, read everything back and save the record."""
-    client = Recorder(urls, admin_key, random.Random(seed))
+    """Keep the sessions running. Afterwards let them end, read everything back and save the record."""
+    client, sessions = Recorder(urls, admin_key, random.Random(load.seed)), load.sessions
     client.note("admin", body={"key": admin_key})
     try:
-        bodies = make_requests(client.rng, sessions, tokens)
+        bodies = make_requests(client.rng, max(24, sessions // 4), load.tokens)
+        templates = make_templates(client.rng, sessions // 2, load.tokens)
+        visits, bulk = (
+            make_visits(client.rng, templates, load.tokens, load.mask),
+            make_bulk(client.rng, load.heavy),
+        )
+        for template in templates[::2]:
+            form = {"title": template[:9], "text": template}
+            await client.insist("publish", "POST /v1/admin/precedents", admin_key, form)
         keys = [(await client.add_user(f"Lawyer {n}"))["key"] for n in range(max(8, sessions // 4))]
         users = Users(client, keys)
         for lane in range(sessions):
-            client.spawn(users.lawyer(keys[lane % len(keys)], bodies))
+            key = keys[lane % len(keys)]
+            client.spawn(
+                users.lawyer(key, bodies) if lane < max(12, sessions / 4) else users.visitor(key, visits)
+            )
+        keys.append((await client.add_user("Heavy"))["key"])
+        for _ in bulk:
+            client.spawn(users.heavy_user(keys[-1], bulk))
         for person in (users.onlooker(), users.worrier(), users.operator()):
             client.spawn(person)
         yield users

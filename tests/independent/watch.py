@@ -18,14 +18,15 @@ async def watch(options: argparse.Namespace) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    size = {"sessions": options.sessions, "tokens": options.tokens, "seed": options.seed}
-    async with at_work(options.url or info["urls"], info["admin_key"], options.record, **size):
+    async with at_work(options.url or info["urls"], info["admin_key"], options.record, options):
         await stop.wait()
 
 
-def add_size(parser: argparse.ArgumentParser) -> None:
+def add_load(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--sessions", type=int, default=400, help="how many run at once")
     parser.add_argument("--tokens", type=int, default=300, help="the median length of prompts and outputs")
+    parser.add_argument("--heavy", type=int, default=0, help="further lanes, all of one user's long prompts")
+    parser.add_argument("--mask", action="store_true", help="mask some prompts; gateways need the model")
     parser.add_argument("--seed", type=int, default=0)
 
 
@@ -34,7 +35,7 @@ def main() -> None:
     parser.add_argument("record", type=Path, help="the file to write")
     parser.add_argument("--dir", type=Path, required=True, help="a copy of the cluster's directory")
     parser.add_argument("--url", action="append", help="a gateway; by default those in its cluster.json")
-    add_size(parser)
+    add_load(parser)
     gc.disable()  # a collection of millions of entries would stop every client for seconds
     asyncio.run(watch(parser.parse_args()))
 
