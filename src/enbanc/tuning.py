@@ -41,9 +41,8 @@ class Tuning:
     # Where a session lives among a firm's servers: placement/, journal/homes.md
     loyal_tokens: float = 3000
     """A session goes where its text may be warm even if that has more load, by its size over this."""
-    copy_worth: float = 4
-    """A second server keeps a session read if its tokens, over its need, times the seconds that a server
-    takes for one token of each of its sessions, are below this."""
+    copy_reading_s: float = 3.2
+    """A firm's sessions get copies while a server could read the text of all its own in this time."""
     overdue_server_s: float = 1.0
     """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
 

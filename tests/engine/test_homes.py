@@ -15,7 +15,7 @@ from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
 from tests.engine.test_copies import PROMPT, Busy, sole_servers
 
-NO_COPIES = Tuning(copy_worth=1e-30)
+NO_COPIES = Tuning(copy_reading_s=1e-30)
 LONG = [1, *range(3, 50), *range(3, 50), *range(3, 50)]
 
 

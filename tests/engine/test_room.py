@@ -14,7 +14,7 @@ from enbanc.tuning import Tuning
 from tests.engine.rig import MadeUp, Rig
 from tests.engine.test_fairness import LAWYERS, LONG, SHORT
 
-NO_COPIES, ALL_COPIES = Tuning(copy_worth=1e-30), Tuning(copy_worth=1e30)
+NO_COPIES, ALL_COPIES = Tuning(copy_reading_s=1e-30), Tuning(copy_reading_s=1e30)
 FOR_100 = 100 + DRAFTS
 
 

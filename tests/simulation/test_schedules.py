@@ -1,14 +1,13 @@
 """The session logic without sockets, under thousands of seeded schedules."""
 
 import itertools
-import math
 import re
 from collections import Counter
 
 import pytest
 
 from enbanc.coordinator.placement import homes
-from enbanc.decoding.arrays import F64, U8, Records
+from enbanc.decoding.arrays import U8, Records
 from enbanc.wire.work import STAND_IN
 from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
@@ -40,17 +39,17 @@ def test_no_schedule_of_faults_changes_or_loses_a_token(first: int) -> None:
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("copy_tokens", [0, math.inf], ids=["copies", "homes alone"])
+@pytest.mark.parametrize("token_s", [0, 1], ids=["copies", "homes alone"])
 @pytest.mark.parametrize("first", range(3000, 4000, SHARD))
 def test_nor_does_any_when_servers_share_the_sessions(
-    monkeypatch: pytest.MonkeyPatch, first: int, copy_tokens: float
+    monkeypatch: pytest.MonkeyPatch, first: int, token_s: float
 ) -> None:
     monkeypatch.setattr(homes, "FEWEST_SESSIONS", 1)
-    monkeypatch.setattr(homes, "_COPY_TOKENS", copy_tokens)
     review, shared = homes.Homes.review, []
 
-    def counted(self: homes.Homes, servers: Records, need: F64) -> U8:
-        roles = review(self, servers, need)
+    def counted(self: homes.Homes, servers: Records) -> U8:
+        servers["token_s"] = 100 * token_s
+        roles = review(self, servers)
         spared = (roles < STAND_IN) & servers["present"][:, :, None] & roles.any(axis=(0, 1))
         shared.append(bool(spared.any()))
         return roles

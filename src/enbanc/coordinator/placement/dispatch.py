@@ -88,7 +88,7 @@ class Dispatch:
         """A lost server's sessions are first given their new homes, so that they count there."""
         servers = self._table()
         if self.pressing and self.is_limited:
-            self._homes.review(servers, np.zeros(0))
+            self._homes.review(servers)
         return self._homes.room(servers)
 
     def admit(self, slot: int, tag: int | None, room: Room) -> None:
@@ -134,10 +134,10 @@ class Dispatch:
             self._homes.rebalance(self._table())
         return lost
 
-    def send(self, urgencies: bytes, worth: F32, need: F64, *, awaited: bool) -> list[tuple[int, bytes]]:
+    def send(self, urgencies: bytes, worth: F32, *, awaited: bool) -> list[tuple[int, bytes]]:
         """The work for every server, if there is any. The farthest set the pace, so they go first."""
         editor, servers, self._debts = self._editor, self._table(), None
-        roles, updates = self._homes.review(servers, need), Updates(editor, worth)
+        roles, updates = self._homes.review(servers), Updates(editor, worth)
         links = sorted(self._links.items(), key=lambda item: -(item[1].source.quickest_s or 0))
         orders = [Order(roles[x.server.firm, x.server.server].tobytes(), x.source.price) for _, x in links]
         due = [updates.of(held.contents, order) for (_, held), order in zip(links, orders, strict=True)]

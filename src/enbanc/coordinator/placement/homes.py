@@ -26,10 +26,8 @@ FEWEST_SESSIONS = 16
 """With fewer, every copy scores: sharing would save less time than it takes to notice a stall."""
 CHECK_EVERY = 100
 """One session in this many is scored by two servers of each firm, whose answers are compared."""
-_COPY_TOKENS = 400
-"""About what a copy goes on to read, besides the text so far."""
-_KEEP_COPY = 4
-"""A copy is dropped only once it costs this multiple of what a new one may."""
+_KEEP_COPY = 1.5
+"""Copies are dropped only once they cost this multiple of what a new one may."""
 _MOST_LOYALTY = 0.3
 _LOPSIDED, _SPARE_SESSIONS = 1.6, 4
 """Sessions under way move only off a server with this multiple of another's load, and this many more."""
@@ -51,7 +49,7 @@ def _review(
 ) -> U8:
     """Replace lost homes, and add and drop copies. Returns the role of each firm's each server in each slot.
 
-    `prices` is, for each slot and firm, a copy's cost as a share of the most that it is worth.
+    `prices` is, for each firm, what copies would cost as a share of the most that they are worth.
     """
     roles = np.zeros((*servers.shape, len(slots)), np.uint8)
     for slot in range(len(places)):
@@ -68,7 +66,7 @@ def _review(
             reliable = home["fit"] and home["serial"] >= place["since"]
             if copy != NONE and reliable and row[copy]["leaving"]:
                 place["copy"] = copy = NONE
-            if home["overdue"] or session["checked"] or prices[slot, firm] < (_KEEP_COPY if copy >= 0 else 1):
+            if home["overdue"] or session["checked"] or prices[firm] < (_KEEP_COPY if copy >= 0 else 1):
                 if copy == NONE or (home["overdue"] and row[copy]["overdue"]):
                     other = other_than(row, place["home"], session["salt"])
                     if other != NONE and (home["overdue"] or not row[other]["leaving"]):
@@ -140,17 +138,15 @@ class Homes:
         self._places["home"][slot] = room.choose(size, position / 2**32, loyalty)
         self._sessions[slot] = salt, next(self._admitted) % CHECK_EVERY == 0
 
-    def review(self, servers: Records, need: F64) -> U8:
-        """Returns the roles by firm, server and slot. `need` has a row for each slot, or is empty."""
-        slots, count = self._editor.forest.slots, len(self._places)
-        sizes, prices = slots["size"][:count], np.full(self._places.shape, np.inf)
-        if servers.shape[1] > 1:
-            # A firm's time for one token of each session at a server. Rounding keeps like firms in step.
-            crowds_s = _count(slots, self._places, servers) * servers["token_s"] * servers["present"]
-            crowds_s = crowds_s.sum(axis=1) / np.maximum(servers["present"].sum(axis=1), 1)
-            crowds_s = 2 ** np.round(np.log2(crowds_s + 1e-12))
-            tokens = (sizes + _COPY_TOKENS) / (need[:count] if len(need) else 1)
-            prices = np.outer(tokens, crowds_s) / self._tuning.copy_worth
+    def review(self, servers: Records) -> U8:
+        """Returns the roles by firm, server and slot."""
+        slots = self._editor.forest.slots
+        sizes, prices = slots["size"], np.full(len(servers), np.inf)
+        if servers.shape[1] > 1 and sizes.any():
+            sessions, present = _count(slots, self._places, servers), servers["present"]
+            reading_s = sizes[sizes > 0].mean() * sessions * servers["token_s"] * present
+            means_s = reading_s.sum(axis=1) / np.maximum(present.sum(axis=1), 1)
+            prices = (means_s + 1e-9) / self._tuning.copy_reading_s
         few = int(np.count_nonzero(sizes)) < FEWEST_SESSIONS
         copies = self._places["copy"].copy() if is_limited(servers) else None
         roles = _review(slots, self._sessions, self._places, servers, prices, self._editor.serial, few)

@@ -15,7 +15,7 @@ from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.drafting import Drafts
 from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.verify.answers import Taken
-from enbanc.decoding.arrays import F32, F64, I64
+from enbanc.decoding.arrays import F32, I64
 from enbanc.tuning import Tuning
 
 
@@ -36,8 +36,6 @@ class Plan(NamedTuple):
     """As `Work` has them."""
     worth: F32 = np.zeros(0, np.float32)
     """For each node, the highest price at which a server should score it. Needed only if one has a price."""
-    need: F64 = np.zeros(0)
-    """For each slot, how much speed is worth to its session, with a mean of 1. Empty if all are equal."""
 
 
 class Policy(ABC):

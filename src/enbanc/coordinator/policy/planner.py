@@ -112,7 +112,7 @@ class Planner(Policy):
             self._sessions["front"][live] = front
         urgency, by_slot = np.zeros(len(slots)), np.ones(len(slots))
         urgency[live], by_slot[live] = urgencies(progress, need, tuning) * standing["urgency"], need
-        return Plan(pack_urgencies(urgency), self._worth(by_slot), by_slot)
+        return Plan(pack_urgencies(urgency), self._worth(by_slot))
 
     def sent(self, serial: int, nodes: int, now: float) -> None:
         self._asked += nodes
