@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from packaging.requirements import Requirement
 
+from enbanc import jit
 from enbanc.jit import cache_home, kernel, lean_kernel
 
 PROGRAM = "from enbanc.decoding.codes import mass_of as f; print(f(39936), f.stats.cache_hits.total())"
@@ -48,3 +49,15 @@ def test_kernels_are_cached_in_our_folder():
 def test_a_lean_kernel_is_compiled_without_the_runtime_that_counts_references():
     with pytest.raises(numba.TypingError, match="zeros"):
         lean_kernel(first)(np.ones(3))
+
+
+def test_a_kernels_cache_follows_an_import_that_spans_lines(tmp_path, monkeypatch):
+    (tmp_path / "enbanc").mkdir()
+    (tmp_path / "enbanc/caller.py").write_text("from enbanc.called import (\n    one,\n    two,\n)\n")
+    monkeypatch.setattr(jit, "_SOURCE", tmp_path)
+    monkeypatch.setattr(jit, "_stamp", jit._stamp.__wrapped__)
+    stamps = set()
+    for source in "one = 1", "one = 2":
+        (tmp_path / "enbanc/called.py").write_text(source)
+        stamps.add(jit._stamp("enbanc.caller"))
+    assert len(stamps) == 2

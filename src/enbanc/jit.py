@@ -22,7 +22,7 @@ from numba.core.caching import FunctionCache
 from numba.extending import intrinsic
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
-_IMPORT = re.compile(r"^from (enbanc[\w.]*) import (\w+)", re.MULTILINE)
+_IMPORT = re.compile(r"^from (enbanc[\w.]*) import \(?\s*(\w+)", re.MULTILINE)
 _SOURCE = Path(__file__).parent.parent
 
 
