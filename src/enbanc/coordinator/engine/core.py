@@ -64,7 +64,7 @@ class Engine:
         self._dispatch = Dispatch(self._editor, tuning)
         shares, sources = [unit / sum(units) for unit in units], self._dispatch.sources.values()
         trees = DraftTrees(self._editor, roster.vocabulary.size)
-        self.fairness = Fairness(self._editor, tuning)
+        self.fairness = Fairness(trees, tuning)
         self._drafts = Drafts(trees, self.counters, draft_tokens, tuning)
         self._policy = POLICIES[policy](Setting(trees, self._drafts, shares, sources, tuning, self.fairness))
         self.use_drafter(drafter)

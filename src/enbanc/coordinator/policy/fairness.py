@@ -20,7 +20,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees, Nodes
-from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.terms import Arrival
 from enbanc.decoding.arrays import I64, Records
@@ -89,8 +88,8 @@ def _effort(top_p: int) -> float:
 
 
 class Fairness:
-    def __init__(self, editor: Editor, tuning: Tuning) -> None:
-        self._trees, self._tuning = DraftTrees(editor, vocabulary=0), tuning  # It only reads.
+    def __init__(self, trees: DraftTrees, tuning: Tuning) -> None:
+        self._trees, self._tuning = trees, tuning
         self._seats: Records = np.zeros(0, _SEAT)
         self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
         self._present: Counter[int] = Counter()
