@@ -1,0 +1,105 @@
+# The journal
+
+Each entry records one design decision: the problem, the options and their numbers, and the wrong guesses. Its figures belong to the commits
+that it names. [The manual](../README.md#documentation) describes the product as it is.
+
+The last column says whether an entry's choice still describes the code. A *record* holds measurements and decides nothing.
+
+## The rule and what firms send
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [accept-rule](accept-rule.md) | Shared noise picks each token, and a draft is accepted only if it is equal | Yes |
+| [reconstructions](reconstructions.md) | `exact` is the default, beside two plain reconstructions | Yes |
+| [upload-rules](upload-rules.md) | Which entries a first list holds, and their encoding | Yes; [disclosure](disclosure.md) changed the follow-ups |
+| [disclosure](disclosure.md) | Follow-ups name tokens, so a cap of 128 suffices | Yes |
+| [endings](endings.md) | Every answer has a state with a way out, and a failing model ends only its session | Yes |
+| [penalties](penalties.md) | Penalties act on the blend, and a session can stop at its clause's end | Yes |
+| [evaluating](evaluating.md) | The blend's loss is measured without showing any firm's | Yes |
+
+## Scheduling
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [planner](planner.md) | One planner spends the firms' time by chance, need and price | Yes; `tuning.py` has grown |
+| [learnt-odds](learnt-odds.md) | A guess's chance is learnt from verdicts | Yes |
+| [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | Yes, but [homes](homes.md) replaced its second servers |
+| [slower-firm](slower-firm.md) | A slower firm is sent only drafts that are nearly sure | Yes |
+| [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | Yes |
+| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes |
+| [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes |
+| [prefix-cache](prefix-cache.md) | A cache is private to each user, and published precedents are warm for all | Yes, but [session-states](session-states.md) replaced its budget for open sessions |
+| [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
+| [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
+| [answer-path](answer-path.md) | An answer is checked in one call, and folded with vector instructions | Yes |
+
+## The first scheduler
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [baseline](baseline.md) | Commit `ef2c1b1` is the plain design to compare with | Only as the comparison |
+| [run-ahead](run-ahead.md) | Trees grow by each node's chance, and run ahead of a stalled firm | The idea; [planner](planner.md) replaced the code |
+| [odds](odds.md) | A fixed curve gives a guess's chance | No: [learnt-odds](learnt-odds.md) |
+| [price](price.md) | A node's price needs no model of the hardware | The idea; [planner](planner.md) replaced the code |
+| [rounds](rounds.md) | Rounds are clocked, and wait for a quorum | No: [overlap](overlap.md) |
+| [slowest](slowest.md) | Sessions are paced by their `max_tokens` | No: [planner](planner.md) |
+| [second-server](second-server.md) | A second server stays warm, and takes over on a stall | No: [homes](homes.md) |
+| [rivals](rivals.md) | The rival designs, each built and run | A record |
+| [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
+| [first-figures](first-figures.md) | The first release's speeds | A record |
+
+## Drafters and models
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [distilling](distilling.md) | The stand-ins' drafter is a 4-gram of the blend's text, and is swapped through its folder | Yes |
+| [real-drafters](real-drafters.md) | Real firms get a public 4-gram or a tuned network | Yes |
+| [drafting-ahead](drafting-ahead.md) | A drafter that takes time runs in its own process, while the firms verify | Yes |
+| [copying](copying.md) | Every session also guesses from its own text | Yes |
+| [stand-ins](stand-ins.md) | How the bundled models are smoothed, and who gets which text | Yes, but [kernels](kernels.md) replaced its kernel |
+| [kernels](kernels.md) | A stand-in chooses its list without a dense row, and proofs cost less | Yes; its timings are of the first scheduler |
+| [nucleus](nucleus.md) | `top_p` and long prefixes are cheap in the stand-ins | Yes |
+| [transformers](transformers.md) | A network runs in one fixed order of arithmetic, so its bits never vary | The arithmetic; [traced-networks](traced-networks.md) replaced how it runs |
+| [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes |
+| [conventions](conventions.md) | BOS, EOS and the chat template belong to the roster | Yes |
+| [as-transformers](as-transformers.md) | A folder is read as Transformers reads it, or refused | Yes |
+
+## The gateway and the page
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [streams](streams.md) | aiohttp serves streams from one list for each session | Yes |
+| [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | Yes, but [fair-shares](fair-shares.md) replaced the engine's half |
+| [shares](shares.md) | Users share a gateway's time and memory | Yes |
+| [responses](responses.md) | The Responses API has one event for each token, so it resumes anywhere | Yes |
+| [tidying](tidying.md) | The gateway tidies text prompts, and holds back a trailing space | Yes |
+| [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on |
+| [documents](documents.md) | Files are read as a reader sees them, with a remark on what is left out | Yes |
+| [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes |
+| [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out |
+| [search](search.md) | Gateways index ended sessions, with a filter for each block | Yes |
+
+## The store and faults
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [store](store.md) | SQLite and PostgreSQL share their SQL and the layout of tokens | Yes |
+| [sqlite](sqlite.md) | SQLite's statements run in child processes | Yes |
+| [own-database](own-database.md) | Backups follow the migrations, and unsafe servers and settings are refused | Yes |
+| [retention](retention.md) | A session ages by minutes of service, and not by dates | Yes |
+| [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes |
+| [half-working](half-working.md) | A primary that half works is replaced too | Yes |
+| [ownership](ownership.md) | Epochs fence owners, and a session moves only when that helps it | Yes, as "The redesign" leaves it |
+| [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes |
+| [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes |
+
+## Measuring and checking
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [measuring](measuring.md) | A TCP relay emulates the links, and what counts as a session's speed | Yes; the relay now has several processes |
+| [simulator](simulator.md) | The real code runs on simulated time, beside a roofline | Yes; the coarse model is only in history |
+| [checking](checking.md) | How faults are injected, and how a lost token is made to show | Yes |
+| [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs | Yes |
+| [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
+| [deployment](deployment.md) | What went wrong in following the deployment guide | A record |
