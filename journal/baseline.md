@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `ef2c1b166cf2`. It is the first that does the whole job in the plain top-K design:
+The baseline is commit `ef2c1b1`. It is the first that does the whole job in the plain top-K design:
 lockstep rounds, 8-token drafts, plain top-K lists, one coordinator and SQLite. Later versions are measured
 against it, with the same stand-ins, conditions and workloads.
 
@@ -40,5 +40,5 @@ bytes a token imply about 3.8. Our prompts come from whole clusters of documents
 
 ## The result
 
-The tag's figures are in [performance](first-figures.md#against-the-baseline). With full lists, four sessions
+Its figures are with [the first release's](first-figures.md#against-the-baseline). With full lists, four sessions
 cost 5.8 MB a token and ran at 3.7 tokens/s each, which is the ingress bottleneck seen for real.

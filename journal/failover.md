@@ -1,8 +1,8 @@
 # Failover: speed against safety
 
-**Problem.** When the store's primary fails, every session pauses. The goal was 5 s. The starting design had measured stock Patroni at 20 to 25 s,
-which is its shortest lease, and at 2 to 4 s with the leader key deleted early. It called that unproven, because the old primary could still get
-acknowledgements from the standby that was not promoted. It had also seen a primary that came back with an old disk lose data.
+**Problem.** When the store's primary fails, every session pauses. The goal was 5 s. A prototype had measured stock Patroni at 20 to 25 s,
+which is its shortest lease, and at 2 to 4 s with the leader key deleted early. That was unproven, because the old primary could still get
+acknowledgements from the standby that was not promoted. In the prototype, a primary that came back with an old disk also lost data.
 
 ## Options
 

@@ -116,8 +116,28 @@ Sixteen moved the wait onto lawyers whose connections were open, so it is four. 
 
 ## The cap on memory
 
-`bench heavy` now sets `RLIMIT_DATA` on the gateway and each helper, 880 MB in all, and keeps 120 MB back for mapped code. That counts threads' stacks and
+`bench heavy` now sets `RLIMIT_DATA` on the gateway and each child process, 880 MB in all, and keeps 120 MB back for mapped code. That counts threads' stacks and
 untouched pages, so it is stricter than resident memory. A process that is started later inherits the gateway's limit, and is not in the sum.
 
 Under that cap, six cases ran on SQLite and on the replicated store: `bodies`, `nested-bodies`, `many-exports`, `unread-answers`, `live-readers` and `small-requests`.
 No gateway died and she got no 5xx. Resident memory peaked at 417 MB and 395 MB. The machine was overloaded, so she got through less than she would on a quiet one.
+
+## The calm rate of `rush`
+
+Its 8 visits a second are half of the most that the first release could serve.
+
+## The cases at 5b9b6e0
+
+Four firms under the reference conditions, three coordinators and 20 s windows. Other work kept the machine's 32 cores overloaded.
+`hot` and `one-word` missed 80% in their first run, so each was run twice more.
+
+| Case | The heavy user | Others' tokens/s, each | Their first token, p99, s |
+| --- | --- | --- | --- |
+| `nobody` | Nothing | 49 to 58 | 0.93 to 1.04 |
+| `long-prompts` | 4 lanes of 14,500-token prompts with `max_tokens` 1 | 57.6 | 0.81 |
+| `many-long-prompts` | 340 such lanes | 46.7 | 0.96 |
+| `cancels` | 32 lanes submit such a prompt, and cancel after 0.5 s | 54.0 | 0.67 |
+| `top-p` | 340 sessions with `top_p` 0.9 | 46.1 | 0.93 |
+| `plain-k` | 340 with a plain reconstruction and `k` 128 | 52.0 | 0.92 |
+| `hot` | 340 with temperature 2 and `top_p` 0.999 | 33.1, 43.8, 51.4 | 1.41, 1.15, 1.17 |
+| `one-word` | 340 lanes of tiny prompts with `max_tokens` 1 | 37.3, 52.5, 46.6 | 1.26, 0.90, 0.88 |

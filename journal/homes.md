@@ -38,7 +38,7 @@ Simulated with 8 firms and two coordinators, one seed each, on 43c226e. The firs
 | Every server mirrors everything (3fd0a3e) | | | 37.2 (0.48 s) |
 
 We expected the third to win, because the slowest sessions are the short ones, which wait for a stalled firm at their end. It lost in both columns. Need moves, so nearly every session is needy at some moment, gets
-its text read, and loses the copy again. It was on main for half an hour, and on a real cluster gave 17.8, 17.7 and 18.1 with 2.1 to 2.3 tokens read for each one written.
+its text read, and loses the copy again. On a real cluster it gave 17.8, 17.7 and 18.1 with 2.1 to 2.3 tokens read for each one written.
 
 So a firm copies all its sessions or none. The test is how long a server would take to read the text of all its own: 1.8 s in the last column and 5.3 s in the first. The limit of 3.2 s lies between them. We did not
 measure where the two designs really cross.

@@ -72,3 +72,15 @@ showed a 49 s pause that we at first took for the product's.
   session. We did not profile the heap.
 - **`long-outputs` confounds length with time**, since all its sessions start within 10 s. We guessed that the step near token 3,300 was the
   next sessions' prompts being read, but it began before any session had ended. Staggered starts [settled it](scaling.md#long-outputs-slowed-at-their-end).
+
+## The emulator's accuracy
+
+These are from its one process. It has since been [spread over several](answer-path.md#the-link-emulator).
+`pytest -s tests/lab/test_links.py` measures it with bulk transfers:
+
+| Set | Measured |
+| --- | --- |
+| One firm at 20 Mbit/s over three connections, each way | 20.0 Mbit/s |
+| One firm at 100 Mbit/s and 40 ms | 100.0 Mbit/s |
+| 1 Gbit/s of ingress, 24 and 96 firms sending | 999.7 and 998.6 Mbit/s |
+| A round trip of 25 ms | least 24.7, median 25.7 ms |

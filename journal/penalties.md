@@ -26,7 +26,7 @@ A negative one can lift any token of the output, so that position takes the whol
 
 Firms count the output into a table for each position. The coordinator has few candidates, and scans the output for each.
 
-One wrong turn: the helper that returns a node's output counts no references, and a kernel that does count them freed the trunks' memory through it.
+One wrong turn: the function that returns a node's output counts no references, and a kernel that does count them freed the trunks' memory through it.
 The seeded test of engine against reference crashed at once. Only lean kernels may call it.
 
 ## Drafts

@@ -67,4 +67,4 @@ Both help the slowest 1%, and we did not measure how they feel.
 ## A fault that review found
 
 Sharing between users sends a session back to the queue with a copy of its plan. `np.array` of one record is a view, so the session came back with the seed of whoever had taken its slot, and wrote wrong tokens.
-It was on main for minutes and never released. The test had given all its sessions one seed (67793fc).
+It was never released. The test had given all its sessions one seed (67793fc).

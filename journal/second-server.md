@@ -1,6 +1,6 @@
 # What a firm's second server is for
 
-This describes the first scheduler. [planner.md](planner.md), [overlap.md](overlap.md) and [learnt-odds.md](learnt-odds.md) tell what replaced it.
+This describes the first scheduler. [homes.md](homes.md) tells what replaced it.
 
 Speeds are the slowest 1% on `peak` with two servers a firm, in tokens/s.
 

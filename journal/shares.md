@@ -3,7 +3,7 @@
 ## The problem
 
 Admission counted sessions, and nothing counted anything else. This is `34a7c3e` on SQLite under the cases of
-`bench heavy`, measured as in [the manual](../docs/heavy-users.md), which has today's figures. Memory is not
+`bench heavy`, measured as in [the manual](../docs/heavy-users.md). Memory is not
 given back at once, so a row includes what earlier ones left.
 
 | Case | Others' tokens/s | First token, p50, s | Slowest key check, s | Peak MB |
@@ -58,3 +58,23 @@ The case before it was the bodies, which alone reproduced 2.1 GB. The benchmark 
 Memory was measured, not capped. Four heavy users sending 1 MB bodies together took the gateway to 770 MB.
 A user's writes are bounded by her turns, but their time in the store is not charged.
 In the 15 s windows on PostgreSQL, the heavy user's own floods of lists and searches got no answer at all.
+
+## The cases at 5b9b6e0
+
+Each cell is SQLite / the replicated store. These are single runs with `--window 15`, on four firms under the reference conditions and one coordinator.
+The 32-core machine was busy with other work, which moves the speeds by about a tenth.
+
+| Case | The heavy user | Others' tokens/s, each | Their first token, p99, s | Slowest key check, s | Gateway and its children, peak MB |
+| --- | --- | --- | --- | --- | --- |
+| `nobody` | Nothing | 53.3 / 49.4 | 1.08 / 0.97 | 0.04 / 0.08 | 254 / 199 |
+| `lists` | 200 lanes list 200 sessions with long prompts | 48.9 / 44.7 | 1.01 / 1.00 | 0.15 / 0.41 | 302 / 216 |
+| `searches` | 400 lanes search 20,000 sessions, and hang up after 2 s | 51.9 / 42.9 | 0.96 / 1.10 | 0.09 / 0.34 | 307 / 218 |
+| `stop-readers` | 1,000 read a finished session with 16 long stop strings | 58.9 / 52.9 | 0.90 / 1.01 | 0.44 / 1.66 | 305 / 226 |
+| `bodies` | 1,000 send bodies of 1 MB | 48.5 / 54.1 | 1.22 / 1.26 | 0.26 / 0.53 | 523 / 427 |
+| `many-exports` | 100 export to Word | 52.9 / 48.8 | 1.03 / 0.98 | 0.03 / 0.28 | 511 / 426 |
+| `live-readers` | 1,000 follow one running session | 51.0 / 53.1 | 1.09 / 1.06 | 0.15 / 0.20 | 411 / 295 |
+| `unread-answers` | 1,000 ask for a long session and never read it | 52.4 / 53.9 | 1.02 / 1.05 | 0.09 / 0.14 | 541 / 426 |
+| `nested-bodies` | 1,000 send 1 MB of empty JSON lists | 59.5 / 53.0 | 0.91 / 1.22 | 0.34 / 1.22 | 474 / 357 |
+| `matters` | 200 list her 2,000 matters | 55.1 / 55.6 | 1.02 / 0.91 | 0.02 / 0.07 | 429 / 304 |
+| `small-requests` | 3,000 ask for `/v1/me` | 47.8 / 46.3 | 1.05 / 1.39 | 0.34 / 0.33 | 429 / 312 |
+| `nobody` | Nothing | 52.2 / 54.3 | 0.98 / 1.07 | 0.02 / 0.06 | 420 / 303 |

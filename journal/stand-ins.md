@@ -1,13 +1,13 @@
 # The stand-in models
 
 Every speed figure rests on these models. If the firms agree, short lists and guesses from part of the roster look
-better than they would with real fine-tunes. If the text loops, the drafter is always right. The starting design asked
-for a total variation (TV) of at least 0.15 between a firm and the blend, and had measured 0.17 with 75.6% of first
-draft tokens accepted. It named the recipe but not the smoothing. The result is 392f9a2.
+better than they would with real fine-tunes. If the text loops, the drafter is always right. We required
+a total variation (TV) of at least 0.15 between a firm and the blend. A prototype had measured 0.17 with 75.6% of first
+draft tokens accepted. Its recipe was known, but not its smoothing. The result is 392f9a2.
 
 ## Smoothing: the textbook choice failed the requirement
 
-I expected modified Kneser-Ney (KN) everywhere to land near the design's figures. It gave a TV of 0.05 to 0.135,
+I expected modified Kneser-Ney (KN) everywhere to land near the prototype's figures. It gave a TV of 0.05 to 0.135,
 depending on what the firm's own rows back off to. Its heavy discounts and continuation counts hand most of a small
 firm's mass back to the shared base, so the firms come out alike.
 
@@ -52,8 +52,8 @@ order, so swapping two tokens far back changes no score.
 
 Linking two licences when half of the shorter one's 8-token runs are in the other gives 1,044 clusters. One has 1,036 of
 the 2,722 documents, and the next has 69. The large one can never fit in 4%, so prompts lean towards one-off agreements.
-The design feared that its split by document flattered acceptance. With whole clusters held out, `enbanc standins`
-(26c275a) gives 75.8% at temperature 1, against the design's 75.6%. Two caveats: the smoothing may differ, and
+The prototype's split by document might have flattered acceptance. With whole clusters held out, `enbanc standins`
+(26c275a) gives 75.8% at temperature 1, against the prototype's 75.6%. Two caveats: the smoothing may differ, and
 acceptance is measured on sampled text, which soon forgets its prompt.
 
 With 3 firms TV is only 0.094: each firm is a third of the blend, and has eight times the text. Tests use 3 firms;

@@ -6,7 +6,7 @@ any one machine in production.
 
 ## Which database
 
-SQLite and PostgreSQL came from the starting design, whose trials ruled out etcd alone and MongoDB (both lost data to an old disk) and
+SQLite and PostgreSQL were chosen in a prototype, whose trials ruled out etcd alone and MongoDB (both lost data to an old disk) and
 NATS (no fsync). Those trials were not repeated. What made the pair attractive was sharing SQL, so the work was to make that true.
 
 | Way to share | Outcome |
@@ -61,3 +61,8 @@ A test that blocks the loop at that point failed every time, and passes since df
 
 Tombstones live in the store, so a lost store loses the list of what must stay deleted. A restore therefore asks for something newer than the backup,
 and a backup without sessions is small enough to take every few minutes. With nothing newer it must be told so, and it revokes every key.
+
+## At scale
+
+The run in [the manual](../docs/store.md#size-and-speed) aimed at a billion tokens, and stopped at 966 million because the disk ran short.
+At 250 million tokens, on 8 cores and 32 GB, the worst ratio was 1.20 and 1.21 in two runs with the default cache of 64 MB, and 1.25 and 1.26 with 256 MB.

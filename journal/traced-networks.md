@@ -6,7 +6,7 @@ On four threads SmolLM2-135M read 463 tokens/s, wrote 32 for one session and 153
 were two to four times faster, and a worker kept 1.2 cores busy. Every small operation went through Python and a
 `TorchFunctionMode`, attention ran on one thread, and bfloat16 weights were read as float32.
 
-All figures here are from a 32-vCPU AMD EPYC (Zen 5) that others kept at a load of 15 to 55. Its vCPUs move between chiplets:
+All figures here are from a 32-vCPU AMD EPYC (Zen 5) that other work kept at a load of 15 to 55. Its vCPUs move between chiplets:
 a cache line took 55 ns to reach some and 230 ns to reach the rest. The same pass of 16 tokens took 6 ms at one moment and 17 at
 another. Only figures taken in alternation can be compared.
 
