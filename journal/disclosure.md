@@ -59,3 +59,25 @@ needs one more number for each list, the missing mass, which also gives the drop
 Four sessions with `k` 1,024 (three plain, one `exact`), begun under 34a7c3e, finished under c37c012 with the reference's tokens and passed audits, at 26 entries a position.
 
 New sessions with such a K are still refused: this path scores every position twice, and `exact` is the better answer.
+
+## The ten million tokens, by setting
+
+The run of `enbanc study disclosure` that [the manual](../docs/study.md#does-the-cap-fail-sessions) sums up, recorded in d2c6142.
+
+| Sessions | Tokens | Looped | Followed up | Twice | More often | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| top_p 0.5 | 300,600 | 31,081 | 1,496 | 0 | 0 | 0 |
+| top_p 0.9 | 300,900 | 43,568 | 518 | 0 | 0 | 0 |
+| top_p 0.99 | 300,900 | 58,259 | 241 | 0 | 0 | 0 |
+| top_p 1 | 9,103,800 | 1,298,362 | 6,990 | 0 | 0 | 0 |
+| Temperature 0 | 1,250,300 | 904,735 | 343 | 0 | 0 | 0 |
+| Temperature 0.2 | 1,250,300 | 414,941 | 427 | 0 | 0 | 0 |
+| Temperature 0.4 | 1,252,200 | 94,741 | 719 | 0 | 0 | 0 |
+| Temperature 0.7 | 1,250,300 | 12,310 | 1,903 | 0 | 0 | 0 |
+| Temperature 0.85 | 1,250,300 | 3,258 | 2,362 | 0 | 0 | 0 |
+| Temperature 1 | 1,252,200 | 1,228 | 2,408 | 0 | 0 | 0 |
+| Temperature 1.5 | 1,250,300 | 27 | 721 | 0 | 0 | 0 |
+| Temperature 2 | 1,250,300 | 30 | 362 | 0 | 0 | 0 |
+| Uneven weights | 1,979,000 | 220,832 | 3,282 | 0 | 0 | 0 |
+| Equal weights | 8,027,200 | 1,210,438 | 5,963 | 0 | 0 | 0 |
+| All | 10,006,200 | 1,431,270 | 9,245 | 0 | 0 | 0 |

@@ -66,3 +66,23 @@ weights and often rows shaped to cancel the noise, passed through the wire's enc
 A second reading of the same commit found three faults around the proof, none of which a run with one server a firm and constant stepping can show:
 a deferred follow-up that nothing woke, a server with a low disclosure cap failing a session that its twin could serve, and a twin's
 contradiction going unseen if it came after the decision.
+
+## The million tokens, by setting
+
+The run of `enbanc study exactness` that [the manual](../docs/study.md#is-exact-exact) sums up, recorded in 71e0a3b.
+
+| Sessions | Tokens | Looped | Followed up | Also on full lists | Different |
+| --- | --- | --- | --- | --- | --- |
+| K = 1 | 300,000 | 38,880 | 52,723 | 60,000 | 0 |
+| K = 4 | 300,000 | 38,927 | 4,593 | 60,000 | 0 |
+| K = 8 | 300,000 | 39,694 | 1,171 | 60,000 | 0 |
+| K = 64 | 300,000 | 38,846 | 257 | 60,000 | 0 |
+| Temperature 0 | 200,000 | 152,576 | 12,414 | 40,000 | 0 |
+| Temperature 0.5 | 200,000 | 3,468 | 11,901 | 40,000 | 0 |
+| Temperature 0.8 | 200,000 | 295 | 14,877 | 40,000 | 0 |
+| Temperature 1 | 200,000 | 8 | 14,988 | 40,000 | 0 |
+| Temperature 1.5 | 200,000 | 0 | 3,717 | 40,000 | 0 |
+| Temperature 2 | 200,000 | 0 | 847 | 40,000 | 0 |
+| Equal weights | 600,000 | 86,820 | 33,711 | 120,000 | 0 |
+| Uneven weights | 600,000 | 69,527 | 25,033 | 120,000 | 0 |
+| All | 1,200,000 | 156,347 | 58,744 | 240,000 | 0 |
