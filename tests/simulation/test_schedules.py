@@ -13,6 +13,7 @@ from tests.sabotage import builds
 from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
 
 SHARD = 250
+STRIDE = 6
 
 
 def storms(seeds: range) -> Counter[str]:
@@ -62,9 +63,13 @@ def test_nor_does_any_when_servers_share_the_sessions(
 @pytest.mark.heavy
 @pytest.mark.parametrize("crash", CRASHES)
 @pytest.mark.parametrize(("seeds", "fewest"), [((1, 2), 200), ((5,), 100)])
-def test_a_crash_at_every_step(crash: Fault, seeds: tuple[int, ...], fewest: int) -> None:
-    """Seed 5 is a world with three firms, two coordinators and a drafter."""
-    steps = sum(next(step for step in itertools.count() if not crash_at(seed, step, crash)) for seed in seeds)
+@pytest.mark.parametrize("first", range(STRIDE))
+def test_a_crash_at_every_step(crash: Fault, seeds: tuple[int, ...], fewest: int, first: int) -> None:
+    """Seed 5 is a world with three firms, two coordinators and a drafter. The cases take steps in turn."""
+    steps = sum(
+        next(step for step in itertools.count(first, STRIDE) if not crash_at(seed, step, crash))
+        for seed in seeds
+    )
     assert steps > fewest
 
 
