@@ -62,6 +62,9 @@ Simulated with 6 firms of four large servers. Two seeds of the defaults gave 19.
 | `spacing` 0.45 | 19.6 |
 | `most_patience` 0.45 | 19.5 |
 | `margin_s` 1.6 | 19.0 |
+| `aim` 1.0; `steepness` 6; `depth` 0.8 | 19.4, 19.0, 19.3 |
+| `keep` 0.4; `catch_up` 1.3 | 19.3, 19.7 |
+| Half of the firms with three servers; all with three | 16.9, 15.7 |
 
 A server's time there goes 30% to the passes' fixed time, 17% to prompts, 15% to the tokens written, 17% to drafts that lose and 8% to stalls. No constant moves much of it.
 

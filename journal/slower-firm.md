@@ -61,3 +61,16 @@ In turns on one quiet machine, with a window of 40 s:
 | Tokens scored for each one written, mean of the firms | 20 to 23 | 3.4 to 3.7 |
 
 The slow firm now spends three quarters of its time on tokens that it must read or score in any design: 6,200 written a second, times 2.1, times 60 µs. The rest is nearly all the passes' fixed time.
+
+## First tokens
+
+Two of those three runs missed the limit of 2 s. A pass read for at most 0.1 s, which gave prompts about half of the slow server's time, and they need 42% of it. So we think that the prompts of one stall
+took seconds to clear. A pass now reads half of what is queued, up to twice as much as before (9b08228). Simulated with 8 firms, at the same speed in each case:
+
+| First token, p99 | Before | After |
+| --- | --- | --- |
+| The case above | 1.35 s | 1.08 s |
+| All firms slow, 400 lanes | 8.2 s | 5.5 s |
+| All firms slow, `workday` in 100 lanes | 1.72 s | 1.34 s |
+
+Doubling `read_s` for every pass did as well, but also lengthens the passes that catch up after a stall: one of two runs had a pause p99 of 1.86 s against 1.19.
