@@ -78,6 +78,17 @@ def test_a_broken_drafter_costs_only_its_guesses(drafter):
     assert write(Ahead(drafter(9))) <= write(Ahead(Watched(), draft_tokens=0))
 
 
+def test_a_drafter_guesses_again_after_it_has_raised():
+    class Stumbling(Watched):
+        def score(self, batch):
+            lists = super().score(batch)
+            if len(self.passes) == 2:
+                raise RuntimeError("once")
+            return lists
+
+    assert write(Ahead(Stumbling())) < 30
+
+
 def test_a_frozen_drafter_is_sent_a_bounded_backlog_and_catches_up(monkeypatch):
     monkeypatch.setattr(remote, "_MOST_UNHEARD", 2000)
     rig, settings = Ahead(Watched(), passes=0), Settings(seed=1, max_tokens=200)

@@ -11,7 +11,7 @@ Models = Annotated[
     list[Path] | None,
     Option("--model", exists=True, file_okay=False, help="A firm's own model. Give one for each firm."),
 ]
-DraftTokens = Annotated[int | None, Option(min=0, max=64, help="The longest draft.")]
+DraftTokens = Annotated[int | None, Option(min=0, max=64, help="The most unscored guesses in a row.")]
 Drafter = Annotated[
     str | None,
     Option(help="A drafter's folder; the stand-ins' `distilled`, `trigram` or `public`; or `none`."),

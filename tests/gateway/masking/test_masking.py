@@ -47,7 +47,7 @@ async def test_everything_that_she_reads_has_the_real_words(rig: Rig) -> None:
     assert (started.prompt, started.masking.prompt) == (PROMPT, MASKED)
     assert rig.puppet.tokenizer.decode(started.prompt_token_ids) == MASKED
     assert "Quillon" not in repr(rig.puppet.heard)
-    text, tokens = " John Roe repays Quillon Ltd Party", rig.spell("[Person 1] repays [Party 1] Party")
+    text, tokens = " John Roe repays Quillon Ltd ", rig.spell("[Person 1] repays [Party 1] [Party")
     async with rig.user.stream(started.id) as stream:
         for token in tokens:
             await rig.puppet.commit(started.id, [token])

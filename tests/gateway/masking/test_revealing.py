@@ -58,6 +58,13 @@ def test_only_what_surely_stands_for_a_term_is_revealed(
     assert read(tokenizer, written, 1, stop) == (under_rule_1 or shown)
 
 
+def test_only_what_may_begin_a_placeholder_is_held_back(tokenizer: Tokenizer) -> None:
+    masking = Masking("The Principal", (), tuple(Mask(*mask) for mask in REAL.items()), Terms(), rule=RULE)
+    stream = RevealedStream(tokenizer, tokenizer.encode("To"), Settings(seed=0), masking)
+    said = stream.feed(tokenizer.encode("pay [Party 1] and [Party 10")[1:]).text
+    assert (said, stream.held) == (" pay Quarle and ", "Tenth")
+
+
 def test_a_draft_that_ends_by_itself_ends_in_a_whole_number(tokenizer: Tokenizer) -> None:
     assert read(tokenizer, "to Party 1", RULE, eos=True) == "to Quarle"
     assert read(tokenizer, "to [Party 1] or", RULE, ("]",)) == "to Quarle"
