@@ -89,6 +89,7 @@ async def test_other_changes_are_unknown_too_but_a_read_is_refused(
     user, admin = await rig.client("Ada", url), await rig.client("operator", url, admin=True)
     session = await user.create()
     monkeypatch.setattr(rig.store.sessions, "cancel", away)
+    monkeypatch.setattr(rig.store.sessions, "delete", away)
     monkeypatch.setattr(rig.store.history, "history", away)
     monkeypatch.setattr(rig.store.registry, "put", away)
     await user.call("POST", f"/v1/sessions/{session}/cancel", 504)

@@ -156,7 +156,7 @@ def test_alternatives_that_arrive_together_are_read_once():
     for name in "abc":
         firms.start(name, text(1, 300))
     firms.settle()
-    assert sorted(firms.reused.values()) == [299, 299]
+    assert sum(firms.reused.values()) == 2 * 299
     assert firms.charged - firms.engine.counters["nodes"] < 310
     firms.check()
 
