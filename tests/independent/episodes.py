@@ -97,7 +97,9 @@ def describe(record: Record) -> Iterator[str]:
             max((b - a for a, b in gaps if a < end and b > start), default=0.5) for gaps in (pauses, firsts)
         )
         read = {entry["session"] for entry in reads if start < entry["sent"] and entry["got"] < end}
+        alone = Record([*record.kinds["stream"], *record.kinds["start"], episode])
+        stood = sum("did not move" in line for line in sessions_carry_on_through_a_survivable_fault(alone))
         yield (
-            f"{episode['fault']}: {end - start:.0f} s, {running} sessions running, "
+            f"{episode['fault']}: {end - start:.0f} s, {running} sessions running, {stood} stood, "
             f"no pause over {pause:.1f} s, no first token over {first:.1f} s, {len(read)} read back"
         )

@@ -147,16 +147,16 @@ async def at_work(
             client.spawn(
                 users.lawyer(key, bodies) if lane < max(12, sessions / 4) else users.visitor(key, visits)
             )
-        keys.append((await client.add_user("Heavy"))["key"])
+        heavy = (await client.add_user("Heavy"))["key"]
         for _ in bulk:
-            client.spawn(users.heavy_user(keys[-1], bulk))
+            client.spawn(users.heavy_user(heavy, bulk))
         for person in (users.onlooker(), users.worrier(), users.operator()):
             client.spawn(person)
         yield users
         users.closing = True
         await until("the last sessions to end", lambda: all(task.done() for task in client.tasks))
         await asyncio.gather(*client.tasks)
-        await asyncio.gather(*map(users.read_back, keys))
+        await asyncio.gather(*map(users.read_back, [*keys, heavy]))
         await client.insist("rosters", "GET /v1/admin/rosters", admin_key)
     finally:
         for task in client.tasks:
