@@ -1,5 +1,6 @@
 """Tuning a network as a drafter."""
 
+import os
 import re
 import subprocess
 import sys
@@ -20,7 +21,8 @@ from tests.models.tiny import add_conventions, byte_level_tokenizer, save_tiny, 
 
 def distil(home, out, *flags):
     command = [sys.executable, "-m", "enbanc", "distil", "--samples", home / "lessons", "--out", home / out]
-    return subprocess.run([*command, *flags], capture_output=True, text=True)
+    one_thread = os.environ | {"NUMBA_NUM_THREADS": "1"}  # on a busy machine, more would only wait
+    return subprocess.run([*command, *flags], capture_output=True, text=True, env=one_thread)
 
 
 def save_adapter(base, folder):
