@@ -185,3 +185,103 @@ Nothing could be read back while both standbys were frozen, so that fault proves
 
 The two failures had 97 and 186 breaches.
 [Ownership](ownership.md) has the cause as far as we know it. The single-machine suites never showed it: their coordinators are not busy enough to miss heartbeats.
+
+## With homes and the new ownership
+
+### What was added
+
+Three quarters of the clients now play `workday`, from a pool of visits so that every session can still be compared with the reference.
+Half of its templates are published. A heavy user sends prompts of about 8,000 tokens on 24 lanes, and searches. A fifth of the visits are masked,
+and some requests have penalties. I read parts of the source for the review below; the rules come from the manual. There are two new ones:
+
+- A hidden term is not in the prompt that the firms got, and its owner sees no placeholder. The reference is given that prompt, so its match shows what they really got.
+- `cached_tokens` never exceeds what the same user's other sessions share with the prompt, unless it starts like a published text. Users draw from one pool, so a cache shared between them would show.
+
+### The runs
+
+Seventeen virtual machines: seven for 24 firms with 2, 3 or 4 servers, four coordinators, three store nodes, two gateways and one for the clients.
+The conditions were `large-models`, so each drafter was a process. Firms were 8 to 38 ms away, with no cap. One of the firms' machines started much more slowly than the rest.
+Both runs had the same 27 faults in nine minutes, mostly 12 s long and 5 s apart.
+
+| Commit | Seed | Sessions | Tokens | Rules held, of 17 | Breaches of carrying on | Other breach | Forgeries caught |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `8ef3479` | 1 | 5,327 | 1,633,753 | 15 | 593 | One 429 to a read | 17 |
+| `2be1e85` | 2 | 4,692 | 1,516,234 | 15 | 842 | One late `paused` | 17 |
+
+Their source differs by one line, in the command's flags. Of the second run's sessions, 709 were masked, 2,472 started warm and 260 were the heavy user's. None of the 82 logs held
+a prompt or a key, but the power cut took the store nodes' earlier lines.
+
+An ordinary PostgreSQL 15 ran apart, on one machine with 4 firms of 1 to 3 servers and 60 clients. It was killed or frozen every 15 to 20 s during the 16 faults of `run`.
+All 17 rules held on both commits, for 257 and 306 sessions. Those faults do not require sessions to carry on before the repair.
+
+### Each fault on `2be1e85`
+
+About 390 sessions ran in each. One *stood* if it wrote nothing in the second half of the fault. The pause is the longest between two commits that overlaps the fault,
+so a backlog shows in the next rows too; those are marked with a star. The heavy user is left out.
+
+| Fault, in order | Stood | Longest pause, s |
+| --- | --- | --- |
+| None | 0 | 1.5 |
+| A coordinator frozen | 0 | 3.6 |
+| Server 0 of every firm killed | 14 | 16.4 |
+| The primary, a coordinator and server 1 of 12 firms frozen | 228 | 39.4 |
+| Every drafter killed | 31 | 39.4* |
+| Server 1 of every firm frozen | 83 | 39.4* |
+| Two coordinators frozen, 3 s apart | 0 | 28.5* |
+| Every drafter frozen | 0 | 1.5 |
+| Servers 0 and 2 of every firm stopped with SIGTERM | 27 | 14.0 |
+| The primary's control file damaged, and a firm frozen for 30 s | | 60.0 |
+| The drafter swapped, and a model rolled out | 69 | 60.0* |
+| A coordinator with a fifth of its time | 5 | 60.0* |
+| A coordinator killed, and eight firms left one server of four | 126 | 24.6 |
+| A firm killed for 9 s | | 41.1 |
+| A coordinator frozen as that firm returns | 222 | 41.1* |
+| Six servers with a fifth of their time | 15 | 41.1* |
+| A coordinator stopped with SIGTERM, and a gateway killed | 0 | 8.5 |
+| Twelve servers frozen and woken every 1.5 s | 0 | 3.7 |
+| The primary's disk full | 0 | 4.8 |
+| Every coordinator killed, and a firm frozen for 12 s | | 31.2 |
+| A coordinator frozen just after that | 0 | 31.2* |
+| A coordinator cut from the firms, one way | 2 | 12.5 |
+| A coordinator cut from the store | 0 | 3.8 |
+| Twelve servers cut from two coordinators | 7 | 12.5 |
+| Twelve servers lose 20% of their packets | 0 | 2.1 |
+| A coordinator loses 20% of its packets | 3 | 6.2 |
+| An island with a store node, a coordinator, a gateway and a server of every firm | 10 | 18.5 |
+| The store and the coordinators lose power, and 12 firms are cut off for 50 s | | 69.5 |
+
+In the four faults with a firm away, 396 to 414 sessions were read back, so each would have shown a lost token. The damaged disk was set aside.
+
+### What failed, and why
+
+**The old failure is gone.** Each frozen coordinator's sessions were claimed in about 1 s, or 5.5 s when the primary froze with it. None moved without a fault.
+
+**Homes made a lost server dear.** Busy servers keep no copies, so the survivor of two must read about 200 sessions of, by my estimate, 1,500 tokens at 60 µs: 18 s.
+When its twin has just come back empty, it holds nearly all 400, and losing it costs twice that. The measured 16 and 39 s fit. SIGTERM's 5 s cannot cover it.
+New prompts are read meanwhile, so a first token came within 3 s while running sessions stood.
+
+**A firm's return can throw its caches away.** A session whose home has left goes to the first server that is there, and never goes back.
+When the frozen firm woke, its servers 2, 0 and 1 joined within 0.2 s. Provenance shows that 332 of 374 sessions had last used server 1, and that 301 of those
+went on at the other two. Half of all waited over 5 s more, and the last 33 s. In the first run the same fault cost about 1 s more. Remembering the former home, and going back to it
+while the new one has not read the text, should mend this, and also shorten a freeze. It has not been tried.
+
+I did not trace the two sessions that stood after a coordinator was cut from the firms, nor the three under its packet loss.
+
+**The late `paused`** was a stream that named the dead firm four times. Between those it got tokens, which matched the reference; presumably that firm had scored them before it died, and they had waited for
+another firm's backlog. Its last came 0.95 s before the fault ended, and the next `paused` 0.06 s after. The schedule had declared that nothing else was wrong, which was untrue. It still counts.
+
+**The 429** went to a colleague's key after 30 s. By mistake the heavy user's was among those keys, and the manual promises her just that, but the record does not say whose it was.
+`01f9340` takes hers out, and allows a 429 for her own sessions. No other rule changed between the runs.
+
+### The changed fault tests
+
+I read the changes from `5b9b6e0` to `2be1e85`. Most are as strict or stricter. These are looser, and none concerns a token's value:
+
+- The simulation accepts a failure for a disclosure cap if any server of that firm ever had a low one, even while a twin that discloses everything is connected.
+- The test that sessions do not bounce back to a coordinator that was cut off no longer heals it first.
+- The test of waking to hand over an unscored share turns rebalancing off, and allows any number of alarms in a second.
+
+### Not covered
+
+Old and empty store disks, slow disks, wrong clocks, Transformers models and their budgets of room, disclosure caps, chat messages, sign-in, exports, and an ordinary PostgreSQL with a standby.
+Nothing measured a lost server at 10 µs a token, where copies are kept.
