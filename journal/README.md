@@ -47,6 +47,7 @@ The last column says whether an entry's choice still describes the code. A *reco
 | [rivals](rivals.md) | The rival designs, each built and run | A record |
 | [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
 | [first-figures](first-figures.md) | The first release's speeds | A record |
+| [second-figures](second-figures.md) | The second release's speeds | A record |
 
 ## Drafters and models
 

@@ -73,6 +73,18 @@ Two designs were not built:
 - **A third of the firms scout for each session,** and the rest get only sure drafts, as a slower firm does. By a sum, the wider trees give 15% and the scouts' wrong guesses take 18%.
 - **Each coordinator keeps to one or two groups.** It would hear a quarter as many answers; on separate machines it now takes 1,070 a second, in two thirds of a core. But the gateway would have to place by the cache's tag.
 
+## Measured
+
+@HOMES@
+
+The outside check showed the price. With two large servers on `workday`, the survivor must read 200 sessions of about 1,500 tokens, which is 18 s, and sessions stood for 14 to 39 s. We had tried a lost server
+only on `peak` with four, where the sum is 1.2 s.
+
 ## Left
+
+When a whole firm returns, every session goes to the first server that connects, since `_review` replaces an absent home at once. In the outside check 301 of 332 moved away from their caches, and the longest
+further wait was 33 s. Waiting a moment for a home whose firm has only just returned should mend it.
+
+On separate machines a coordinator takes 0.8 of a core with four servers a firm, and `all-hands` stays at 47,000 tokens/s however many there are. Keeping each to one or two groups is the next thing to build.
 
 A faulty home that keeps answering, claims a backlog for ever and never scores one root is not noticed. A time limit would also catch an honest server that is reading everything again after a restart.

@@ -32,6 +32,7 @@ async def test_output_matches_the_reference_for_a_seed_k_and_worker_set(
     assert len({transcript.text for transcript in transcripts}) > len(GRID) // 2
 
 
+@pytest.mark.heavy
 async def test_penalties_and_the_clauses_end_match_the_reference_through_a_crash_and_an_audit(
     start_cluster: Callable[..., Cluster],
 ) -> None:
