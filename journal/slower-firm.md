@@ -74,3 +74,10 @@ took seconds to clear. A pass now reads half of what is queued, up to twice as m
 | All firms slow, `workday` in 100 lanes | 1.72 s | 1.34 s |
 
 Doubling `read_s` for every pass did as well, but also lengthens the passes that catch up after a stall: one of two runs had a pause p99 of 1.86 s against 1.19.
+
+## The sweep, and what it costs equal firms
+
+On 2be1e85 seeds 0 to 29 of `enbanc sweep` all hold. The lowest ratio to the all-slow cluster is 0.92, where one firm is so slow that prompts fill its time. Seeds 17 to 29 played no part in the design.
+
+With equal firms and a free drafter, `peak` is 3 to 5% slower than at 5b9b6e0, in three alternating runs each. One run showed the same at 43c226e. We have two guesses and tested neither: a server's backlog after a stall gives it a price
+for a second or two, and working out each server's part adds a millisecond or so to every batch.
