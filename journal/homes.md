@@ -75,7 +75,7 @@ Two designs were not built:
 
 ## Measured
 
-[Performance](../docs/performance.md) has the runs. Four large servers gave 17.0 to 17.5 on separate machines whose hosts were quiet, under the floor of 19 that the simulator had just met.
+[Performance](../docs/performance.md) has the runs. Four large servers gave 17.9 to 18.3 on one machine, against 7.8 to 8.3, and 17.0 to 17.5 on separate ones whose hosts were quiet. That is under the floor of 19 that the simulator had just met.
 Dropping the copies cut the reading from 2.15 to 1.13 tokens for each one written there, but raised the median only from 20.0 to about 21.
 
 The outside check showed the price. With two large servers on `workday`, the survivor must read 200 sessions of about 1,500 tokens, which is 18 s, and sessions stood for 14 to 39 s. We had tried a lost server
