@@ -26,12 +26,15 @@ The last column says whether an entry's choice still describes the code. A *reco
 | [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | Yes, but [homes](homes.md) replaced its second servers |
 | [slower-firm](slower-firm.md) | A slower firm is sent only drafts that are nearly sure | Yes |
 | [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | Yes |
+| [spans](spans.md) | Each coordinator keeps to a few groups of servers | Yes |
+| [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes |
+| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Yes |
 | [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes |
 | [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes |
 | [prefix-cache](prefix-cache.md) | A cache is private to each user, and published precedents are warm for all | Yes, but [session-states](session-states.md) replaced its budget for open sessions |
 | [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
 | [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
-| [answer-path](answer-path.md) | An answer is checked in one call, and folded with vector instructions | Yes |
+| [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
 
 ## The first scheduler
 

@@ -52,6 +52,33 @@ sessions would leave most of those that met a fault unchecked. So each lane repe
 the longest run of each, and every other run must be a prefix of that one. Caches are per session, so a repeat is no
 cheaper for the cluster.
 
+## Two harnesses
+
+`enbanc chaos` and the [outside check](outside-check.md) each had about 1,500 lines. The second is worth having only because a mistake in our client, our parser or our
+reading of a promise cannot be in it too. How a process is killed decides no verdict, so that part need not be twice.
+
+| Part | Now | Why |
+| --- | --- | --- |
+| Clients, the record, the parser of streams, the rules | Two of each. A test fails if the outside ones import anything of ours | This is the independence |
+| The product's own parsers, in the client and the benchmark | One, `client/sse.py`. The page has its own, in JavaScript | |
+| Starting `up`, reading its manifest, cutting a firm's link | One, `lab/cluster.py` (d08518a) | |
+| Freezing and killing a node with its children | One, `lab/processes.py`, where there were four | The outside check's was the strictest, so it stayed: it waits until each process has stopped, and looks again for new children |
+| The lists of faults | Two | One needs a network namespace and a disk for each machine. The other holds a firm away while sessions are read back, which is part of its judging |
+
+Running the outside clients against the namespaces would have removed one list, and was not built: each of its faults would have had to learn to hold a firm away.
+
+## The time of CI
+
+CI took 1,576 s on 32 cores. Ten processes took whole files in order of their number of tests, so single tests of 300 s and more began last, and the simulation had a stage to
+itself. A profile of the simulation was flat, so nothing was to be gained inside it. Now `tests/order.py` deals the longest tests first, and the simulation, which has no real clock, runs
+beside the rest at a lower priority. It is not the lowest, which on a full machine could starve a test into its time-out.
+
+## A check that could not fail
+
+The simulation excused a failure for a disclosure cap if any server of that firm had ever had a low one. It now asks whether a better server was connected when the answer came.
+That alone caught neither of two builds that I broke for the purpose, in 300 storms: a capped server seldom withholds beside a connected twin. A schedule made of
+nothing but such pairs catches both within 25 seeds. The build that never refers a session changes no token, since the session is moved as if its server were faulty, so that move is what the test forbids.
+
 ## What the checks found
 
 | Check | Fault | Fix |

@@ -31,3 +31,5 @@ gains less. The texts were the same either way.
 | | `distilled` | 36.2, 7.4 | 36.1, 7.3 |
 
 The stand-ins hardly repeat themselves, so no benchmark of theirs owes anything to copying. The simulator does not copy, because a recording's tokens are only the numbers of candidates.
+
+On a cluster of real models that 16 sessions kept busy, copying alone gave revisions 1.09 to 1.31 times the median speed, and open text 0.93 to 1.11 ([the runs](drafting-ahead.md#can-a-drafter-cost-speed)).

@@ -60,6 +60,14 @@ Four sessions with `k` 1,024 (three plain, one `exact`), begun under 34a7c3e, fi
 
 New sessions with such a K are still refused: this path scores every position twice, and `exact` is the better answer.
 
+## A capped twin's list could shut out a whole row
+
+The fault simulation once ended a session by blaming a firm that had a server with no cap, beside one with a cap of 8 (seed 2730, on 7730706). It did not recur in some 3,000 repeats: session ids are random, and they choose homes.
+
+Reading the table's rule gave a cause. A cell kept the longest list of its level. A capped list is a head plus named tokens, so it can be as long as a row that has only a few tokens, and its cut-off then stayed in place of the row's zero.
+The proof could fail at every level, and the session ended as `failed`. No token was wrong. A probe of the table found that state in three of some 3,000 other seeds, and a test of two firms with four tokens each then failed in the same way.
+A cell now keeps the lowest cut-off. We cannot be sure that seed 2730 failed for this reason.
+
 ## The ten million tokens, by setting
 
 The run of `enbanc study disclosure` that [the manual](../docs/study.md#does-the-cap-fail-sessions) sums up, recorded in d2c6142.

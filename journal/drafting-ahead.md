@@ -32,7 +32,95 @@ sessions' homes, and includes [copying](copying.md). Of 20 sessions in each run,
 
 A slow drafter costs nothing. Simulated, no guesses at all give 11.7, 14.2; a drafter of 60 ms a pass gives 12.8, 14.6; and one of 300 ms and 500 µs a token gives 11.8, 14.2.
 We also ran 16 sessions on two LoRA fine-tunes of SmolLM2-135M, 40 ms away with one thread each, on a machine that was busy with other work. Such firms are bound by compute,
-so no draft pays. The slowest session had 3.95 with no guesses, 3.95 with copying, and 3.84 with the base model drafting. Each ran once, and all three at the same time.
+and there no draft paid ([later runs](#can-a-drafter-cost-speed) gained). The slowest session had 3.95 with no guesses, 3.95 with copying, and 3.84 with the base model drafting. Each ran once, and all three at the same time.
+
+## Can a drafter cost speed?
+
+The aim is that none costs over a tenth against no guesses at all. A ratio is the speed over that with `draft_tokens = 0`.
+
+**Simulated, none does** (c827171; four firms, one coordinator, one seed). The useless drafter is as sure as `public`, and never right. Each cell is the ratio of the slowest 1%.
+
+| Lanes, and a firm's time for a token | No guesses, tokens/s | Useless and free | Useless, 6 ms a pass | `public`, 60 ms | `public`, 2 s |
+| --- | --- | --- | --- | --- | --- |
+| 16, 10 µs | 16.0 | 0.99 | 1.00 | 1.05 | 0.99 |
+| 67, 60 µs | 12.8 | 0.99 | 1.00 | 1.03 | 1.02 |
+| 250, 60 µs | 7.8 | 0.98 | 1.00 | 1.17 | 1.00 |
+| 16, 8 ms | 3.7 | 1.01 | 1.02 | 1.17 | 1.00 |
+
+**Nor on real models** (21aabf8, and the fourth run 085d57b). Two LoRA fine-tunes of SmolLM2-135M-Instruct, 25 and 40 ms away, had a thread and a core each. Sixteen sessions wrote 80 tokens each
+from 40 words of held-out licences, at temperature 0.7, with new prompts for each run. No guesses gave 7.2 to 10.9 tokens/s, and scored 1.06 to 1.13 for each token. Every text was equal.
+
+| Guesses from | Coordinator | Median's ratio | Slowest's ratio | Scored for each token |
+| --- | --- | --- | --- | --- |
+| Copying | New | 1.00, 1.01, 1.03, 1.07 | 0.99, 1.00, 1.02, 1.05 | 1.09 to 1.18 |
+| | Warm | 1.03, 1.02, 1.03, 0.99 | 1.02, 1.00, 1.02, 0.98 | 1.10 to 1.14 |
+| | After a lone session | 1.00, 1.01, 1.03, 1.01 | 0.99, 0.99, 0.99, 1.02 | 1.10 to 1.13 |
+| The public 4-gram and copying | New | 0.96, 0.97, 0.98, 0.99 | 0.98, 0.99, 0.97, 1.00 | 1.18 to 1.23 |
+| | Warm | 0.97, 1.01, 0.98, 0.99 | 0.98, 1.01, 0.98, 1.03 | 1.10 to 1.15 |
+| | After a lone session | 0.97, 1.01, 1.02, 1.01 | 0.99, 1.03, 1.02, 1.02 | 1.12 to 1.17 |
+| A network of random weights, and copying | New | 0.99, 0.98, 1.00, 1.02 | 0.99, 0.97, 1.02, 1.00 | 1.12 to 1.19 |
+| | Warm | 1.01, 1.02, 1.01, 1.01 | 1.00, 1.03, 1.00, 1.02 | 1.08 to 1.15 |
+| | After a lone session | 1.00, 0.99, 1.03, 1.00 | 1.01, 1.00, 1.01, 0.98 | 1.11 to 1.14 |
+
+The machine was busy, so the two sides ran at once on two clusters, whose firms swapped cores twice a second. The clusters swapped roles too. The network shared one core with both coordinators, at the lowest priority.
+A new coordinator was a restarted one, so its servers had mostly timed passes already.
+
+**Taking turns could not measure it.** On one pair of servers, with each side in turn, the same code gave ratios from 0.65 to 1.57. A pass of a given size took 0.74 to 2.0 of its usual time as the machine's other work came and went.
+In the two runs at 0.65 and 0.67, the firms made as many passes as with no guesses and scored 2% more, but each pass took 1.7 times as long. The next worst was 0.90, for the 4-gram on a new coordinator.
+
+**A good drafter gains, and so does copying in a revision** (c827171; warm, from contract passages, on a busier machine).
+
+| Text | Guesses from | Median's ratio | Slowest's ratio | Scored for each token | A firm's processor ms for each token |
+| --- | --- | --- | --- | --- | --- |
+| Open | Nothing: 4.4 to 5.2 tokens/s | | | 1.05 | 14 |
+| | Copying | 1.11, 0.93, 1.03 | 1.10, 0.91, 1.02 | 1.11 | 14 |
+| | The public 4-gram and copying | 1.05, 0.95, 1.07 | 1.05, 0.93, 1.05 | 1.08 | 14 |
+| | The base model and copying | 1.20, 1.21, 1.17 | 1.21, 1.16, 1.16 | 1.11 | 11, and the drafter's 12 |
+| Revisions | Nothing: 3.5 to 3.7 tokens/s | | | 1.02 | 19 |
+| | Copying | 1.31, 1.15, 1.09 | 1.10, 1.03, 0.99 | 1.13 | 18 |
+| | The public 4-gram and copying | 1.32, 1.15, 1.17 | 1.15, 1.08, 1.04 | 1.08 | 17 |
+| | The base model and copying | 1.32, 1.31, 1.13 | 1.27, 1.34, 1.10 | 1.09 | 15, and the drafter's 15 |
+
+### The price had a trap
+
+At c827171 a new coordinator got 0.85, 0.82 and 0.63 with the 4-gram, and scored 2.1 to 3.1 for each token. We first blamed the server's probe, which it timed as its shortest pass, and mending that gained nothing.
+A trace showed three causes:
+
+1. The latency was smoothed from zero, so it began below an empty round's. The price fell to its floor, and 3,700 nodes went out.
+2. The price is proportional to the yield. Drafts that lose sink the yield, and so buy more drafts. After one such batch the price stayed under 0.1 for 14 s.
+3. The load is that of the last batches. When 16 sessions follow a lone one, they get its price.
+
+The best batch is no slower than one of roots alone, each of which yields a token. So **the price is never below the load of a batch of roots**: the sessions at a server times its measured time for a token,
+as a share of such a round. That does not depend on the yield, and follows the number of sessions at once.
+
+Simulated, with two firms and 16 sessions of 80 tokens. Each cell is the median's ratio, as a mean of three seeds. The weak drafter is the trigram, made wrong at 55% of the positions.
+
+| A firm's pass and token | 40 and 6 ms | 20 and 0.5 ms | The same | The same | 17 and 2.7 ms |
+| --- | --- | --- | --- | --- | --- |
+| Drafter, and coordinator | Useless, new | Useless, new | Useless, after a lone session | Trigram, new | Weak, new |
+| Before (2f2deb6) | 0.75 | 0.59 | 0.87 | 0.88 | |
+| The first latency counts whole | 0.91 | 0.82 | 0.87 | 1.52 | |
+| And the least price, times the planner's `price` (9b53c4d) | 0.97 | 0.96 | 0.98 | 1.60 | 0.94 |
+| Without that factor | | 0.98 | 0.99 | 1.62 | 0.97 |
+| **And a server's time counts 1.5 times, and the first batch is dear** (21aabf8) | 0.98 | 0.98 | 1.00 | 1.65 | 0.98 |
+
+- **9b53c4d was not enough on real models.** Taking turns, on a cluster for each side, the 4-gram got 0.81 to 1.37 in 12 runs, and 0.88 to 0.93 in seven of them. It scored 1.22 to 1.50 for each token.
+  The firms were busy for nine tenths of the time, since the second batch hides the round trip, so a node cost more than the load said. Hence the 1.5, which we chose in the simulator.
+- **Until a server has timed a token,** the load of the largest batch so far is put to its nodes. We first divided the load by the nodes sent in a second. A stalled firm lowers that rate, so the price rose just when trees should run ahead.
+- **The stand-ins' steady speed did not move.** On `old-accelerator` with `public`, 100 lanes and one coordinator, three seeds gave a slowest 1% of 25.0, 23.9 and 24.1 before, and 24.3, 23.8 and 23.9 at 9b53c4d.
+  The medians were 28.0, 27.6 and 27.3, against 27.7 twice and 27.1. With the 1.5, the first seed gave 24.1 and 27.7. With 400 lanes, 8.6 and 11.3 became 9.2 and 11.5.
+
+**Four tests leaned on the defect,** which is why its first mending was reverted (2f2deb6).
+
+| Test | Why it had passed | Now |
+| --- | --- | --- |
+| A slow firm scores under half of what a quick one does | The quick firms scored 4,200 nodes in the first second. It passed with the slow firm's price turned off. | It counts only drafts that lose: under 0.4 of a quick firm's, and under 600 where 3,276 had been allowed. Without the price it fails. |
+| Short sessions go 1.2 times as fast | Luck: two of four sets of seeds gave 1.11 and 1.15. | The same limits, over all four sets. |
+| A bulk job goes slower | Its sessions happened to arrive when the users' shares were due for review. | A review is due, and the warm-up may take 120 rounds. |
+| A bulk job that keeps coming goes on | The waste used up her burst one wave sooner, so the fourth wave was past her wait. | The same limits, on both the fifth wave and the sixth. |
+
+**A drafter's faults**, with three stand-ins and 16 sessions (c827171): the median was 48 to 51 tokens/s when well, 17.6 to 18.9 when it was frozen, killed or raising, and 17.6 with no guesses.
+It returned after a kill or a freeze, but only to 23 after it had raised. The failed pass had ended at once, and had become its fixed time for good. Failed passes are no longer timed (c5f8a79).
 
 ## The roofline
 

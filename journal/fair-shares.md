@@ -141,3 +141,92 @@ Four firms under the reference conditions, three coordinators and 20 s windows. 
 | `plain-k` | 340 with a plain reconstruction and `k` 128 | 52.0 | 0.92 |
 | `hot` | 340 with temperature 2 and `top_p` 0.999 | 33.1, 43.8, 51.4 | 1.41, 1.15, 1.17 |
 | `one-word` | 340 lanes of tiny prompts with `max_tokens` 1 | 37.3, 52.5, 46.6 | 1.26, 0.90, 0.88 |
+
+## The cases on quiet machines
+
+Single runs on 8-core virtual machines, with four firms and three coordinators. A window of 20 s is too short: with nobody else it gave from 51 to 69 tokens/s, as the firms' stalls fell.
+
+| Case | 4306bb9, 20 s | 1ed2c8c, 60 s | Their first token there, p99, s |
+| --- | --- | --- | --- |
+| `nobody` | 52.7 | 56.9, 57.2, 57.5, 61.4 | 0.92 to 0.96 |
+| `long-prompts` | 42.6 | 47.4 | 1.02 |
+| `many-long-prompts` | 43.2 | 50.1 | 1.05 |
+| `cancels` | 42.8 | 50.5 | 0.94 |
+| `top-p` | 46.5 | 51.2 | 0.96 |
+| `plain-k` | 46.3 | 50.8 | 1.23 |
+| `plain-k-1` | 43.2 | 52.3 | 0.92 |
+| `greedy` | 48.1 | 52.5 | 0.94 |
+| `hot` | **34.2** | 59.9 | 0.86 |
+| `one-word` | 44.9 | 46.9 | 0.91 |
+| `choices` | 43.4 | **41.9** | 1.05 |
+
+A user who spends her whole share costs the others `round_share`, 15%, by design, so any error of measurement crosses 80%. Her opening bursts cost a further 1.6 s or so, once, which `hot` shows in a short window and repays in a long one.
+
+- Lists alone now get less than her whole share (0a7b207). Lowering `round_share` to 0.12 for everything left `peak`'s busiest user untouched in simulation, but raised `workday`'s first token at p99 from 1.05 s to 2.39.
+- `choices` started 158 sessions a second where `one-word` started 68, at nearly the same charge. A cached prompt was refunded in full, although its charge had already earned her a share of it back.
+  9a2c358 mends that, and lowers `round_share` to 0.13, with a floor of 16% of all spending. On 29adcfd, with 45 s windows, `choices` left 54.5 and `long-prompts` 49.6, beside 60.3 and 62.0.
+  She then completed 11 requests for choices, where it had been 74 in 60 s. The other cases, and what 0.13 costs ordinary users, were not measured again.
+
+### One other lawyer
+
+Simulated, three seeds, in tokens/s. Alone she has 181, 146 and 143, and beside one ordinary session 158, 147 and 136.
+
+| The other user | Each may spend 1.5 equal shares | One equal share (0a7b207) |
+| --- | --- | --- |
+| 340 lanes of long prompts | 115, 106, 80 | 133, 114, 87 |
+| 340 sessions that write 300 tokens | 78, 72, 70 | 96, 81, 76 |
+
+So one lawyer kept 70% and 54%. A trace of each coordinator's debts, second by second, showed four causes, which d412510 mends.
+
+| Cause | Change |
+| --- | --- |
+| Alone, her tree is 8,000 nodes a second. Beside one ordinary user that made her the hog, and her next session waited 2.5 s | A user's only session runs up no debt for plain lists |
+| A job that was alone at a coordinator was forgiven everything until it had outspent her last 8 s, and again whenever it fell below a half | While a gateway names others, one burst is forgiven a second |
+| Between two of her sessions the job seemed alone, and on arrival it kept the share of 1 that she had had | Word of others stands for 2 s, and the share is set when a user enters |
+| Holding the job back made the firms idle, which made its share 1, so 114 sessions started at once and free | What idle firms add above a half is earned only at the next review |
+
+These are means of six seeds: four firms, three coordinators, and the 40 s from the job's start. Alone she has 146.9 tokens/s.
+
+| The other user | Before (94652ad) | After | Worst seed, of her own speed alone | The other's tokens/s, before and after |
+| --- | --- | --- | --- | --- |
+| One session | 115.3 | 129.5 | 79% | 121, 127 |
+| 3 that write 300 tokens | 106.0 | 110.1 | 68% | 253, 214 |
+| 10 | 106.9 | 118.5 | 71% | 409, 339 |
+| 340 | 80.6 | 117.9 | 74% | 5,909, 955 |
+| 340 lanes of long prompts | 117.3 | 135.4 | 86% | 22,900, 10,300 read |
+
+The last three rows were run just before `_ALL_HERE` went from 0.5 to 0.85. In three seeds beside the 340, the first change alone gave 101 for 96, the third too 104, and the second too 123.
+Ten lawyers keep 94% and 92% (two seeds), and a hundred 87% and 88% (one), which is at most 2% below before. With four or six firms and three seeds, the slowest 1% went from 32.0 to 32.0 on `peak`,
+from 24.1 to 23.8 on `workday`, and from 17.2 to 17.2 in the opening rush with two slow servers.
+
+Three sessions still miss 80%. One ordinary neighbour costs her 12%, which leaves 8% for all the rest, and a job at all three coordinators is allowed as many nodes as that neighbour.
+It also keeps the firms passing without a break, about 28 times a second for 22, and the reference conditions stall by the pass. I did not separate the two.
+
+### The rush again
+
+Runs of 5b9b6e0 and 1ed2c8c alternated on two such machines, with `--window 50 --limit 20` and five seeds.
+
+| | First token, p99, s | Slowest 1% | Median |
+| --- | --- | --- | --- |
+| 5b9b6e0 | 0.97, 0.88, 0.97, 1.10, 1.05 | 26.6, 30.5, 29.8, 21.1, 24.3 | 57.5, 57.2, 52.5, 44.9, 46.7 |
+| 1ed2c8c | 0.97, 0.96, 0.98, 1.10, 0.97 | 24.2, 24.3, 22.4, 17.3, 25.7 | 52.7, 56.7, 46.7, 45.7, 51.3 |
+| With the shares off, the first three seeds | 0.97, 0.96, 1.22 | 26.5, 27.7, 21.0 | 55.1, 56.5, 52.0 |
+
+First tokens are the same. The slowest 1% is 14% lower, in four seeds of five, and most of that remains with the shares off. In two seeds 4306bb9 had 20.1 and 25.9, against 20.6 and 23.6.
+
+On six cores of a busy machine, with the same flags:
+
+| Seeds from 1 | Slowest 1% | First token, p99, s | Median of the rush's sessions under 80 tokens | Passes |
+| --- | --- | --- | --- | --- |
+| 5b9b6e0 | 25.9, 26.5, 26.8, 24.9, 25.6; 22.3, 29.0 | 0.95, 1.06, 0.94, 1.05, 1.16; 1.12, 1.07 | 44 | 2,700 |
+| d412510, alternating with its first four | 21.1, 22.7, 23.1, 22.9, 22.9 | 1.02, 1.00, 1.10, 0.97, 1.09 | 39 | 3,400 |
+| 730afbe, alternating with its last three | 27.8, 25.6, 27.9, 25.7, 22.8; 18.7, 24.1 | 0.94, 1.22, 0.97, 0.96, 1.38; 1.19, 1.01 | 46 | 3,200 |
+
+A test suite ran on the same cores during seeds 6 and 7. Two earlier pairs had 26.9 and 25.4 at 9475897, against 25.2 and 23.3.
+
+The slowest sessions are not the busiest user's, and none was sent back to the queue. They write under 100 tokens in the rush and meet a stall. The newer code scores fewer drafts,
+so it makes a quarter more passes, and these conditions stall by the pass. 085d57b helps short sessions sooner, and with it the first five seeds are level: 26.0 against 25.9.
+Over all seven it is 24.6 against 25.8, and first tokens take 1.10 s against 1.05. Runs differ by more than either gap, so "no worse" is neither shown nor refuted.
+
+The simulator does not show the loss: twelve seeds gave 28.0 at 9475897 and 24.5 at 5b9b6e0. In six seeds of d412510 the old bar for the needy gave 24.0 against 27.4, and a price of 0.6 gave 27.3 with 13% fewer passes.
+The aim, the prior and the longer reading were not tried apart.

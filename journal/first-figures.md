@@ -158,3 +158,34 @@ Run several coordinators even when one has CPU to spare, since its work on a rou
 
 On 32 cores at commit `d8996bf`, `./run demo` streamed its first token after 35 s with empty caches, the install aside, and after 6 s
 on a later start. The cluster took 3.7 GB, counting shared pages once. Held to two cores, a later start took 21 s at `ef2c1b1`.
+
+## The client and the page
+
+These are from 3373c71.
+
+Medians of five, in milliseconds, on loopback with 24 firms and SQLite, on a 32-core AMD EPYC that was busy with
+other work. The sessions were written straight to the store, with contract text and 200 matters. The draft's
+servers change at every token, which is the worst case. Page times are taken inside headless Chromium.
+
+| | 10 sessions, 100 tokens | 10,000 sessions, 4,000 tokens |
+| --- | --- | --- |
+| `history()`, to the end | 4 | 599 |
+| `stream()` of the whole draft | 5 | 5 |
+| `provenance()` | 9 | 112 |
+| `export()` | 86 | 141 |
+| The page: a reload, until the history shows | 246 | 374 |
+| The page: opening the draft with its provenance | 88 | 116 |
+| The page: selecting the whole draft | 24 | 20 |
+
+## The API
+
+These are from c958f52.
+
+Medians of nine requests over loopback to a cluster on SQLite, on a shared 32-core AMD EPYC machine.
+
+| Request | A history of 10 sessions | Of 10,000 |
+| --- | --- | --- |
+| The first page | 3 ms | 7 ms |
+| The last page | 1 ms | 5 ms |
+| A session of 4,000 tokens | 3 ms | 4 ms |
+| Resuming it at token 2,000 | 3 ms | 4 ms |

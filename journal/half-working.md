@@ -4,7 +4,7 @@
 from 10 s to everything. In several, `enbanc status` said that all was well, or waited 30 s for the store that it should have diagnosed.
 
 All figures are the longest wait for a token at 400 sessions on 12 virtual machines, one figure a trial. The tunnels between those machines
-make them slower than a real network. These were the results of this work, with real caps on the disks. Bold is over the goal.
+make them slower than a real network. These were the first results of this work, with real caps on the disks; [later ones](#the-table-on-nine-machines) are at the end. Bold is over the goal.
 
 | Fault | Goal, s | Longest pause, s |
 | --- | --- | --- |
@@ -86,7 +86,7 @@ because in one trial a standby took only 100 to 300 kB for each flush, which is 
 Sharing the wait probably mattered by itself too. With only reads sharing it and both standbys slow, a client waited up to 44 s while the disks stalled for far less, which I put down to the ten writing
 connections. A first token needs six store calls in a row, so anything that doubles a call doubles the wait.
 
-**Left open.** Such a standby still takes the log a little more slowly than 400 sessions write it. The longer it is slow before it is needed, the longer the
+**Left open then**, and [since explained](#why-the-slow-standby-fell-behind). Such a standby still takes the log a little more slowly than 400 sessions write it. The longer it is slow before it is needed, the longer the
 pause. Slowing the primary to its pace would cure that, but would let one bad disk slow everybody, so I left it. A checkpoint that is under way when the disk
 turns slow also competes until it ends.
 
@@ -127,3 +127,82 @@ On one overloaded machine with 24 sessions it was 3.1 and 2.5 s, beside 1.3 and 
 
 `enbanc status` needs the store to check its key. After 1.5 s it now gets a 503 that names the cause, to any caller. Remembering admin keys
 would have failed exactly the operator who had not asked lately.
+
+## The table on nine machines
+
+`enbanc chaos watch` ran 400 sessions, about 16,000 tokens/s, against four firms 25 ms away. The three store nodes, two coordinators and two gateways had a 2-core virtual machine each,
+with real partitions, caps on disks and losses of power. A node returns when `enbanc store node` is started. In the first column it was started by `enbanc up`, which takes about a second more.
+The store was minutes old, so it had no spare files of log.
+
+| Fault | Goal, s | 4306bb9 | 1ed2c8c |
+| --- | --- | --- | --- |
+| `primary-cut-from-clients` | 8 | 4.8 | 3.0 |
+| `gateway-cut-from-store` | 3 | 2.3, **4.0** | 2.4, 2.6, 2.8 |
+| `primary-power-slow-heir` | 8 | 3.9 | 4.9 |
+| `standby-power-slow-twin` | 5 | **13.6** | 4.5, 4.8, **5.4** |
+| `primary-lossy` | 6 | 4.5 | 4.5 |
+| `standby-power-both` | 6 | **about 8.3** | 4.1, 5.1, 5.2 |
+| `primary-full-standby-down` | 6 | **about 6** | **6.2** |
+
+Every promise held for the 6.7 million tokens of the second column. `enbanc status`, asked every few seconds throughout, took at most 2.2 s, and it and the logs named each cause.
+The cut gateway's `/ready` said 503 after 1.4 s, and streams under way waited 1.5 s at most. A run between the two columns gave 2.6 and **3.1** for the gateway, 4.7 for the slow standby and 5.3 for both.
+
+### Why the slow standby fell behind
+
+It took 0.7 MB/s where 1.4 were written, in flushes of about 200 kB, with a receive buffer of 9 MB. So the guess about that buffer, above, was wrong, and its code is gone.
+PostgreSQL's receiver flushes whenever one read leaves a message incomplete, and over TLS a read gets one record of 16 kB. From a plain socket it gets all that has come.
+
+| Option | Built | Why not, or why |
+| --- | --- | --- |
+| Slow the primary to the standby's pace | No | One bad disk would slow everybody |
+| Restart the receiver when it lags, to get only large messages | No | Each restart writes up to 16 MB again |
+| A relay that undoes the TLS, always | No | It puts Python into every commit |
+| The relay only while the disk is slow | a2994ee | The standby stayed within 0.5 MB. A backlog of 3 MB took 1 flush, against 8 |
+| The relay on loopback TCP, whose buffers are larger | No | Any local user could then be the store's superuser |
+
+The relay is a member in Patroni's list, written only while its term lasts and deleted by the write that begins the next. A node still votes only once it follows the recess.
+With a socket of 416 kB, as where `net.core.wmem_max` is 208 kB, that backlog took 9 flushes on an overloaded machine, so the manual says to raise it.
+
+What remains is a new file of log, which stops such a disk for 2.6 s every 16 MB, on top of a first token's calls at 0.5 s each. 090e47f made those five, from six.
+Not filling new files (`wal_init_zero = off`) was worse, at 7.3 s: every flush then writes the file system's journal. Making spare files ourselves could race with PostgreSQL's own renaming, and lose log.
+27b3d9d takes a fourth call away, since the write itself finds a repeated key or a newer roster. By that sum 5.4 s becomes 4.9, but it has not been measured on separate machines.
+On one busy machine, with 24 sessions and the slower imitated disk, 29adcfd still missed the goal, with 5.5 s.
+
+### Both standbys, a cut gateway and a full disk
+
+After a return, four things ran in a row: finding the other nodes, recovery, Patroni's start, and the vote. Recovery now overlaps the first, and the vote need not wait for a Patroni
+that was started during this recess, since that can never see an earlier primary. The primary's checkpoints end sooner, so less is replayed. These were measured only together (a2994ee). All three nodes still vote.
+
+A gateway waited 1.75 s because a coordinator's word that it is fit can be a second old. News of a commit cannot, so four beats with such news now suffice (5c95b09).
+After an outage that coordinators had too, the long wait stays, since each node finds a new primary in its own time.
+
+In the full disk's 6.2 s, the full node had won an election and crashed while being promoted. It counted as primary until its Patroni gave up the key, and the other Patroni then slept for 2 s.
+29adcfd ends such a reign once PostgreSQL has stopped. That has not been measured on separate machines either.
+
+## The two open rows, with 24 firms
+
+The outside checker ran these on 9b53c4d. There were 18 virtual machines: three of 3 cores for the store, six coordinators, two gateways, six for 24 firms under the reference conditions, and the load.
+`enbanc chaos watch` ran 400 sessions at about 16,000 tokens/s. A node returned through `enbanc up`.
+
+| Fault | The store's age, minutes | Goal, s | Longest wait, s | Of a stream under way |
+| --- | --- | --- | --- | --- |
+| `standby-power-slow-twin` | 5 | 5 | **18.5** | **11.7** |
+| | 31 | | **10.9** | **6.7** |
+| | 32 | | **8.2** | **6.3** |
+| `primary-full-standby-down`, from when space was freed | 6 | 6 | 5.1 | 5.1 |
+| | 33 | | 2.3 | 0.1 |
+
+The disk was full for 12 s, and the standby stayed down for 11 s more. The last three trials were in one record, and every promise held for its 2.9 million tokens. The first record was not checked.
+
+So the full disk now meets its goal, and the slow standby misses it by far more than the sum above allows. The relay started as it should. In the last two trials the slow node's processes were sampled twice a second,
+and what took its 20 operations was the replay of the log:
+
+| Trial | What the disk was doing |
+| --- | --- |
+| 10.9 s | A checkpoint began 4 s after the cap, and flushed scattered pages of tables for the remaining 27 s. Replay flushed `pg_control` again and again |
+| 8.2 s | This node had lost power 65 s before, so its file cache was cold. Replay's prefetching of one table's pages filled the queue for about 20 s. The receiver waited behind it, once for 5 s to read its own file of log. A new file then took over 3 s |
+
+In both, new connections to the standby also read its catalogues from the disk. The first trial was not sampled. Its disk was called stuck for 6.5 s while it wrote about 40 kB an operation, which looks like the second.
+The first guess was the kernel's own writeback of old pages, and neither sample shows that.
+
+Commits need only the flush, so a slow standby could pause its replay. But it must replay before it votes, and a checkpoint under way would go on. That has not been tried.

@@ -40,13 +40,33 @@ Simulated with 8 firms and two coordinators, one seed each, on 43c226e. The firs
 We expected the third to win, because the slowest sessions are the short ones, which wait for a stalled firm at their end. It lost in both columns. Need moves, so nearly every session is needy at some moment, gets
 its text read, and loses the copy again. On a real cluster it gave 17.8, 17.7 and 18.1 with 2.1 to 2.3 tokens read for each one written.
 
-So a firm copies all its sessions or none. The test is how long a server would take to read the text of all its own: 1.8 s in the last column and 5.3 s in the first. The limit of 3.2 s lies between them. We did not
-measure where the two designs really cross.
+So a firm copies all its sessions or none. The test is how long a server would take to read the text of all its own: 1.8 s in the last column and 5.3 s in the first. We first put the limit between them, at 3.2 s,
+and kept a copy up to 4.8 s. Later we measured where the designs cross, with 24 firms of two large servers (simulated, one seed each; slowest 1% and mean):
+
+| Sessions on a server | Their reading | No copy | All copied |
+| --- | --- | --- | --- |
+| 45 | About 2.3 s | 28.8, 36.1 | **30.9, 36.8** |
+| 65 | About 3.3 s | **26.8, 33.0** | 24.8, 29.4 |
+
+The limit is now 2.6 s, and a copy is kept up to 3.4 s (94652ad).
 
 ## A stall or a freeze
 
-Reading a server's sessions again costs seconds, and a stall lasts under one. A server is stood in for once it has owed an answer for a second, or for three of its usual answers. A false alarm is cheap, since
-the copies are dropped as soon as it is back, which ends their reading. Moved sessions are not counted as prompts, so they may take a whole pass. Simulated, a freeze of 12 s gave a pause p99 of 3.5 s.
+Reading a server's sessions again costs seconds, and a stall lasts under one. A server is stood in for once it has owed an answer for a second, or for three of its usual answers. The copies are dropped
+as soon as it is back, which ends their reading. Moved sessions are not counted as prompts, so they may take a whole pass. Simulated, a freeze of 12 s gave a pause p99 of 3.5 s.
+
+**We believed that, and it was false** for the very load of the headline. One group of 100 lanes gave a mean of 28.5, and two such groups side by side only 25.5. Switching off either the alarms or the copies gave the loss back.
+Two stalls in a row raise an alarm. At 100 sessions a server, copies were too dear to make but not dear enough to drop, so the alarm's copies stayed, and the twin read five seconds of text for nothing.
+That one firm was then late for everybody. A copy now stays only if it was made for its worth (94652ad). Simulated with 24 firms of two large servers and 200 lanes, the slowest 1% was:
+
+| Design | Two coordinators, two seeds | Three |
+| --- | --- | --- |
+| Before | 20.1, 20.8 | 17.7 |
+| An alarm only after 5 s, which no freeze could afford | 23.4 | 20.4 |
+| An alarm's copies end with it | 22.5, 22.9 | 19.3 |
+| And the lower limit above, with [the shorter wait](spans.md#waiting-for-a-stray-session) | | 22.0 |
+
+We had looked for this loss in the planner and in placement by load, always on one group, where it cannot happen.
 
 Every planned move makes before it breaks: the old home becomes the copy, and scores until the new one has read the text. Draining, rebalancing and moving to a server with a higher cap are all that one step.
 
@@ -68,10 +88,10 @@ Simulated with 6 firms of four large servers. Two seeds of the defaults gave 19.
 
 A server's time there goes 30% to the passes' fixed time, 17% to prompts, 15% to the tokens written, 17% to drafts that lose and 8% to stalls. No constant moves much of it.
 
-Two designs were not built:
+Two designs were not built at first:
 
 - **A third of the firms scout for each session,** and the rest get only sure drafts, as a slower firm does. By a sum, the wider trees give 15% and the scouts' wrong guesses take 18%.
-- **Each coordinator keeps to one or two groups.** It would hear a quarter as many answers; on separate machines it now takes 1,070 a second, in two thirds of a core. But the gateway would have to place by the cache's tag.
+- **Each coordinator keeps to one or two groups.** This was [built later](spans.md). It would hear a quarter as many answers; on separate machines it now takes 1,070 a second, in two thirds of a core. But the gateway would have to place by the cache's tag. It is now built, as [spans](spans.md).
 
 ## Measured
 
@@ -83,9 +103,4 @@ only on `peak` with four, where the sum is 1.2 s.
 
 ## Left
 
-When a whole firm returns, every session goes to the first server that connects, since `_review` replaces an absent home at once. In the outside check 301 of 332 moved away from their caches, and the longest
-further wait was 33 s. Waiting a moment for a home whose firm has only just returned should mend it.
-
-On separate machines a coordinator takes 0.8 of a core with four servers a firm, and `all-hands` stays at 47,000 tokens/s however many there are. Keeping each to one or two groups is the next thing to build.
-
-A faulty home that keeps answering, claims a backlog for ever and never scores one root is not noticed. A time limit would also catch an honest server that is reading everything again after a restart.
+[A lost server](lost-servers.md) has what became of a firm's return, of draining and of a home that claims a backlog for ever.

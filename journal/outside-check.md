@@ -263,12 +263,12 @@ New prompts are read meanwhile, so a first token came within 3 s while running s
 **A firm's return can throw its caches away.** A session whose home has left goes to the first server that is there, and never goes back.
 When the frozen firm woke, its servers 2, 0 and 1 joined within 0.2 s. Provenance shows that 332 of 374 sessions had last used server 1, and that 301 of those
 went on at the other two. Half of all waited over 5 s more, and the last 33 s. In the first run the same fault cost about 1 s more. Remembering the former home, and going back to it
-while the new one has not read the text, should mend this, and also shorten a freeze. It has not been tried.
+while the new one has not read the text, [mended this](lost-servers.md) later.
 
-I did not trace the two sessions that stood after a coordinator was cut from the firms, nor the three under its packet loss.
+I did not trace the two sessions that stood after a coordinator was cut from the firms, nor the three under its packet loss. [Ownership](ownership.md#faults-of-a-coordinators-network) has the likely causes.
 
 **The late `paused`** was a stream that named the dead firm four times. Between those it got tokens, which matched the reference; presumably that firm had scored them before it died, and they had waited for
-another firm's backlog. Its last came 0.95 s before the fault ended, and the next `paused` 0.06 s after. The schedule had declared that nothing else was wrong, which was untrue. It still counts.
+another firm's backlog. Its last came 0.95 s before the fault ended, and the next `paused` 0.06 s after. The schedule had declared that nothing else was wrong, which was untrue. It still counts. The gateway withheld `paused` for half a second after any commit, in case its status was old, and then slept until its next sweep. It now withholds it only if the firm has a connection, and wakes on time.
 
 **The 429** went to a colleague's key after 30 s. By mistake the heavy user's was among those keys, and the manual promises her just that, but the record does not say whose it was.
 `01f9340` takes hers out, and allows a 429 for her own sessions. No other rule changed between the runs.
@@ -285,3 +285,105 @@ I read the changes from `5b9b6e0` to `2be1e85`. Most are as strict or stricter. 
 
 Old and empty store disks, slow disks, wrong clocks, Transformers models and their budgets of room, disclosure caps, chat messages, sign-in, exports, and an ordinary PostgreSQL with a standby.
 Nothing measured a lost server at 10 µs a token, where copies are kept.
+
+## With spans and recovery
+
+On `2f2deb6`, with the same machines, timetable, rules and seed as on `2be1e85`. This time the developers ran it, so it is not the independent run that the last was.
+There were 5,823 sessions and 1,913,516 tokens. Sixteen rules held, all 17 forgeries were caught, and carrying on had 474 breaches, against 842.
+
+The clients started half a minute late, by our mistake. So the first frozen coordinator met no load, and their opening rush fell into the killing of server 0, when no session was yet running. That spoils both trials,
+makes the next one harder, and accounts for at least two of the three breaches that are not in the table. Only the clients' machine was searched for secrets in logs.
+
+| Fault | Sessions that stood | Longest pause, s | On `2be1e85`: stood; pause |
+| --- | --- | --- | --- |
+| The primary, a coordinator and server 1 of 12 firms frozen | 235 | 15.8 | 228; 39.4 |
+| Server 1 of every firm frozen | 1 | 9.9 | |
+| A coordinator killed, and eight firms left one server of four | 74 | 15.3 | 126; 24.6 |
+| A coordinator frozen as a killed firm returns empty | 161 | 34.3 | |
+| Servers 0 and 2 of every firm stopped with SIGTERM | 0 | 4.9 | |
+| A coordinator cut from the firms, one way | 0 | 2.5 | 2; 12.5 |
+| A coordinator loses a fifth of its packets | 0 | 2.7 | |
+
+We proposed to replace the rule with [the manual's bound](../docs/firms.md#when-a-server-is-lost). A reviewer who wrote none of the code agreed that the rule asks more than one server can read, but refused the bound as less strict:
+it counts shared text that is read only once, and gives every session the last one's deadline. So the rule stands, and fails.
+
+## The last run before 0.2.0
+
+The checker was again a model that wrote none of the code, and no rule changed. It rebuilt the timetable from the tables above, so the order and lengths are the same, but not every target.
+The 17 machines had 100 cores. Firms were 10 to 40 ms away, and each of their machines was capped at 300 or 400 Mbit/s. The drafter was swapped for 12 s and then swapped back.
+
+| Commit | Firms | Sessions | Tokens | Rules held | Breaches of carrying on | Forgeries caught |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d412510`, a rehearsal on 35 cores | 6 | 5,209 | | 14 of 15; the reference and the logs were not checked | 531 | Not run |
+| `857e555` | 24 | 5,383 | 1,743,769 | 16 of 17 | 523 | 17 |
+| `857e555`, an ordinary PostgreSQL on one machine, killed four times and frozen three | 4 | 215 | 80,899 | 17 of 17 | 0 | 17 |
+
+Of the 5,383 sessions, 728 were masked, 2,446 started warm and 277 were the heavy user's. None of the 97 logs held a prompt, a key or a traceback. In the four faults with a firm away, 370 to 408 sessions were read back.
+A rule that already fails catches its forgery for nothing, so for carrying on only the last row counts.
+
+### Which breaches could be avoided
+
+The *sum* is the worst firm's tokens to be read again, times 60 µs, over its servers that are left. It leaves out what a session shares with a published text, with its user's other lost sessions, or with any of hers that a survivor has had.
+*Must stand* counts the sessions that do not fit in the fault even if the loss is known at once, the shortest go first, and the servers do nothing else. No system without copies could save those. Both come from the record's provenance.
+
+| Fault, of 11 to 12 s | Unshared tokens | Servers left | Sum, s | Must stand | Stood | The last resumed after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Server 0 of every firm killed | 208,000 | 1 | 12.5 | 3 | 19 | 14.7 |
+| The primary, a coordinator and server 1 of 12 firms frozen | 348,000 | 1 | 20.9 | 64 | 176 | 15.4 |
+| Server 1 of every firm frozen | 202,000 | 1 | 12.1 | 3 | 25 | 12.8 |
+| A coordinator killed, and eight firms left one server of four | 310,000 | 1 | 18.6 | 39 | 95 | 18.1 |
+| A coordinator frozen as a killed firm returns empty | 475,000 | 2 | 14.3 | 18 | 202 | **28.1** |
+| An island with a store node, a coordinator, a gateway and a server of every firm | 161,000 | 1 | 9.7 | 0 | **5** | 13.1 |
+
+So five of these faults break the rule for any system without copies, and at least 127 of the 522 sessions had to stand. All but two of the 522 had lost a home; those two were not traced.
+In the second fault, server 0 had only just returned empty, so its twin held 370 of the 394 sessions. No new session got a token in that one, which is the 523rd breach. The sum does not excuse it.
+
+Two rows are the system's own:
+
+- **A firm that returns empty takes twice its sum.** In the rehearsal its two servers read 1.07 million tokens for 0.55 million that waited, and the last session resumed after 38 s. `857e555` reads a lost text once before copying it.
+  They now read 0.78 million, at nearly full speed, and no session stood in the next fault, where 68 had. New prompts and published texts explain part of the excess. The rest was not traced.
+  From the servers' return it took 26.5 s, where [the manual's bound](../docs/firms.md#when-a-server-is-lost) for one loss gives 23.6.
+- **The island** needed 9.7 s of reading and took 13.1. A takeover came on top, and perhaps an election. It was not traced further.
+
+### The other faults
+
+No session stood in these. The heavy user is left out.
+
+| Fault | Longest pause of a stream, s |
+| --- | --- |
+| None | 1.5 |
+| Every drafter killed; frozen; swapped, with a model rolled out | 1.6; 1.5; 2.3 |
+| A coordinator frozen; two; one with a fifth of its time | 2.7; 2.8; 2.3 |
+| A coordinator stopped with SIGTERM, and a gateway killed | 2.6 |
+| A coordinator cut from the firms; from the store; losing a fifth of its packets | 3.9; 2.4; 3.6 |
+| Servers 0 and 2 of every firm stopped with SIGTERM | 2.8 |
+| Twelve servers frozen and woken every 1.5 s; cut from two coordinators; losing a fifth of their packets | 3.3; 3.5; 3.8 |
+| The primary's disk full | 5.1 |
+| The primary's control file damaged, and a firm frozen for 30 s | 31.0 |
+| Every coordinator killed, a firm frozen for 12 s, and then a coordinator frozen | 15.5 |
+| The store and the coordinators lose power, and 12 firms are cut off for 51 s | 56.3 |
+
+Six servers with a fifth of their time came just after the firm's return, and inherited its pause. First tokens waited up to 5.1 s with no fault, and up to 21 s in the survivable faults.
+
+### Four servers on `peak`
+
+The same machines then ran `857e555` under `old-accelerator`, with four servers a firm, the `public` drafter and six coordinators. Three or four firms shared a machine, with 100 Mbit/s for each, and ingress had no cap.
+Each row is one trial, and two sessions of each of the two runs were compared with the reference.
+
+| Case | Goal | Measured |
+| --- | --- | --- |
+| Slowest 1% | 23, and at least 19 | **21.1**, with a median of 25.8 |
+| First token, p99 | 1.5 s | 1.35 s |
+| One server of every firm killed for 20 s | No pause over 4 s | 3.6 s |
+| Their return | No added pause | 2.0 s, from the moment that they joined. With no fault the longest were 1.7 to 2.2 s |
+| They carry their share | Within 30 s | After 10 s they scored a fifth to a third of each firm's tokens |
+| Each coordinator frozen in turn for 9 s | 2 s more than with no fault | 2.3 to 3.3 s. Every share was claimed within 1.5 s, and nothing moved as `slow` |
+
+### Promises that no rule covers
+
+The seventeen rules cover the five promises, idempotency, refusals, cancellation, deletion, keys, ownership of sessions, rosters, masking, the privacy of the prefix cache, and logs. These rest on other tests alone:
+
+- Chat completions, responses, exports, sign-in, audits, retention, backups, certificates and disclosure caps.
+- A seed that the gateway picks, the 422 for a reused idempotency key, and the ending of a revoked key's open streams.
+- Every promise of speed, such as what the others keep beside a heavy user.
+- Old, empty and slow store disks, wrong clocks and Transformers models, which this timetable lacks. [Slow disks](half-working.md#the-two-open-rows-with-24-firms) ran apart.

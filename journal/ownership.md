@@ -164,6 +164,69 @@ Nobody was accused, but only the start of trouble hurries one now (84f8f90).
 The simulation of faults now draws users, room and caps, and loses the request or the reply of a commit (625de96). Holding a commit up at random did not catch an append that is settled without its epoch in 300 seeds, since the heir must
 reach exactly the same token meanwhile. A fault that waits for the heir caught it in 2 seeds of 120, and is now drawn twice as often. Its sessions are too short to be sent back to the queue for their user's debt.
 
+### A slow or shared machine
+
+A probe now also times a fixed piece of work, and a turn of the loop in which it cannot idle. Together they give the machine's *pace*, which does not grow with load (fbca963). A coordinator hands over if its pace is a quarter worse than the
+others' and it lags twice as much. Lag alone would send a heavy session on tour, and pace alone would idle a slower machine that keeps up. It returns when its pace does, or when the others lag half as much as it did.
+
+The first version asked for 15 ms of lag for 1.5 s. On separate machines one coordinator, which lagged 9 to 11 ms against the others' 5 to 9, then handed over five times in four minutes of other machines' faults. It now takes 20 ms for 5 s (7fce07b).
+That has unit tests only.
+
+These are single runs of `peak` on 13ae7f9, on 35 virtual machines with six coordinators. Windows were only 30 to 50 s, and one or three sessions of each were compared with the reference.
+
+| Case | Slowest 1% | Moves |
+| --- | --- | --- |
+| `96-firms`, three runs | 24.0, 25.5, 25.4 | None |
+| 24 firms, no fault | 32.5 | None |
+| Nine busy loops on one coordinator's two vCPUs | 35.1 | Its 49, once. It took new sessions again after 12 s, with the loops still running |
+| One stopped for 80 ms in every 100 | 33.1 | Its 57, once |
+| One stopped for 4 ms in every 10, as by its host; then two others frozen in turn | 32.8 | Its 41, once, and those of the frozen |
+
+Each starving began in the warm-up, so the windows hold little of the time before the move. The two freezes paused sessions for 3.5 and 2.3 s, against 2.4 with no fault.
+
+### Faults of a coordinator's network
+
+The outside check left five breaches untraced, and its logs were not kept. So these causes come from reading the code and repeating the faults.
+
+**A takeover threw caches away.** The heir placed sessions by its own load, and those that changed home were read as new prompts, in order of urgency for each token. So the longest waited behind every short one. Simulated on `workday` with two
+servers at 60 µs, a takeover after 1.9 s paused sessions for up to 6.8 and 5.3 s. Sent [to the servers of their last token](lost-servers.md#going-back-to-the-cache), they paused 2.9 and 2.7.
+
+**Only a whole firm could be lost.** A coordinator that lost one server, or a fifth of its packets, stayed and had the twins read everything. A server that owes an answer must now echo for itself (a570d99). The complaint ends when its link is closed, so a
+server that is never connected to one coordinator does not idle that one.
+
+On separate machines, with `workday`, four servers a firm and one trial of 12 s each, pauses were up to 1.9 s between faults:
+
+| Fault | Longest pause, s | Moves |
+| --- | --- | --- |
+| A coordinator cut from the firms, one way | 3.8 | Its own, after 1.9 s |
+| It loses a fifth of its packets | 2.2 | None of its own, so the new rule played no part |
+| Two coordinators cut from two firms | 3.4 | Theirs, after 1.5 s |
+| One frozen, for 8 s | 3.4 | Its own, after 1.0 s |
+
+The check had fewer servers, more links for each coordinator and a heavy user, so this does not show that its three breaches under packet loss are gone.
+
+### The goals again
+
+The outside checker repeated them on 9b53c4d, with 24 firms under the reference conditions, six coordinators and the replicated store on 18 virtual machines. Each row is one run.
+
+| Case | Goal | Measured |
+| --- | --- | --- |
+| No fault, 20 minutes of `peak` | No move | None, in 49,262 sessions. The slowest 1% was 33.4, and the longest pause 2.4 s |
+| All six stopped for 80 ms in every 100, for 40 s | No move | None |
+| One killed at 4,000 sessions | Only its own move | Only its 755, within 1.4 s |
+| Each cut in turn for 9 s: from everything, the firms or the store, or one way from four firms | 2 s more than with no fault | 2.4 to 2.9 s, against 1.8 in the minute before the faults |
+| Each frozen in turn for 9 s | The same | 2.2 to 3.1 s, and once **4.1**. Eight sessions also moved as `slow` |
+
+### After a thaw
+
+On 9b53c4d, with coordinators frozen in turn for 9 s on separate machines, the longest pauses were 2.2 to 3.1 s and once 4.1, against 1.8 with no fault. The outside checker traced two faults:
+
+- **The wary heir was back, by a race.** A coordinator that had just thawed claimed its share after 3.3 s, the grace for an outage of the store. It judged its gap by the next listing, which could be from
+  before the freeze, or could follow one that had already shown the others' progress. It now uses a listing asked for after the late heartbeat, and remembers being outrun. Our first fix forgot the gap if that listing failed, which a reviewer caught.
+- **It then handed over as slow,** 5 s after the thaw. The one probe that spanned the freeze had set its lag to 9 s. A probe so late that the heartbeats had stopped no longer counts.
+
+On 857e555, with four large servers a firm, the six pauses were 2.3 to 3.3 s, and nothing moved as slow.
+
 ## A firm that returns
 
 In lockstep, 400 sessions resumed 1.6 s after a 60 s absence, with flat memory. Running ahead broke that: the trees grew to

@@ -10,7 +10,7 @@ and eight meanings of "late", and the simulators that chose them were gone.
 ## The shape
 
 `coordinator/policy/` can only add and drop draft nodes, and CI checks that `coordinator/verify/` imports none of it. The 31 tunable constants, fair shares and the pass budget included, are in `tuning.py`, and "late" means one thing: a server has not answered a settled batch.
-Sizes of tables and bounds on memory stay beside their code. A bar is `price ** (need ** 0.57)`.
+Sizes of tables and bounds on memory stay beside their code. A bar was `price ** (need ** 0.57)`; [busy-servers.md](busy-servers.md) changed that for the needy, and replaced the higher aim while prompts queue.
 
 The plain lockstep policy beside it gives 21.0 in the simulator with chains of 24 and 19.9 with chains of 12, against the planner's 37.7. Both have the distilled drafter.
 So with an equal drafter the planner is worth 1.8 times, and the rest of the gain over the first baseline is the drafter's and the short lists'.

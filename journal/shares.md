@@ -78,3 +78,40 @@ The 32-core machine was busy with other work, which moves the speeds by about a 
 | `matters` | 200 list her 2,000 matters | 55.1 / 55.6 | 1.02 / 0.91 | 0.02 / 0.07 | 429 / 304 |
 | `small-requests` | 3,000 ask for `/v1/me` | 47.8 / 46.3 | 1.05 / 1.39 | 0.34 / 0.33 | 429 / 312 |
 | `nobody` | Nothing | 52.2 / 54.3 | 0.98 / 1.07 | 0.02 / 0.06 | 420 / 303 |
+
+## The busiest ordinary user's turns
+
+In `all-hands`' opening rush, only the busiest user's first tokens went on waiting 12 to 14 s. I blamed the coordinators' shares, but six simulated rushes never held her back,
+and neither did two real ones on a quick store. Her requests were waiting for her eight turns, each of which lasts through the store's reads.
+With the store 60 ms away (3,000 lanes, four firms of four servers, eight coordinators and four gateways on five machines):
+
+| | Her longest first token | The others' | Slowest 1% of all |
+| --- | --- | --- | --- |
+| Eight turns | 9.5 s | 3.9 s | 9.2 |
+| And 64 for small submits and streams (57c2e64) | 3.1 s | 3.1 s | 14.2 |
+
+Raising the eight would have let as many more lists, exports and large bodies be in memory. Giving up the turn during a read would have needed a second queue.
+The run in which it was first seen, with 24 firms and an overloaded store, was not repeated.
+
+## The cases on quiet machines
+
+1ed2c8c, single runs with `--window 60` on 8-core virtual machines, with four firms and one coordinator. Each cell is SQLite / the replicated store.
+
+| Case | Others' tokens/s, each | Their first token, p99, s | Slowest key check, s | Peak MB |
+| --- | --- | --- | --- | --- |
+| `nobody`, four runs | 52.3 to 54.3 / 53.8 to 55.5 | 0.89 to 0.97 / 0.92 to 0.99 | 0.07 / 0.14 | |
+| `lists` | 52.7 / 58.0 | 0.95 / 0.97 | 0.03 / 0.13 | 310 / 226 |
+| `searches` | 57.9 / 57.6 | 0.94 / 0.96 | 0.07 / 0.12 | 297 / 221 |
+| `matters` | 56.0 / 59.6 | 0.94 / 0.87 | 0.03 / 0.14 | 298 / 222 |
+| `stop-readers` | 57.4 / 52.5 | 0.89 / 1.02 | 0.36 / 0.52 | 306 / 230 |
+| `bodies` | 52.4 / 54.7 | 0.99 / 1.13 | 0.28 / 0.49 | 520 / 430 |
+| `exports` | 52.1 / 52.4 | 0.97 / 1.00 | 0.11 / 0.06 | 276 / 217 |
+| `many-exports` | 53.0 / 54.2 | 0.99 / 0.95 | 0.16 / 0.09 | 323 / 280 |
+| `live-readers` | 51.3 / 58.5 | 1.10 / 1.02 | 0.64 / 1.00 | 305 / 265 |
+| `unread-answers` | 51.8 / 55.2 | 0.98 / 0.98 | 0.43 / 0.35 | 418 / 381 |
+| `nested-bodies` | 53.1 / 54.4 | 1.07 / **3.01** | 0.83 / 2.64 | 365 / 326 |
+| `small-requests` | 57.2 / 54.9 | 1.00 / 1.13 | 0.65 / 0.50 | 320 / 278 |
+
+One such nested body holds the loop for 0.1 s, and eight were parsed before the first was charged. Charging each first gave 1.74 and 2.37 s, still a miss.
+So a body with over 50,000 opening brackets is now refused unparsed (9a2c358). On the replicated store at 9475897, in one 60 s run on six shared cores, the others then had 52.8 tokens/s beside 52.0 and 54.6,
+and first tokens within 1.03 s beside 1.00 and 0.97. The slowest key check took 0.53 s, the gateway peaked at 384 MB, and all her 4,738 answers were 400.

@@ -79,5 +79,27 @@ Doubling `read_s` for every pass did as well, but also lengthens the passes that
 
 On 2be1e85 seeds 0 to 29 of `enbanc sweep` all hold. The lowest ratio to the all-slow cluster is 0.92, where one firm is so slow that prompts fill its time. Seeds 17 to 29 played no part in the design.
 
-With equal firms and a free drafter, `peak` is 3 to 5% slower than at 5b9b6e0, in three alternating runs each. One run showed the same at 43c226e. We have two guesses and tested neither: a server's backlog after a stall gives it a price
-for a second or two, and working out each server's part adds a millisecond or so to every batch.
+With equal firms and a free drafter, `peak` was then 3 to 5% slower than at 5b9b6e0, in three alternating runs each.
+
+## Equal firms had prices too (f3f3370)
+
+The simulator showed the cause: with equal firms, servers scored from 2.05 to 2.7 tokens for each one written. The median of five answers hides a stall, but not the backlog that follows it. And an excess that rises quickly
+and falls slowly turns the usual spread of passes into a price for nearly everybody. Each firm was sent a different part of each tree, so guesses rested on fewer firms than had answered.
+
+With a drafter in its own process it was worse. Nodes that nobody was sent yielded nothing, the price fell, and the trees grew to 6 nodes for each token on `peak` and 14 on `workday`, of which under 3 were scored.
+[Drafting ahead](drafting-ahead.md) had noticed the large trees, and blamed the latency.
+
+Simulated with 24 firms at 60 µs, 100 lanes and the `public` drafter; slowest 1% and median for two seeds:
+
+| Design | Seed 1 | Seed 2 |
+| --- | --- | --- |
+| A price for any excess | 23.3, 26.6 | 22.1, 26.0 |
+| No prices at all | 23.9, 27.7 | 23.3, 26.6 |
+| A quarter of a round is allowed, and an excess must last 1.2 s | 24.0, 27.7 | 23.0, 26.5 |
+
+Two more changes came from traces with two servers a firm, and were not measured by themselves:
+
+- **Firms are compared, not servers.** A long prompt delays one group at every firm, and half of all servers then looked slow.
+- **The excess can only grow by a bounded step.** A server that began to stand in for its twin reported a backlog of 5 s for a moment, and its firm had a price of 0.9 falling to 0.5 for eight seconds.
+
+On f3a38c0 seeds 0 to 31 of the sweep all hold, and the lowest ratio is 1.08.

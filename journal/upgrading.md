@@ -27,3 +27,8 @@ The deployment's `pip` line installed nothing for masking at all.
 
 Today's Python client cannot read the sessions of a 34a7c3e gateway, which lack `cached_tokens`. That release's client streamed through the
 whole upgrade, so clients go last.
+
+## Tried again at 687f863
+
+Under live streams, with three firms on a busy machine, the upgrade paused sessions for 4.8 s from 34a7c3e and 7.1 s from 5b9b6e0, and the texts were equal.
+`enbanc compile` had skipped Transformers folders. It now runs a tiny network, since a second copy of a firm's might not fit in memory.

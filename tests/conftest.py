@@ -7,9 +7,16 @@ import pytest
 
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm, plain
+from tests import order
 
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 hypothesis.settings.load_profile("seeded")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    if config.getoption("loadgroup", False):
+        order.deal(items)
 
 
 @pytest.fixture

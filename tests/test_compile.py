@@ -9,22 +9,32 @@ import pytest
 
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.home import Home
+from tests.models.tiny import save_tiny
+
+pytest.importorskip("torch")
+pytestmark = pytest.mark.heavy
+
+START = """
+import pathlib, sys
+import numpy as np
+from enbanc.coordinator import engine
+from enbanc.models import firms, probe
+from enbanc.worker import scorer
+engine.warm(), scorer.warm()
+for folder in sys.argv[1:]:
+    probe.probe(model := firms.load_model(pathlib.Path(folder)))
+    prefix = np.arange(3, 200, dtype=np.int32)
+    model.restore(1, prefix, [model.save(0, prefix, 0)])
+"""
 
 
-@pytest.mark.heavy
 def test_the_nodes_need_no_further_kernel(shared_cluster: Cluster, tmp_path: Path) -> None:
     def kernels_after(*arguments: object) -> set[Path]:
         command = [sys.executable, *map(str, arguments)]
         subprocess.run(command, env=os.environ | {"ENBANC_CACHE": str(tmp_path)}, check=True)
         return set(tmp_path.rglob("*.nbc"))
 
-    model = Home(shared_cluster.directory).model(0)
-    compiled = kernels_after("-m", "enbanc", "compile", model)
-    start = f"""
-import pathlib
-from enbanc.coordinator import engine
-from enbanc.models import firms, probe
-from enbanc.worker import scorer
-engine.warm(), scorer.warm(), probe.probe(firms.load_model(pathlib.Path({str(model)!r})))
-"""
-    assert compiled and kernels_after("-c", start) == compiled
+    save_tiny(tmp_path / "network", "gpt_neox")
+    models = Home(shared_cluster.directory).model(0), tmp_path / "network"
+    compiled = kernels_after("-m", "enbanc", "compile", *models)
+    assert compiled and kernels_after("-c", START, *models) == compiled

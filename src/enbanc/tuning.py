@@ -11,12 +11,12 @@ class Tuning:
     # When a coordinator sends: policy/clock.py
     in_flight: float = 2
     """Batches that may await their answers at once. With 2, one is scored while the other travels."""
-    patience: float = 0.03
+    patience: float = 0.018
     """Once half of the firms have answered a batch, the rest get this share of the time that took, for each
     token that a session gains in a round. A guess made without them risks the next round's tokens."""
     most_patience: float = 0.22
     """The most that this share can be."""
-    spacing: float = 0.3
+    spacing: float = 0.36
     """The least time between two batches, as a share of a batch's latency. Closer ones share a pass."""
     timeout_s: float = 0.7
     """The longest that a batch waits for half of the firms, or twice the usual latency if that is more."""
@@ -29,20 +29,26 @@ class Tuning:
     keep: float = 0.15
     """A node is withdrawn when its chance falls below this share of its session's bar."""
 
-    # What a node costs at a server that is slower than most: policy/slowness.py, journal/slower-firm.md
+    # What a node costs at a firm that is slower than most: policy/slowness.py, journal/slower-firm.md
+    slack: float = 0.25
+    """A firm may take longer than the median one by this share of a round. Passes differ that much."""
+    lasting_s: float = 1.2
+    """It gets a price only after being later than that for this long. A stall's backlog clears sooner."""
     excess_s: float = 0.08
-    """A server whose work takes this much longer than the median server's is sent only even chances."""
+    """A firm whose work takes this much longer still is sent only even chances."""
     slowing_s: float = 1
     recovering_s: float = 3
     """About how long its price takes to rise and to fall. A quick fall would send it whole trees at once."""
     lead: float = 8
-    """Trees grow to at most this multiple of the depth that the slowest server is sent."""
+    """Trees grow to at most this multiple of the depth that the slowest firm is sent."""
 
     # Where a session lives among a firm's servers: placement/, journal/homes.md
     loyal_tokens: float = 3000
     """A session goes where its text may be warm even if that has more load, by its size over this."""
-    copy_reading_s: float = 3.2
+    copy_reading_s: float = 2.6
     """A firm's sessions get copies while a server could read the text of all its own in this time."""
+    copy_share: float = 0.35
+    """And in this share of their mean age. In a rush, copies would double the reading that all wait for."""
     overdue_server_s: float = 1.0
     """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
 
@@ -64,22 +70,27 @@ class Tuning:
     caution: float = 0.7
     """The aim is lower by this many standard deviations of each forecast, where lengths are uncertain.
     An aim that most sessions cannot reach would spread the help over all of them."""
-    margin_s: float = 1.25
+    margin_s: float = 1.6
     """Kept in hand for the last commit, which waits for every firm although one may be stalled."""
     steepness: float = 4.2
     """Need is e to the power of this times a session's lateness, as a share of the time that it has left."""
-    most_early: float = 0.5
+    most_early: float = 0.6
     most_late: float = 0.58
     """Limits on that share: a session that is ahead keeps moving, and a hopeless one does not take all."""
-    depth: float = 0.57
-    """The depth of a tree, as -log(bar), grows with its session's need to this power."""
-    rush: float = 4
-    """While prompts queue, the speed to come is put higher by this multiple of the share that is queued."""
+    favour: float = 0.88
+    """A session that needs more than most has the price over its need, to this power, as its bar."""
+    depth: float = 0.45
+    """For the others the depth of a tree, as -log(bar), shrinks with need to this power."""
+    written_cost: float = 2
+    """A token that is written takes as much of a firm's time as this many of a prompt."""
+    rush: float = 0.3
+    """While prompts slow everybody, the aim rises with the slowdown to this power. A long session can make
+    up the time afterwards, and a short one cannot."""
 
     # Whom a server that is behind serves first: policy/need.py and worker/budget.py
     first_token_s: float = 0.09
     """A wait for the first token that doubles a session's urgency. It grows with the cube of the wait."""
-    pause_s: float = 0.3
+    pause_s: float = 0.26
     """The same for a wait between tokens."""
     overdue_s: float = 1.2
     """Beyond this wait, urgency grows only in proportion, so that need still orders a long queue."""
@@ -89,7 +100,7 @@ class Tuning:
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
 
     # How users share the firms: policy/fairness.py, journal/fair-shares.md
-    round_share: float = 0.15
+    round_share: float = 0.13
     """The share of a round that one user's work may take for good, while others want the firms."""
     burst_s: float = 0.8
     """A burst is what all users together spend in this time."""

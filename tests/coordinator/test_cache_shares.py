@@ -47,11 +47,15 @@ class Consortium:
             settings=Settings(seed=1),
             created_at=0,
         )
+        self.panel.engine.open(session.id, prompt[:1], 0, session.settings, 0)
         kinship.opened(session, self.panel, output)
         while len(output) < length:
             output += text(number, 50)
             kinship.grew(session.id)
-        told, tokens = kinship.news[-1][1], np.array(prompt + output, np.int32)
+        told, tokens = (
+            self.panel.engine.states.entries[session.id].tagged,
+            np.array(prompt + output, np.int32),
+        )
         entry = Entry(self.model, told.handle, tokens, frozenset(told.tags), expendable=told.expendable)
         self.shelf.keep(entry)
         return entry

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import numpy as np
 
-from enbanc.coordinator.catalogue import Catalogue
 from enbanc.domain.layouts import LAYOUTS, lay_out
 from enbanc.models.card import load_tokenizer
 from enbanc.store import open_store
+from enbanc.tagging.catalogue import Catalogue
 from tests.models.tiny import TEMPLATE, add_conventions, save_tokenizer
 
 FORM = "The Tenant shall keep the Premises in good repair.\n\nThe Landlord shall insure them."

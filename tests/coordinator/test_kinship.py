@@ -3,11 +3,12 @@
 import numpy as np
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.kinship import LONG_RUN, Kinship
+from enbanc.coordinator.kinship import Kinship
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
+from enbanc.tagging.tags import LONG_RUN
 from enbanc.wire.prefixes import Prefixes
 from enbanc.wire.reuse import IDLE_S, Reused, handle_of
 from tests.coordinator.court import TOKENIZER
@@ -24,16 +25,17 @@ def opened(prompt, output=None, user="ada", at=0.0, secret=b"key"):
     session = Session(
         id="s", user=user, roster=ROSTER.id, prompt=prompt, settings=Settings(seed=1), created_at=at
     )
-    kinship.opened(
-        session, Panel(ROSTER, TOKENIZER, Engine(ROSTER, None), 0), [] if output is None else output
-    )
-    assert not kinship.news
+    kinship.engine = engine = Engine(ROSTER, None)
+    engine.open("s", prompt, 0, session.settings, 0)
+    kinship.opened(session, Panel(ROSTER, TOKENIZER, engine, 0), [] if output is None else output)
+    assert not tags(kinship)
     kinship.set_common({ROSTER.id: common})
     return kinship
 
 
 def tags(kinship):
-    return {tag for _, tagged in kinship.news for tag in tagged.tags}
+    tagged = kinship.engine.states.entries["s"].tagged
+    return set(tagged.tags if tagged else ())
 
 
 def test_only_one_users_long_run_of_her_own_links_two_sessions():

@@ -11,6 +11,7 @@ from enbanc.wire.frames import frame
 from enbanc.wire.link import Hello, Notice, Release, Serve
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
+from enbanc.worker.pacer import Pacer
 from tests.coordinator.court import HELLO, OFFER, Court, until
 from tests.engine.rig import MadeUp
 
@@ -87,16 +88,33 @@ async def test_heartbeats_and_reconnects_do_not_excuse_a_missing_answer(court: C
     assert court.panel.roll_call(time.monotonic()) == (["a"], ["a"])
 
 
-async def test_a_server_that_was_never_asked_anything_tells_how_quickly_it_could_answer(court: Court) -> None:
+async def quickest_s(court: Court, on_prefix=len, **settings) -> float:
+    """What a real server that was never asked anything says that an empty round would take."""
     model, told, stop = MadeUp(0), [], asyncio.Event()
     model.vocabulary, model.context, model.fingerprint = OFFER.vocabulary, OFFER.context, OFFER.model
-    model.probabilities = lambda *_: np.full(OFFER.vocabulary.size, 1 / OFFER.vocabulary.size, np.float32)
+
+    def probabilities(_, prefix):
+        on_prefix(prefix)
+        return np.full(OFFER.vocabulary.size, 1 / OFFER.vocabulary.size, np.float32)
+
+    model.probabilities = probabilities
     court.panel.engine.expect = lambda _, quickest_s: told.append(quickest_s)
-    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address], pass_ms=70)
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address], **settings)
     running = asyncio.create_task(
         Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}, 1)).run(stop)
     )
     await until(lambda: any(told))
     stop.set()
     await running
-    assert 0.07 < told[-1] < 60
+    return told[-1]
+
+
+async def test_a_server_that_was_never_asked_anything_tells_how_quickly_it_could_answer(court: Court) -> None:
+    assert 0.07 < await quickest_s(court, pass_ms=70) < 60
+
+
+async def test_the_shortest_pass_of_a_model_whose_tokens_take_time_has_one_token(court: Court, monkeypatch):
+    """Otherwise a busy round would look fixed, and every draft free."""
+    sizes = []
+    monkeypatch.setattr(Pacer, "now", lambda _: 60.0 * sum(sizes))
+    assert await quickest_s(court, lambda prefix: sizes.append(len(prefix))) // 60 == 1

@@ -104,6 +104,14 @@ def test_coordinators_that_freeze_in_turn_are_replaced_as_quickly_each_time() ->
         bench[frozen].after_gap = True
 
 
+def test_a_thawed_heir_that_lists_the_others_before_its_late_heartbeat_still_claims_in_time() -> None:
+    bench = Bench()
+    bench.rounds("ac", LONG)
+    bench["b"].succession.observe(list(bench.registry.values()))
+    bench["b"].after_gap = True
+    assert bench.rounds("bc", DEAD_ROUNDS + 1).keys() == {"b", "c"}
+
+
 def test_sessions_leave_a_draining_coordinator_at_once_and_skip_one_that_lacks_a_firm() -> None:
     bench = Bench()
     bench.deafen("c", "north")
@@ -121,13 +129,49 @@ def test_a_dead_coordinators_sessions_are_taken_even_if_every_heir_ails() -> Non
     assert "a" not in bench.rounds("bc", DEAD_ROUNDS)
 
 
-def test_sessions_leave_a_coordinator_cut_off_from_a_firm_and_do_not_bounce_back() -> None:
+def deserted() -> Bench:
+    """Coordinator `a` has lost a firm, and therefore all its sessions."""
     bench = Bench()
     bench.deafen("a", "north")
     assert "a" not in bench.rounds("abc", OVERDUE + CUT_ROUNDS + 1)
-    bench.deafen("bc", "south")
+    return bench
+
+
+@pytest.mark.parametrize(
+    ("its_losses", "their_losses"),
+    [([], []), (["north"], []), (["north"], ["north"]), (["north"], ["south"])],
+)
+def test_sessions_leave_a_coordinator_cut_off_from_a_firm_and_do_not_bounce_back(
+    its_losses: list[str], their_losses: list[str]
+) -> None:
+    bench = deserted()
+    bench.deafen("a", *its_losses)
+    bench.deafen("bc", *their_losses)
     assert "a" not in bench.rounds("abc", LONG)
     assert bench.moved == {"cut_off": SESSIONS}
+
+
+@pytest.mark.parametrize("well_for", range(1, OVERDUE + 1))
+def test_nor_do_they_when_it_heals_for_a_moment_just_as_the_others_are_cut_off(well_for: int) -> None:
+    bench = deserted()
+    bench.deafen("bc", "north")
+    for _ in range(5):
+        bench.deafen("a")
+        bench.rounds("abc", well_for)
+        bench.deafen("a", "north")
+        bench.rounds("abc", 2 * CUT_ROUNDS)
+    assert bench.moved == {"cut_off": SESSIONS}
+
+
+def test_they_return_only_once_it_has_proved_that_it_alone_hears_the_firm_and_then_stay() -> None:
+    bench = deserted()
+    bench.deafen("a")
+    bench.deafen("bc", "north")
+    assert "a" not in bench.rounds("abc", OVERDUE + CUT_ROUNDS)
+    assert bench.rounds("bca", 1) == {"a": SESSIONS}
+    bench.deafen("bc")
+    assert bench.rounds("abc", LONG) == {"a": SESSIONS}
+    assert bench.moved == {"cut_off": 2 * SESSIONS}
 
 
 def test_a_witness_counts_although_its_heartbeats_fall_now_before_ours_and_now_after() -> None:

@@ -2,15 +2,22 @@
 
 import asyncio
 import contextlib
+import math
 import sqlite3
 import time
 from collections.abc import AsyncIterator
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from enbanc.coordinator.ownership import Membership
-from enbanc.coordinator.ownership.pulse import STUCK_S
+from enbanc.coordinator.ownership.notes import Note
+from enbanc.coordinator.ownership.pulse import Pulse
+from enbanc.coordinator.ownership.succession import DEAD_ROUNDS
+from enbanc.coordinator.ownership.vitals import STUCK_S, Probe
 from enbanc.coordinator.sessions import Sessions
+from enbanc.store import Coordinator, Unavailable
 from tests.coordinator.court import HELLO, Court, until
 
 
@@ -65,3 +72,53 @@ async def test_a_link_echoes_whether_or_not_its_server_answers_work(court: Court
     since, [link] = time.monotonic(), court.links.servers.values()
     await until(lambda: link.heard_at > since + 0.6)
     assert court.panel.echoes()["a"] < link.heard_at - 0.25
+
+
+async def test_a_server_that_owes_an_answer_must_echo_though_its_twin_does(court: Court) -> None:
+    servers = [await court.join(replace(HELLO, server=number)) for number in range(2)]
+    await until(lambda: len(court.panel.seats) == 2)
+    court.links.answered_at["a"] = math.inf
+    for seat in court.panel.seats.values():
+        seat.waits.asked(time.monotonic())
+    servers[0]._transport.pause_reading()
+    since = time.monotonic()
+    await until(lambda: court.panel.echoes()["a/1"] > since + 0.6)
+    echoes = court.panel.echoes()
+    assert echoes["a/0"] < since + 0.3 < echoes["a"]
+
+
+async def test_a_failed_read_after_an_outage_does_not_cost_the_others_their_grace(tmp_path) -> None:
+    beats, failures = {"east": 0, "west": 0}, []
+
+    async def heartbeat(*_, **__) -> None:
+        beats["east"] += 1
+
+    async def coordinators() -> list[Coordinator]:
+        return [Coordinator(name, "", False, count, Note().encode()) for name, count in beats.items()]
+
+    async def census(_) -> SimpleNamespace:
+        if failures:
+            raise failures.pop()
+        return SimpleNamespace(counts={}, epochs={})
+
+    async def rounds(count: int) -> None:
+        for _ in range(count):
+            probe.latest = probe.latest._replace(at=math.inf)
+            await pulse._beat()
+            with contextlib.suppress(Unavailable):
+                await pulse._watch()
+
+    probe = Probe(dict, lambda: False)
+    pulse = Pulse("east", str(tmp_path / "store.db"), probe, lambda _: asyncio.sleep(0))
+    pulse._loop.close()
+    registry = SimpleNamespace(heartbeat=heartbeat, coordinators=coordinators)
+    pulse._store = SimpleNamespace(registry=registry, ledger=SimpleNamespace(census=census))
+    for _ in range(20):
+        beats["west"] += 1
+        await rounds(1)
+    pulse.beat_at -= 5
+    failures.append(Unavailable("the store is only just back"))
+    await rounds(3 * DEAD_ROUNDS)
+    assert not pulse._succession._peers["west"].dead
+    await rounds(DEAD_ROUNDS)
+    assert pulse._succession._peers["west"].dead

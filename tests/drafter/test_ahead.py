@@ -6,11 +6,12 @@ import pytest
 from enbanc.coordinator.policy import POLICIES
 from enbanc.domain.settings import Settings
 from enbanc.drafter import remote
+from enbanc.drafter.guard import no_guesses
 from enbanc.drafter.messages import Cost
 from enbanc.drafter.pace import Cached
 from enbanc.tuning import Tuning
 from enbanc.wire.reuse import handle_of
-from tests.drafter.rig import Ahead, Watched
+from tests.drafter.rig import COST, Ahead, Watched
 from tests.engine.rig import MadeUp, Rig
 from tests.engine.test_policy_limits import OutOfRange, Overrunning, Raising
 
@@ -87,6 +88,22 @@ def test_a_drafter_guesses_again_after_it_has_raised():
             return lists
 
     assert write(Ahead(Stumbling())) < 30
+
+
+def test_a_pass_that_fails_at_once_does_not_shrink_the_later_ones():
+    def tokens_after_a_failure(lasted_s):
+        rig = Ahead(Watched(0.7), passes=0)
+        rig.engine.open("failed", PROMPT, 0, SETTINGS, 0)
+        rig.step()
+        while rig.briefs:
+            rig.drafter.follow(rig.briefs.popleft())
+        work = rig.drafter.next_pass()
+        rig.remote.receive(rig.drafter.finish(work, no_guesses(len(work.batch.asks)), lasted_s))
+        rig.engine.open("s", [1, *range(3, 53)] * 6, 0, SETTINGS, 0)
+        rig.step()
+        return rig.draft().tokens
+
+    assert tokens_after_a_failure(1e-5) == tokens_after_a_failure(COST.pass_s) > 300
 
 
 def test_a_frozen_drafter_is_sent_a_bounded_backlog_and_catches_up(monkeypatch):

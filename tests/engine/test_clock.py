@@ -12,7 +12,7 @@ from enbanc.wire.scores import Head
 TUNING = Tuning()
 
 
-def heard(shares, answers, speed=100):
+def heard(shares, answers, speed=200):
     """A clock that sent one batch at time 0, and has had those firms' answers at those times."""
     clock = Clock(shares, TUNING)
     clock.latency_s = 0.1
@@ -74,3 +74,21 @@ def test_a_second_batch_keeps_its_distance_from_one_in_flight():
     assert clock.next_at(wanted=True) <= 1
     clock.start(2, 1)
     assert 1 < clock.next_at(wanted=True) < 1 + clock.latency_s
+
+
+def test_the_first_latency_counts_whole_so_that_a_fresh_coordinator_sees_the_load():
+    clock = Clock([1.0], TUNING)
+    clock.start(1, 0)
+    clock.hear(Source(0), 1, 100, 0.17)
+    assert clock.settle(0.17)
+    assert clock.latency_s == pytest.approx(0.17)
+
+
+def test_a_node_is_taken_to_be_dear_until_a_batch_is_timed_and_then_the_largest_tells():
+    clock = Clock([1.0], TUNING)
+    assert clock.node_s(0.08) == pytest.approx(0.01)
+    for serial, nodes in (1, 100), (2, 3):
+        clock.start(serial, serial, nodes)
+        clock.hear(Source(0), serial, 100, serial + 0.18)
+        clock.settle(serial + 0.2)
+    assert clock.node_s(0.08) == pytest.approx(0.001)

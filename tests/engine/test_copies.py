@@ -1,14 +1,15 @@
 """Where copies are cheap, a firm's servers share its sessions and stand in for each other at once."""
 
-import math
 from collections import Counter
 
+import numpy as np
 import pytest
 
-from enbanc.coordinator.placement.homes import FEWEST_SESSIONS, Homes
+from enbanc.coordinator.placement import homes
+from enbanc.coordinator.placement.homes import FEWEST_SESSIONS
 from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
-from enbanc.wire.work import STANDBY, Work
+from enbanc.wire.work import STAND_IN, STANDBY, Work
 from enbanc.worker.budget import Budget
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
@@ -162,8 +163,8 @@ def test_a_server_that_freezes_with_a_part_of_its_share_unscored_is_replaced(mon
 
 def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothing_moves(monkeypatch):
     """No batch is in flight, so only the alarm for a quiet spell can hand the unscored share over."""
-    monkeypatch.setattr(Homes, "rebalance", lambda *_: None)
-    rig = Busy(sessions=2 * FEWEST_SESSIONS)
+    monkeypatch.setattr(homes, "FEWEST_SESSIONS", 2)  # too few to be lopsided, or moves would keep it busy
+    rig = Busy(sessions=4)
     monkeypatch.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
     rig.rounds(2)
     for session in rig.rounds(2):
@@ -171,9 +172,34 @@ def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothi
     rig.rounds(1)
     while any(rig.down.values()):  # the drafts run ahead for a while
         rig.rounds(1)
-    assert rig.engine.sessions == FEWEST_SESSIONS
-    now, sends = rig.now, []
-    while now < rig.now + Tuning().overdue_server_s + 1e-6:
-        step = rig.engine.step(now)
-        now, sends = step.wake_at or math.inf, sends + step.sends
-    assert STANDBY not in Work.decode(dict(sends)[1]).roles
+    assert rig.engine.sessions == 2
+    due_at = rig.engine.owed_since(0) + Tuning().overdue_server_s
+    step = rig.engine.step(rig.now)
+    if step.wake_at < due_at:  # the last batch set this alarm, and its answer has not put it back
+        step = rig.engine.step(step.wake_at)
+        assert not step.sends
+    assert step.wake_at == due_at
+    assert set(Work.decode(dict(rig.engine.step(due_at).sends)[1]).roles) - {0} == {STAND_IN}
+
+
+class FourTokens(MadeUp):
+    def probabilities(self, handle, prefix):
+        row = np.zeros(self.vocabulary.size, np.float32)
+        row[self.style : self.style + 4] = 0.26, 0.25, 0.25, 0.24
+        return row
+
+
+def test_a_whole_row_replaces_a_capped_twins_list_that_is_as_long():
+    """Named tokens make the capped list as long as the row, but only the row's cut-off proves the token."""
+    rig = Rig((1, 1.1), models=[FourTokens(10), FourTokens(20)], servers=2)
+    for link in (0, 2):
+        rig.restart(link, max_entries=4)
+    request = Settings(seed=0, max_tokens=3, temperature=0)
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    for _ in range(30):
+        rig.step()
+        for link in range(4):
+            rig.score(link)
+            rig.deliver(link)
+    assert not rig.halted
+    assert rig.written["s"] == rig.expected(PROMPT, request) == [20] * 3

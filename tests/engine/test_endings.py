@@ -100,12 +100,12 @@ class Story:
 
 
 @pytest.mark.parametrize(
-    "seeds", [range(80), pytest.param(range(80, 800), marks=pytest.mark.heavy)], ids=["few", "many"]
+    "first", [0, *(pytest.param(first, marks=pytest.mark.heavy) for first in range(80, 800, 80))]
 )
-def test_every_session_ends(seeds, monkeypatch):
+def test_every_session_ends(first, monkeypatch):
     monkeypatch.setattr(homes, "FEWEST_SESSIONS", 2)
     seen = Counter()
-    for seed in seeds:
+    for seed in range(first, first + 80):
         try:
             story = Story(seed)
             story.play()

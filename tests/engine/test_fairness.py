@@ -5,7 +5,7 @@ import pytest
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
-from tests.engine.rig import Rig
+from tests.engine.rig import STEP_S, Rig
 
 SHORT, LONG = [1, 7, 9], [1, *[7] * 350]
 HEAVY, LAWYERS = 0, range(1, 7)
@@ -117,6 +117,87 @@ def test_a_job_that_began_alone_gives_way_and_still_writes_the_same_text(reconst
     assert len(rig.engine.held_back) >= 9
     rig.run()
     assert [rig.written[name] for name in names] == [rig.expected(SHORT, request)] * len(names)
+
+
+@pytest.mark.parametrize(("sessions", "gives_way"), [(5, False), (9, True)])
+def test_lists_alone_may_take_less_than_her_whole_share(sessions, gives_way):
+    """Beside 36 others, 9 sessions spend just her share of 20%."""
+    rig = court(lawyers=(), tuning=Tuning(least_burst=100, burst_s=0, least_earnings=1, round_share=0.2))
+    submit(rig, map(str, range(sessions)), SHORT, max_tokens=390, k=8)
+    play(rig, 1)
+    for user in range(1, 37):
+        rig.engine.open(f"lawyer {user}", SHORT, 0, Settings(seed=user, max_tokens=390, k=8), 0, user=user)
+    play(rig, 380)
+    assert bool(rig.engine.counters["parked"]) == gives_way
+
+
+def test_beside_one_lawyer_she_may_spend_only_as_much_as_that_one():
+    rig = court(lawyers=())
+    submit(rig, "abcd", SHORT, max_tokens=390, k=8)
+    play(rig, 1)
+    rig.engine.open("lawyer", SHORT, 0, Settings(seed=1, max_tokens=390, k=8), 0, user=1)
+    play(rig, 350)
+    assert rig.engine.counters["parked"]
+    assert len(rig.written["lawyer"]) > 340
+
+
+def play_overhearing(rig, rounds, elsewhere):
+    for _ in range(rounds):
+        rig.engine.fairness.overhear(Spenders.of([rig.engine.fairness.spending(rig.now), elsewhere]), rig.now)
+        play(rig, 1)
+
+
+@pytest.mark.parametrize(("hers_elsewhere", "waits"), [(0, False), (400, True)])
+def test_a_users_only_session_runs_up_no_debt_however_little_the_other_user_spends(hers_elsewhere, waits):
+    rig = court(lawyers=())
+    submit(rig, "a", SHORT, max_tokens=390, k=8)
+    play_overhearing(rig, 380, {HEAVY: hers_elsewhere, 1: 10})
+    rig.engine.close("a")
+    submit(rig, "bc", SHORT, max_tokens=9)
+    play(rig, 1)
+    assert ("b" in rig.engine.held_back) == waits
+
+
+@pytest.mark.parametrize("idle", [False, True])
+@pytest.mark.parametrize("same_coordinator", [False, True])
+def test_a_job_that_arrives_beside_one_lawyer_starts_only_a_burst(same_coordinator, idle):
+    rig = Rig([1], answer_s=STEP_S * idle, tuning=SMALL)
+    if same_coordinator:
+        rig.engine.open("lawyer", SHORT, 0, Settings(seed=1, max_tokens=390), 0, user=1)
+    else:  # She has spent so much that the job will be no hog for a while.
+        submit(rig, "a", SHORT, max_tokens=390)
+    play_overhearing(rig, 12, {1: 100_000 * (not same_coordinator)})
+    submit(rig, map(str, range(30)), LONG, max_tokens=1)
+    play(rig, 1)
+    assert len(rig.engine.held_back) >= 28
+
+
+def test_the_gap_between_a_lawyers_sessions_does_not_free_the_job():
+    rig = court(lawyers=())
+    submit(rig, "a", SHORT, max_tokens=390)
+    play_overhearing(rig, 10, {1: 10})
+    submit(rig, map(str, range(30)), LONG, max_tokens=1)
+    play_overhearing(rig, 10, {1: 10})
+    play_overhearing(rig, 20, {})
+    assert len(rig.engine.held_back) >= 27
+    play_overhearing(rig, 30, {})  # The lawyer has gone for good.
+    assert not rig.engine.held_back
+
+
+def test_a_cached_prompt_earns_her_nothing():
+    def started(prompt):
+        rig = court()
+        for number in range(30):
+            submit(rig, [str(number)], prompt, max_tokens=1)
+        refunded = set()
+        for _ in range(380):
+            play(rig, 1)
+            for name in {name for name in map(str, range(30)) if rig.written.get(name)} - refunded:
+                refunded.add(name)
+                rig.engine.fairness.refund(HEAVY, len(prompt) - len(SHORT))
+        return len(refunded)
+
+    assert 0 < started(LONG) <= started(SHORT) < 30
 
 
 @pytest.mark.parametrize("dear", [{"k": 56}, {"k": 8, "top_p": 0.999}])

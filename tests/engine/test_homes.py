@@ -10,6 +10,8 @@ from enbanc.coordinator.placement.loads import SERVER, Loads
 from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
 from enbanc.wire.reuse import handle_of
+from enbanc.wire.spans import Span
+from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
@@ -47,9 +49,38 @@ def test_a_prompt_is_read_once_at_each_firm_and_homes_line_up():
     assert rig.written == {name: rig.expected(LONG, each) for name, each in requests.items()}
 
 
+def test_sessions_are_copied_only_once_they_are_old_enough_to_repay_the_reading(monkeypatch):
+    def a_second_for_all(meter, *_):
+        meter.token_s, meter.is_sure = 1 / 100, True
+
+    monkeypatch.setattr(Meter, "record", a_second_for_all)
+    rig = Busy()
+    rig.rounds(2)
+    assert not held(rig, 0) & held(rig, 1)
+    rig.now += 30
+    rig.rounds(3)
+    assert len(held(rig, 0) & held(rig, 1)) == len(rig.requests)
+    rig.assert_ends_right()
+
+
+def test_the_copies_that_a_false_alarm_made_end_with_it(monkeypatch):
+    """They cost a little more than they are worth, so only copies that were already worthwhile would stay."""
+
+    def at_a_price(slots, sessions, places, servers, prices, few, review=homes._review):
+        return review(slots, sessions, places, servers, np.full_like(prices, 1.1), few)
+
+    monkeypatch.setattr(homes, "_review", at_a_price)
+    rig = Busy()
+    rig.rounds(26, without=[0])
+    assert held(rig, 0) < held(rig, 1)
+    rig.rounds(6)
+    assert not held(rig, 0) & held(rig, 1)
+    rig.assert_ends_right()
+
+
 def test_firms_with_more_or_quicker_servers_share_by_what_they_can_do():
     sessions = np.zeros((3, 4))
-    loads = Loads(table([2, 3, 4], token_s=(20e-6, 60e-6)), sessions)
+    loads = Loads(table([2, 3, 4], token_s=(20e-6, 60e-6)), sessions, Span())
     for _ in range(120):
         loads.choose(0, 0)
     assert sessions[0, :2] == pytest.approx([90, 30], abs=6)
@@ -58,7 +89,7 @@ def test_firms_with_more_or_quicker_servers_share_by_what_they_can_do():
 
 def test_sessions_with_one_tag_share_a_home_until_it_is_too_busy():
     sessions = np.full((2, 4), 50.0)
-    loads = Loads(table([4, 4]), sessions)
+    loads = Loads(table([4, 4]), sessions, Span())
     chosen = [loads.choose(0.6, 0.2).tolist() for _ in range(40)]
     assert chosen[:10] == [[2, 2]] * 10
     assert sessions.max() <= 1.25 * sessions.min()
@@ -75,6 +106,23 @@ def test_the_others_share_the_sessions_of_a_lost_server_and_are_named_for_them(h
     assert len(lost) == 12
     assert sole_servers({session: givers[session] for session in lost}).keys() == {1, 2, 3}
     rig.assert_ends_right(links=range(1, 8))
+
+
+def test_a_firm_that_returns_empty_reads_each_waiting_session_once_before_it_copies_any():
+    """Its servers have timed no passes yet, so copies look free."""
+    rig = Busy()
+    for link in (0, 1):
+        rig.engine.detach(link)
+    rig.rounds(3, without=[0, 1])
+    for link in (0, 1):
+        rig.restart(link, rig.max_entries)
+    rig.step()
+    for link in (0, 1):
+        rig.score(link)
+    assert len(held(rig, 0)) + len(held(rig, 1)) == len(rig.requests)
+    rig.rounds(6)
+    assert len(held(rig, 0) & held(rig, 1)) == len(rig.requests)
+    rig.assert_ends_right()
 
 
 def test_a_stall_moves_nothing():
@@ -117,13 +165,13 @@ def test_a_session_goes_to_a_server_that_will_answer_it(audit):
     assert rig.written == {name: rig.expected(PROMPT, each) for name, each in requests.items()}
 
 
-def test_one_session_in_a_hundred_is_scored_twice_and_so_a_faulty_server_is_caught():
+def test_some_sessions_are_scored_twice_and_so_a_faulty_server_is_caught():
     rig = Rig((1, 1), servers=2, tuning=NO_COPIES)
     faulty = MadeUp(7)
     faulty.fingerprint = rig.models[0].fingerprint
     rig.engine.detach(1)
     rig.connect(1, faulty)
-    for seed in range(2 * homes.CHECK_EVERY):
+    for seed in range(homes.CHECK_EVERY + 20):
         rig.engine.open(str(seed), PROMPT, 0, Settings(seed=seed, max_tokens=3), 0)
     rig.step()
     for link in range(4):

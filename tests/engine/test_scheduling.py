@@ -16,18 +16,32 @@ def agreeing_firms(count):
     return [MadeUp(firm, spread=0.02) for firm in range(count)]
 
 
-def test_a_stalled_firm_catches_up_in_one_pass_over_little_more_than_the_path():
-    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9))
+def catch_up(tuning):
+    """The lists of the one pass in which a stalled firm decides 40 tokens, and the nodes ever asked for."""
+    rig = Rig([1] * 8, models=agreeing_firms(8), drafter=MadeUp(9), tuning=tuning)
     request = Settings(seed=1, max_tokens=40)
     rig.engine.open("s", PROMPT, 0, request, 0)
     rig.run(links=range(7), steps=300)
     assert not rig.decided
     asked, heard = rig.engine.counters["nodes"], rig.engine.counters["lists"]
+    wanted = np.count_nonzero(rig.engine._editor.forest.nodes["size"])
     rig.score(7)
     rig.deliver(7)
     rig.step()
     assert rig.written["s"] == rig.expected(PROMPT, request)
-    assert rig.engine.counters["lists"] - heard < asked / 2
+    assert rig.engine.counters["lists"] - heard == wanted
+    return wanted, asked
+
+
+def test_a_stalled_firm_catches_up_in_one_pass_over_little_more_than_the_path():
+    lists, _ = catch_up(Tuning())
+    assert lists < 7 * 40
+
+
+def test_a_stalled_firm_is_spared_most_of_what_the_others_were_asked():
+    """The patience is fixed, since it sets the price here and so the size of the tree."""
+    lists, asked = catch_up(Tuning(patience=0.03))
+    assert lists < asked / 2
 
 
 def guess_without_a_firm_then_hear_it(seed, answer_s):
@@ -125,7 +139,7 @@ def test_a_long_prompt_is_read_although_short_ones_keep_coming_and_only_because_
     assert steps_until_a_long_prompt_is_read(Tuning(first_token_s=1e5, steepness=0)) is None
 
 
-def drafted(lengths, users=None, tuning=None):
+def drafted(lengths, users=None, tuning=None, first_seed=0):
     """Each session's tokens after 8 rounds, once the planner has seen others run to their limits."""
     rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.04, tuning=tuning)
     for link in range(2):
@@ -133,7 +147,7 @@ def drafted(lengths, users=None, tuning=None):
 
     def play(names, rounds):
         for at, (name, length) in enumerate(names.items()):
-            request = Settings(seed=at, max_tokens=length)
+            request = Settings(seed=first_seed + at, max_tokens=length)
             rig.engine.open(name, PROMPT, 0, request, rig.now, user=users[at] if users else at)
         for _ in range(rounds):
             rig.step()
@@ -142,12 +156,14 @@ def drafted(lengths, users=None, tuning=None):
                 rig.deliver(link)
         return [len(rig.written[name]) for name in names]
 
-    assert play({f"earlier {at}": 150 for at in range(len(lengths))}, 100) == [150] * len(lengths)
+    assert play({f"earlier {at}": 150 for at in range(len(lengths))}, 120) == [150] * len(lengths)
+    rig.now += 1  # so that the users' shares are reviewed as they arrive
     return play({str(at): length for at, length in enumerate(lengths)}, 8)
 
 
-def test_short_sessions_go_faster_at_the_cost_of_long_ones():
-    mixed, alike = drafted([60] * 4 + [390] * 8), drafted([390] * 12)
+@pytest.mark.parametrize("seed", range(0, 400, 100))
+def test_short_sessions_go_faster_at_the_cost_of_long_ones(seed):
+    mixed, alike = drafted([60] * 4 + [390] * 8, first_seed=seed), drafted([390] * 12, first_seed=seed)
     assert sum(mixed[:4]) > 1.2 * sum(alike[:4])
     assert sum(mixed[4:]) < 0.9 * sum(alike[4:])
 
@@ -193,7 +209,7 @@ def test_with_the_default_burst_a_bulk_job_that_keeps_coming_goes_slower_but_goe
     rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.04)
     for link in range(2):
         rig.engine.expect(link, 0.02)
-    for wave in range(4):
+    for wave in range(6):
         users = {f"{wave} {at}": user for at, user in enumerate([1, 2, 3] + [0] * 13)}
         for at, (name, user) in enumerate(users.items()):
             rig.engine.open(name, PROMPT, 0, Settings(seed=at, max_tokens=390), rig.now, user=user)
@@ -204,8 +220,28 @@ def test_with_the_default_burst_a_bulk_job_that_keeps_coming_goes_slower_but_goe
                 rig.deliver(link)
         for name in users:
             rig.engine.close(name)
-    written = [len(rig.written[name]) for name in users]
-    assert np.mean(written[:3]) > 1.3 * np.mean(written[3:]) > 0
+    for wave in (3, 4, 5):  # Her burst is spent in the first two, and paid for in the next.
+        written = [len(rig.written[f"{wave} {at}"]) for at in range(16)]
+        assert np.mean(written[:3]) > 1.3 * np.mean(written[3:]) > 0
+
+
+def test_the_trees_of_a_bulk_job_under_way_shrink_before_any_of_its_sessions_has_to_wait():
+    tuning = Tuning(least_burst=3000, burst_s=0)
+    rig = Rig([1, 1], models=agreeing_firms(2), drafter=MadeUp(9), answer_s=0.04, tuning=tuning)
+    for link in range(2):
+        rig.engine.expect(link, 0.02)
+    for at, user in enumerate([1, 2, 3] + [0] * 13):
+        rig.engine.open(str(at), PROMPT, 0, Settings(seed=at, max_tokens=390), rig.now, user=user)
+    written = []
+    for _ in range(120):
+        rig.step()
+        for link in range(2):
+            rig.score(link)
+            rig.deliver(link)
+        written.append([len(rig.written[str(at)]) for at in range(16)])
+    lately = np.subtract(written[-1], written[-13])
+    assert not rig.engine.held_back
+    assert lately[:3].mean() > 1.3 * lately[3:].mean() > 0
 
 
 def test_a_second_batch_goes_out_before_the_first_is_answered_and_a_third_waits():

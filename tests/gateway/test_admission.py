@@ -114,17 +114,17 @@ async def test_a_request_whose_roster_is_replaced_as_it_seeks_a_coordinator_gets
 ) -> None:
     old, choose = rig.puppet.roster.id, Coordinators.choose
 
-    async def overtaken(self: Coordinators, roster: str, patience_s: float) -> str:
+    async def overtaken(self: Coordinators, roster: str, patience_s: float, affinity: None) -> str:
         if roster != old:
             rig.puppet.report([])
-            return await choose(self, roster, DEADLINE_S)
+            return await choose(self, roster, DEADLINE_S, affinity)
         if fault == "silent":
             rig.puppet.report(["firm-02"])
             await until(lambda: self.feeds.absent(old))
         await replace_roster(rig)
         if fault == "retired":
             await rig.store.rosters.retire(old)
-        return await choose(self, roster, patience_s)
+        return await choose(self, roster, patience_s, affinity)
 
     monkeypatch.setattr(Coordinators, "choose", overtaken)
     await rig.user.create()

@@ -116,7 +116,7 @@ async def test_the_client_never_reports_a_later_refusal_as_the_outcome(
 async def test_a_read_that_races_a_deletion_gives_all_or_404(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, route: str
 ) -> None:
-    """The session is deleted after each of the route's reads in turn."""
+    """The session is deleted before the route's first read, and then after each in turn."""
     read, plan = rig.store.database.read, {}
 
     async def then_delete(sql: str, *arguments: Any, **options: Any) -> Any:
@@ -136,11 +136,13 @@ async def test_a_read_that_races_a_deletion_gives_all_or_404(
 
     monkeypatch.setattr(rig.store.database, "read", then_delete)
     statuses = set()
-    for reads in range(1, 5):
+    for reads in range(5):
         session = await rig.user.create(max_tokens=2)
         await rig.puppet.commit(session, [500, 501])
         _, whole = await fetch(session)
         plan.update(session=session, reads=reads)
+        if not reads:
+            await rig.store.sessions.delete(session)
         status, content = await fetch(session)
         plan.clear()
         statuses.add(status)

@@ -10,9 +10,10 @@ from typing import Any
 
 import pytest
 
+from enbanc.gateway.intake import Intake
 from enbanc.gateway.limits import bounds, shares
 from enbanc.gateway.limits.metering import MeteredThreads, metered
-from enbanc.gateway.limits.shares import TURNS, OverShare, Shares, Visit
+from enbanc.gateway.limits.shares import LIGHT_TURNS, TURNS, OverShare, Shares, Visit
 from enbanc.gateway.tokenizing import Tokenizing
 from tests.gateway.rig import DEADLINE_S, Client, Rig, joined, until
 
@@ -46,7 +47,7 @@ async def jam(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Jam]:
 def visits(monkeypatch: pytest.MonkeyPatch) -> list[Visit]:
     """Every request that has got as far as asking for a turn."""
     seen, begin = [], Visit.begin
-    monkeypatch.setattr(Visit, "begin", lambda visit, user: seen.append(visit) or begin(visit, user))
+    monkeypatch.setattr(Visit, "begin", lambda visit, *a, **k: seen.append(visit) or begin(visit, *a, **k))
     return seen
 
 
@@ -97,6 +98,37 @@ async def test_a_request_that_waits_for_its_turn_ends_when_its_key_is_revoked(
     await waiting
     jam.cleared.set()
     await asyncio.gather(*searches)
+
+
+@pytest.mark.parametrize(("padding", "at_once"), [(0, LIGHT_TURNS), (70_000, TURNS)])
+async def test_many_small_submits_may_be_under_way_at_once(
+    rig: Rig, visits: list[Visit], monkeypatch: pytest.MonkeyPatch, padding: int, at_once: int
+) -> None:
+    asked, answered, count = [], asyncio.Event(), LIGHT_TURNS + 2
+
+    async def slowly(*arguments: Any) -> Any:
+        asked.append(arguments)
+        await answered.wait()
+        return await draw_up(*arguments)
+
+    async def submit(number: int) -> int:
+        body, once = b'{"prompt": "The"}' + b" " * padding, {"Idempotency-Key": str(number)}
+        async with rig.user.request("POST", "/v1/sessions", data=body, headers=once) as response:
+            return response.status
+
+    draw_up = Intake.draw_up
+    monkeypatch.setattr(Intake, "draw_up", slowly)
+    submits = [asyncio.create_task(submit(number)) for number in range(count)]
+    await until(lambda: visits and len(asked) >= at_once and len(asked) + visits[0]._shares.waiting == count)
+    assert len(asked) == at_once
+    answered.set()
+    assert await asyncio.gather(*submits) == [201] * count
+
+
+@pytest.mark.parametrize(("lists", "refusal"), [(40_000, "prompt"), (60_000, "opening brackets")])
+async def test_a_body_of_very_many_lists_is_refused_unparsed(rig: Rig, lists: int, refusal: str) -> None:
+    async with rig.user.request("POST", "/v1/sessions", data=f'{{"prompt": [{"[]," * lists}1]}}') as answer:
+        assert (answer.status, refusal in (await answer.json())["error"]["message"]) == (400, True)
 
 
 async def test_streams_hold_no_turn(rig: Rig) -> None:

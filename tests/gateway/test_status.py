@@ -122,7 +122,7 @@ async def test_the_queue_is_shown_to_the_operator_and_her_place_to_a_lawyer(rig:
 
 async def test_coordinators_are_told_who_spends_most(rig: Rig) -> None:
     rig.puppet.report([], spending={-5: 300, 7: 100, 9: 0})
-    await until(lambda: Spenders(2, {-5: 0.75, 7: 0.25}) in rig.puppet.heard)
+    await until(lambda: Spenders(2, {-5: 0.75, 7: 0.25}, 400) in rig.puppet.heard)
 
 
 def test_a_restart_makes_no_negative_rate() -> None:

@@ -1,14 +1,17 @@
 import asyncio
 import json
 import socket
+import time
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from yarl import URL
 
+from enbanc.gateway.events import _STATUS_LAG_S
 from enbanc.gateway.hub import Tail
 from enbanc.store import Append
-from enbanc.wire.feed import Commit, Commits
+from enbanc.wire.feed import Commit, Commits, Status
 from tests.gateway.rig import Client, Rig, Sent, joined, until
 
 AWKWARD = "§ 4.2 “Énergie” 株式会社 🙂 \U0001f9ec ends"
@@ -119,6 +122,39 @@ async def test_resumed_comes_before_the_tokens_that_end_a_pause(rig: Rig) -> Non
         assert (await stream.next()).name == "paused"
         await rig.puppet.commit(session, [500])
         assert [event.name for event in await stream.rest()] == ["resumed", "commit", "done"]
+
+
+async def test_tokens_that_a_firm_scored_before_it_left_do_not_hide_that_it_is_away(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("enbanc.gateway.events._STATUS_LAG_S", 1000)
+    session = await rig.user.create(max_tokens=2)
+    rig.puppet.report(["firm-01"])
+    async with rig.user.stream(session) as stream:
+        assert (await stream.next()).name == "paused"
+        await rig.puppet.commit(session, [500])
+        assert [(await stream.next()).name for _ in range(3)] == ["resumed", "commit", "paused"]
+
+
+async def test_an_old_status_does_not_pause_a_stream_that_a_connected_firm_has_resumed(rig: Rig) -> None:
+    session = await rig.user.create(max_tokens=2)
+    rig.puppet.offer({"firm-01": ["model"]})
+    rig.puppet.report(["firm-01"])
+    async with rig.user.stream(session) as stream:
+        assert (await stream.next()).name == "paused"
+        began = time.monotonic()
+        await rig.puppet.commit(session, [500])
+        assert [(await stream.next()).name for _ in range(3)] == ["resumed", "commit", "paused"]
+        assert time.monotonic() - began >= _STATUS_LAG_S
+
+
+async def test_a_session_that_waits_for_a_reason_of_its_own_names_absent_firms_too(rig: Rig) -> None:
+    session = await rig.user.create()
+    async with rig.user.stream(session) as stream:
+        for silent in [], ["firm-00"]:
+            lacking = {rig.puppet.roster.id: silent}
+            rig.puppet.broadcast(Status(rig.puppet.name, 1, lacking, lacking, {session: ["firm-01"]}, [], {}))
+            assert await stream.next() == Sent("paused", {"waiting_for": [*silent, "firm-01"]})
 
 
 async def test_a_failed_session_says_why(rig: Rig) -> None:

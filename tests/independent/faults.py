@@ -8,13 +8,18 @@ import asyncio
 import contextlib
 import random
 import shutil
-import signal
 import subprocess
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
-from tests.independent.cluster import Cluster, enbanc, freeze, kill, send, until
+import psutil
+
+from enbanc.lab import processes
+from enbanc.lab.cluster import Direction
+from enbanc.lab.manifest import Process
+from tests.independent.cluster import Cluster
+from tests.independent.command import enbanc, until
 from tests.independent.record import Entry, now
 from tests.independent.recorder import Recorder
 
@@ -25,7 +30,7 @@ Fault = Callable[[], Awaitable[None]]
 class Faults:
     def __init__(self, cluster: Cluster, clients: Recorder, rng: random.Random, key: str) -> None:
         self.cluster, self.clients, self.rng, self.key = cluster, clients, rng, key
-        self.firms = sorted({node["firm"] for node in cluster.nodes("worker")})
+        self.firms = sorted({node.firm for node in cluster.nodes("worker")})
 
     def by_name(self) -> dict[str, Fault]:
         faults: dict[str, Fault] = {"reweigh": self.reweigh}
@@ -63,56 +68,54 @@ class Faults:
             (await self.cluster.stores())[0] if role == "store" else self.rng.choice(self.cluster.nodes(role))
         )
         if how == "freeze":
-            async with self._frozen([node["pid"]]):
+            async with self._frozen([node.pid]):
                 await asyncio.sleep(HOLD_S)
         elif how == "kill":
-            await kill([node["pid"]])
+            await kill([node.pid])
         else:
-            send([node["pid"]], signal.SIGTERM)
-            await until(f"{node['name']} to exit", lambda: not Path(f"/proc/{node['pid']}").exists())
+            psutil.Process(node.pid).terminate()
+            await until(f"{node.name} to exit", lambda: not psutil.pid_exists(node.pid))
 
     async def reweigh(self) -> None:
-        await enbanc("rosters", "weigh", "firm-01=2.5", "--dir", self.cluster.folder)
+        await enbanc("rosters", "weigh", "firm-01=2.5", "--dir", self.cluster.directory)
 
-    async def cut(self, direction: str) -> None:
+    async def cut(self, direction: Direction) -> None:
         firm = self.rng.choice(self.firms)
-        await self._link(f"{firm}/cut?direction={direction}")
+        await asyncio.to_thread(self.cluster.cut, firm, direction)
         with self.episode("firm away", away=[f"firm-{firm:02}"], announced=True):
             await self._try_to_start()
             await until("every session to say that it is paused", partial(self._all_paused, firm))
-        await self._link(f"{firm}/heal")
+        await asyncio.to_thread(self.cluster.heal, firm)
 
     async def kill_coordinators(self) -> None:
         async with self._read_back_afterwards():
-            await kill(node["pid"] for node in self.cluster.nodes("coordinator"))
+            await kill(node.pid for node in self.cluster.nodes("coordinator"))
 
     async def lone_primary(self) -> None:
         """The primary runs on without its standbys, and then its disk is lost with all that it never sent."""
         primary, *standbys = await self.cluster.stores()
-        await freeze(node["pid"] for node in standbys)
+        await freeze(node.pid for node in standbys)
         with self.episode("both standbys away", no_quorum=True):
             await self._try_to_start()
-        async with self._read_back_afterwards(), self.cluster.no_restarts():
-            await kill(node["pid"] for node in (primary, *standbys))
-            await self._swap_disk(primary, "empty")
+        await self._lose([primary, *standbys], "empty")
 
     async def lose_disk(self, disk: str, place: int) -> None:
         """Only two nodes have the newest commits when one of those two loses its disk."""
         stores = await self.cluster.stores()
-        async with self._frozen([stores[2]["pid"]]):
+        async with self._frozen([stores[2].pid]):
             await asyncio.sleep(HOLD_S)
-            async with self._read_back_afterwards(), self.cluster.no_restarts():
-                await kill([stores[place]["pid"], stores[2]["pid"]])
-                await self._swap_disk(stores[place], disk)
+            await self._lose([stores[place], stores[2]], disk)
 
     async def blackout(self, disk: str | None = None, place: int = 0) -> None:
         """Every process dies at once, `up` included. With `disk`, as in `lose_disk`."""
         stores = await self.cluster.stores() if disk else []
         if disk:
-            await freeze([stores[2]["pid"]])
+            await freeze([stores[2].pid])
             await asyncio.sleep(HOLD_S)
-        commands = self.cluster.commands(self.cluster.servers(self.rng.choice(self.firms)))
-        await self.cluster.destroy()
+        commands = [
+            psutil.Process(pid).cmdline() for pid in self.cluster.servers(self.rng.choice(self.firms))
+        ]
+        await asyncio.to_thread(self.cluster.crash)
         if disk:
             await self._swap_disk(stores[place], disk)
         sessions = list(self.clients.following)
@@ -122,23 +125,30 @@ class Faults:
 
     async def keep_old_disks(self) -> None:
         for node in self.cluster.nodes("store"):
-            async with self._frozen([node["pid"]]):
-                await _copy(node["data_dir"], self._old_disk(node))
+            async with self._frozen([node.pid]):
+                await _copy(node.data_dir, self._old_disk(node))
             await self.recovered()
 
-    def _old_disk(self, node: Entry) -> Path:
-        return self.cluster.folder.with_name(f"old-{node['name']}")
+    async def _lose(self, nodes: list[Process], disk: str) -> None:
+        """They all die, and the first comes back with another disk."""
+        async with self._read_back_afterwards():
+            with processes.held(self.cluster.supervisor):
+                await kill(node.pid for node in nodes)
+                await self._swap_disk(nodes[0], disk)
 
-    async def _swap_disk(self, node: Entry, disk: str) -> None:
-        await asyncio.to_thread(shutil.rmtree, node["data_dir"])
+    def _old_disk(self, node: Process) -> Path:
+        return self.cluster.directory.with_name(f"old-{node.name}")
+
+    async def _swap_disk(self, node: Process, disk: str) -> None:
+        await asyncio.to_thread(shutil.rmtree, node.data_dir)
         if disk == "old":
-            await _copy(self._old_disk(node), node["data_dir"])
+            await _copy(self._old_disk(node), node.data_dir)
 
     @contextlib.asynccontextmanager
     async def _frozen(self, pids: list[int]) -> AsyncIterator[None]:
         frozen = await freeze(pids)
         yield
-        send(frozen, signal.SIGCONT)
+        processes.wake(frozen)
 
     @contextlib.asynccontextmanager
     async def _read_back_afterwards(self) -> AsyncIterator[None]:
@@ -173,10 +183,14 @@ class Faults:
         name = f"firm-{firm:02}"
         return all(name in event["data"].get("waiting_for", []) for event in self.clients.following.values())
 
-    async def _link(self, action: str) -> None:
-        url, key = f"{self.cluster.info['links']}/firms/{action}", self.clients.admin_key
-        async with self.clients.http.post(url, headers={"Authorization": f"Bearer {key}"}) as response:
-            response.raise_for_status()
+
+async def freeze(pids: Iterable[int]) -> list[psutil.Process]:
+    """In a thread, as `kill` is, so that the clients carry on meanwhile."""
+    return await asyncio.to_thread(processes.freeze, list(pids))
+
+
+async def kill(pids: Iterable[int]) -> None:
+    await asyncio.to_thread(processes.wait_until_dead, await asyncio.to_thread(processes.kill, list(pids)))
 
 
 async def _copy(source: Path | str, target: Path | str) -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from tests.independent.bodies import CLIENTS, THINGS
 from tests.independent.checker import RULES, check
-from tests.independent.cluster import enbanc
+from tests.independent.command import enbanc
 from tests.independent.episodes import describe
 from tests.independent.forgeries import missed
 from tests.independent.record import Entry, Record, read_lines, reference_request, write_lines

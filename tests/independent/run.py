@@ -9,7 +9,9 @@ import random
 import sys
 from pathlib import Path
 
-from tests.independent.cluster import Cluster, until
+from enbanc.lab.conditions import load_conditions
+from tests.independent.cluster import Cluster
+from tests.independent.command import until
 from tests.independent.faults import Faults
 from tests.independent.judge import report, with_evidence
 from tests.independent.record import Record
@@ -38,16 +40,16 @@ def record(options: argparse.Namespace) -> Record:
 
 
 async def _play(folder: Path, file: Path, options: argparse.Namespace) -> None:
-    names = ("conditions", "store", "coordinators", "gateways", "servers_per_firm")
+    names = ("store", "coordinators", "gateways", "servers_per_firm")
     flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in names]
-    cluster = Cluster(folder, flags)
+    cluster = Cluster(folder, load_conditions(options.conditions), flags)
     cluster.launch()
     try:
         await cluster.whole()
-        async with at_work(cluster.info["urls"], cluster.info["admin_key"], file, options) as users:
+        async with at_work(cluster.manifest.urls, cluster.manifest.admin_key, file, options) as users:
             await _inject(cluster, users, options)
     finally:
-        await cluster.stop()
+        await cluster.close()
 
 
 async def _inject(cluster: Cluster, users: Users, options: argparse.Namespace) -> None:

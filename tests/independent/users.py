@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 from tests.independent.bodies import Visit, make_bulk, make_requests, make_templates, make_visits
-from tests.independent.cluster import until
+from tests.independent.command import until
 from tests.independent.record import Entry, now, write_lines
 from tests.independent.recorder import Recorder
 

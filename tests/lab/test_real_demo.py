@@ -16,7 +16,7 @@ pytestmark = pytest.mark.heavy
 
 def test_three_adapters_draft_from_an_instruction_as_the_reference_does(tmp_path: Path) -> None:
     flags = "--real", "--dir", tmp_path, "--steps", 1, "--base", "HuggingFaceTB/SmolLM2-135M-Instruct"
-    with demo(*flags, ENBANC_THREADS="2", OMP_NUM_THREADS="2") as (_, shown):
+    with demo(*flags, "--port", 0, ENBANC_THREADS="2", OMP_NUM_THREADS="2") as (_, shown):
         manifest = read_manifest(tmp_path)
         client = Client(manifest.url, manifest.user_key)
         messages = [{"role": "user", "content": "Draft a notice clause."}]

@@ -88,3 +88,30 @@ def test_a_drafter_adds_a_token_for_each_pass_while_the_firms_verify():
 
 def test_a_drafter_that_is_slower_than_the_firms_costs_nothing():
     assert np.median(speeds(drafter=Drafter(pass_ms=300))) > 0.99 * np.median(speeds(draft_tokens=0))
+
+
+class Crowd:
+    """Sixteen sessions come at once, after the first `earlier` lanes have each had one."""
+
+    users, lanes, at_s = ("a",), 16, 40
+
+    def __init__(self, earlier):
+        self.earlier = earlier
+
+    def requests(self, lane, last_output):
+        for at_s in (0, self.at_s) if lane < self.earlier else (self.at_s,):
+            yield Request(at_s + lane * 0.005, str(lane), {"prompt": "", "max_tokens": 80})
+
+
+@pytest.mark.parametrize("earlier", [0, 1, 16], ids=["new", "after a lone session", "after an idle spell"])
+@pytest.mark.parametrize(("pass_ms", "position_us"), [(40, 6000), (20, 500)])
+def test_a_sure_but_useless_drafter_costs_under_a_tenth(earlier, pass_ms, position_us):
+    codes, firm = certain(2), Firm(rtt_ms=30, pass_ms=pass_ms, position_us=position_us)
+    codes[-1, :, :5] = [0, *map(code_of, (0.4, 0.2, 0.1, 0.05))]
+
+    def slowest(**options):
+        scenario = Scenario(Conditions((firm,) * 2), Timing(Crowd.at_s, 1, 60), coordinators=1, **options)
+        records, _ = World(scenario, codes, standin_tokenizer()).play(Crowd(earlier))
+        return min(summarize(record).speed for record in records)
+
+    assert slowest() > 0.9 * slowest(draft_tokens=0)

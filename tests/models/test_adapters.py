@@ -5,29 +5,11 @@ import pytest
 
 from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model
-from tests.models.tiny import add_conventions, save_tiny
+from tests.models.tiny import TEXT, add_conventions, save_adapter, save_tiny
 
 torch = pytest.importorskip("torch")
-peft = pytest.importorskip("peft")
+pytest.importorskip("peft")
 pytestmark = pytest.mark.heavy
-
-TEXT = np.random.default_rng(0).integers(2, 600, 70, np.int32)
-
-
-def save_adapter(folder, architecture="llama", **options):
-    """Saves folder/base and folder/adapter. Returns the adapted network as PEFT runs it."""
-    base = save_tiny(folder / "base", architecture)
-    base.name_or_path = "../base"
-    config = {
-        "r": 5,
-        "target_modules": "all-linear",
-        "init_lora_weights": False,
-        "lora_dropout": 0.5,
-        **options,
-    }
-    network = peft.get_peft_model(base, peft.LoraConfig(task_type="CAUSAL_LM", **config))
-    network.save_pretrained(folder / "adapter", save_embedding_layers=False)
-    return network.eval().requires_grad_(False)
 
 
 def edit(folder, **changes):

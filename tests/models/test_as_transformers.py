@@ -13,12 +13,13 @@ from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.check import check
 from enbanc.models.firms import load_model
 from enbanc.models.hf import maths
-from tests.models.test_adapters import TEXT, save_adapter
 from tests.models.tiny import (
     TEMPLATE,
+    TEXT,
     THINKING,
     add_conventions,
     byte_level_tokenizer,
+    save_adapter,
     save_tiny,
     save_tokenizer,
 )

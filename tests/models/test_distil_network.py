@@ -48,6 +48,8 @@ def test_the_base_of_a_clusters_adapters_is_tuned_on_public_prompts(tmp_path, st
     before, after = (float(share) for share in re.findall(r"([\d.]+)% guessed", done.stdout))
     assert [session.id for session in client.history()] == [private.id]
     cluster.stop()
+    weights, config = ((tmp_path / "drafter" / name).stat() for name in ("model.safetensors", "config.json"))
+    assert weights.st_mode == config.st_mode
 
     tokenizer = load_tokenizer(tmp_path / "base")
     whole = (tmp_path / "lessons").read_bytes()

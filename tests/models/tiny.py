@@ -3,10 +3,12 @@
 import functools
 import json
 
+import numpy as np
 import tokenizers
 
 from enbanc.models.standins import held_out_documents
 
+TEXT = np.random.default_rng(0).integers(2, 600, 70, np.int32)
 TEMPLATE = (
     "{% for message in messages %}<role>{{ message.role }}\n{{ message.content }}{{ eos_token }}\n"
     "{% endfor %}{% if add_generation_prompt %}<role>assistant\n{% endif %}"
@@ -59,4 +61,22 @@ def save_tiny(folder, architecture="llama", seed=0, **changes):
     )
     network.save_pretrained(folder)
     (folder / "tokenizer.json").write_text(byte_level_tokenizer(), encoding="utf-8")
+    return network.eval().requires_grad_(False)
+
+
+def save_adapter(folder, architecture="llama", **options):
+    """Saves folder/base and folder/adapter. Returns the adapted network as PEFT runs it."""
+    import peft
+
+    base = save_tiny(folder / "base", architecture)
+    base.name_or_path = "../base"
+    config = {
+        "r": 5,
+        "target_modules": "all-linear",
+        "init_lora_weights": False,
+        "lora_dropout": 0.5,
+        **options,
+    }
+    network = peft.get_peft_model(base, peft.LoraConfig(task_type="CAUSAL_LM", **config))
+    network.save_pretrained(folder / "adapter", save_embedding_layers=False)
     return network.eval().requires_grad_(False)

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import typer
 
+from enbanc.domain.search import distinct_words
 from enbanc.domain.session import Session
 from enbanc.models.standins import held_out_documents, standin_tokenizer
 from enbanc.store import Append, Store, open_store
@@ -26,7 +27,7 @@ from tests.store.samples import ROSTER, claim, create
 
 SEEDS, USERS, FIRMS = 1000, 3000, 24
 KEEP_FREE = 26 << 30
-COLUMNS = "roster, matter, epoch, count, dropped, finish_reason, words, request"
+COLUMNS = "roster, matter, epoch, count, dropped, finish_reason, request"
 COPY = f"""
     WITH copies AS (
         INSERT INTO sessions (number, id, user_id, created_at, {COLUMNS})
@@ -41,10 +42,11 @@ def servers(tokens: int) -> bytes:
     return bytes(byte & 1 for byte in rng.randbytes(tokens * FIRMS))
 
 
-async def seed(store: Store) -> int:
+async def seed(store: Store) -> tuple[int, list[str]]:
+    """Returns the tokens written, and each session's words for searches."""
     tokenizer = standin_tokenizer()
     text = [token for document in held_out_documents() for token in tokenizer.encode(document)[1:]]
-    outputs = {}
+    outputs, words = {}, []
     await store.rosters.add(ROSTER)
     for number in range(SEEDS):
         asked = min(4000, math.ceil(rng.lognormvariate(math.log(300), 1)))
@@ -55,24 +57,34 @@ async def seed(store: Store) -> int:
             store, user=f"user-{number}", prompt=prompt, prompt_text=tokenizer.decode(prompt)
         )
         outputs[session.id] = 0, text[at + asked : at + asked + written]
+        words.append(distinct_words(tokenizer.decode(text[at : at + asked + written])))
     total = sum(len(output) for _, output in outputs.values())
     while outputs:
         batch = []
         for name, (start, output) in list(outputs.items()):
             tokens = output[start : start + rng.randint(1, 4)]
             outputs[name] = start + len(tokens), output
-            end = {}
+            end = None
             if start + len(tokens) == len(output):
-                end = {"finish_reason": "length", "text": tokenizer.decode(outputs.pop(name)[1])}
-            batch.append(Append(name, 0, start, tokens, servers(len(tokens)), **end))
+                end = "length"
+                del outputs[name]
+            batch.append(Append(name, 0, start, tokens, servers(len(tokens)), finish_reason=end))
         assert not (await store.ledger.append(batch)).refused
-    return total
+    return total, words
+
+
+async def index(store: Store, words: list[str]) -> None:
+    """As a gateway would."""
+    while unread := await store.search.unread(None, SEEDS):
+        await store.search.add([(each, words[(each.number - 1) % SEEDS]) for each in unread])
 
 
 async def fill(store: Store, folder: Path, tokens: int) -> None:
-    each, copies = await seed(store), 1
+    (each, words), copies = await seed(store), 1
+    await index(store, words)
     while copies * each < tokens and shutil.disk_usage(folder).free > KEEP_FREE:
         await store.database.write(COPY.replace("$1", "$1::bigint"), copies * SEEDS, time.time())
+        await index(store, words)
         copies += 1
         if copies % 100 == 0:
             print(f"{copies * each:,} tokens", flush=True)

@@ -97,14 +97,6 @@ def test_the_kernel_counts_each_connections_segments() -> None:
     assert counts.sent - counts.resent == 9
 
 
-def test_a_receive_buffer_is_widened_and_still_wakes_its_reader() -> None:
-    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as reader:
-        reader.connect(server.getsockname())
-        buffers.widen(os.getpid())
-        assert reader.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= 2 << 20
-        assert reader.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
-
-
 def test_scratch_that_a_killed_node_left_is_removed_and_a_running_nodes_is_not(
     monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:

@@ -12,6 +12,7 @@ from typing import Any, Self
 
 import psutil
 
+from enbanc.lab import processes
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import NODES, PORTS, StoreConfig, member_name
 from enbanc.replica.installed import require_programs
@@ -62,8 +63,7 @@ class Trio:
                 self._processes[index] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def tree(self, index: int) -> list[psutil.Process]:
-        node = psutil.Process(self._processes[index].pid)
-        return [node, *node.children(recursive=True)]
+        return processes.family(self._processes[index].pid)
 
     def program(self, index: int, part_of_command: str) -> psutil.Process:
         for process in self.tree(index):
@@ -73,22 +73,17 @@ class Trio:
         raise LookupError(part_of_command)
 
     def signal(self, index: int, number: int) -> None:
-        for _ in range(2):  # the second pass catches what was forked during the first
-            for process in self.tree(index):
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.send_signal(number)
+        """To every process of a node."""
+        if number == signal.SIGSTOP:
+            processes.freeze([self._processes[index].pid])
+        else:
+            processes.send(self.tree(index), number)
 
     def kill(self, *indexes: int) -> None:
-        indexes = indexes or tuple(self._processes)
-        for index in indexes:
-            self.signal(index, signal.SIGSTOP)
-        for index in indexes:
-            tree = self.tree(index)
-            for process in reversed(tree):
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.kill()
-            self._processes.pop(index).wait()
-            psutil.wait_procs(tree[1:], timeout=5)
+        nodes = [self._processes.pop(index) for index in indexes or tuple(self._processes)]
+        processes.wait_until_dead(processes.kill(node.pid for node in nodes))
+        for node in nodes:
+            node.wait()
 
     def revive(self) -> None:
         for index in range(NODES):

@@ -91,6 +91,20 @@ def coordinator_heeds_stale_receipts(patch: Patch) -> None:
     patch(Sessions, "saved", heedless)
 
 
+def coordinator_lets_a_capped_twin_withhold(patch: Patch) -> None:
+    """A server's refusal counts for its firm, although another server there would disclose the list."""
+    from enbanc.coordinator.verify.servers import Server
+
+    patch(Server, "outranked", lambda *_: (False, False))
+
+
+def coordinator_refers_no_session(patch: Patch) -> None:
+    """A session stays at a home that withholds its list, although another server would disclose it."""
+    from enbanc.coordinator.placement.homes import Homes
+
+    patch(Homes, "refer", lambda *_: None)
+
+
 def store_never_flushes(patch: Patch) -> None:
     """SQLite runs in a child process that no patch reaches, so that is started from an edited copy."""
     from enbanc.store.sqlite import executor

@@ -124,11 +124,10 @@ class Server:
             return model.probabilities(0, prefix)
 
         self.model = Toy(model.fingerprint, model.vocabulary.size, row)
-        self.least_cap = cap
         self.restart(cap)
 
     def restart(self, cap: int) -> None:
-        self.cap, self.least_cap = cap, min(self.least_cap, cap)
+        self.cap = cap
         self.scorer = Scorer(max_entries=cap, audits=True)
         self.running: Pass | None = None
 
@@ -141,6 +140,8 @@ class Coordinator:
     panel: Panel
     sessions: Sessions = field(default_factory=Sessions)
     writing: bool = False
+    withholders: set[tuple[str, int]] = field(default_factory=set)
+    """Each session and firm for which an answer came while none of the firm's links disclosed everything."""
 
     @property
     def engine(self) -> Engine:
@@ -154,6 +155,7 @@ class Connection:
     id: int
     coordinator: Coordinator
     server: Server
+    cap: int
     down: list[bytes] = field(default_factory=list)
     up: list[bytes] = field(default_factory=list)
     coordinator_open: bool = True

@@ -1,10 +1,11 @@
 """What can go wrong in a world, and the seeded schedules that make it go wrong."""
 
+import itertools
 from collections import Counter
 from collections.abc import Callable
 
-from tests.simulation.parts import at_once
-from tests.simulation.world import Move, World
+from tests.simulation.parts import Server, at_once
+from tests.simulation.world import NO_CAP, Move, World
 
 Fault = Callable[[World], None]
 _OVERTAKING_MOVES = 300
@@ -132,6 +133,19 @@ def crash_at(seed: int, step: int, crash: Fault) -> bool:
     crash(world)
     calm(world)
     return True
+
+
+def beside_a_capped_twin(seed: int) -> Counter[str]:
+    """A healthy run in which each firm has a server that discloses one token and one that discloses all."""
+    world = World(seed)
+    world.servers = [
+        Server(firm, number, model, cap)
+        for firm, model in enumerate(world.models)
+        for number, cap in enumerate(world.random.sample([1, NO_CAP], 2))
+    ]
+    for coordinator, server in itertools.product(world.coordinators, world.servers):
+        world.connect(coordinator, server)
+    return calm(world)
 
 
 def calm(world: World) -> Counter[str]:

@@ -18,6 +18,7 @@ from enbanc.wire import feed, link, varint
 from enbanc.wire.channel import Channel
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.frames import PREAMBLE, Deframer, frame
+from tests.simulation.parts import Coordinator
 from tests.simulation.world import World
 
 ROUNDS = int(os.environ.get("FUZZ_ROUNDS", "100"))
@@ -50,7 +51,7 @@ def damage(data: bytes, choose: random.Random) -> bytes:
 class Garbled(World):
     """No check can tell every changed score from a true one, so here tokens need only be possible."""
 
-    def check_step(self, step: Step) -> None:
+    def check_step(self, coordinator: Coordinator, step: Step) -> None:
         vocabulary = self.roster.vocabulary
         for decided in step.decided:
             assert all(0 <= token < vocabulary.size for token in decided.tokens)

@@ -10,7 +10,7 @@ from enbanc.coordinator.placement import homes
 from enbanc.decoding.arrays import U8, Records
 from enbanc.wire.work import STAND_IN
 from tests.sabotage import builds
-from tests.simulation.schedules import CRASHES, Fault, crash_at, storm
+from tests.simulation.schedules import CRASHES, Fault, beside_a_capped_twin, crash_at, storm
 
 SHARD = 250
 STRIDE = 6
@@ -31,6 +31,10 @@ def test_a_few_storms_reach_every_kind_of_refusal_and_every_limit() -> None:
     refusals = {"refused", "work refused", "answer refused", "in doubt", "stale receipt"}
     limits = {"held back", "waited for room", "capped"}
     assert storms(range(60)).keys() == {"tokens", *refusals, *limits}
+
+
+def test_work_that_is_lost_on_its_way_to_an_idle_server_gets_no_firm_blamed() -> None:
+    assert storms(range(1209, 1210))["work refused"]
 
 
 @pytest.mark.heavy
@@ -58,6 +62,40 @@ def test_nor_does_any_when_servers_share_the_sessions(
     monkeypatch.setattr(homes.Homes, "review", counted)
     assert storms(range(first, first + SHARD))["tokens"] > SHARD
     assert sum(shared) > len(shared) / 5
+
+
+def twins(monkeypatch: pytest.MonkeyPatch) -> None:
+    """With no copies, so that a session has only its home. To withhold a list is not to omit it."""
+    review = homes.Homes.review
+
+    def without_copies(self: homes.Homes, servers: Records) -> U8:
+        servers["token_s"] = 100
+        return review(self, servers)
+
+    def evict(*_: object) -> None:
+        raise AssertionError("an honest server was taken for faulty")
+
+    monkeypatch.setattr(homes, "FEWEST_SESSIONS", 1)
+    monkeypatch.setattr(homes.Homes, "review", without_copies)
+    monkeypatch.setattr(homes.Homes, "evict", evict)
+    for seed in range(25):
+        assert beside_a_capped_twin(seed)["tokens"]
+
+
+def test_a_capped_server_fails_no_session_that_its_twin_can_serve(monkeypatch: pytest.MonkeyPatch) -> None:
+    twins(monkeypatch)
+
+
+@pytest.mark.parametrize(
+    ("build", "complaint"),
+    [("lets_a_capped_twin_withhold", "discloses everything"), ("refers_no_session", "taken for faulty")],
+)
+def test_a_build_that_mishandles_a_capped_server_is_caught(
+    monkeypatch: pytest.MonkeyPatch, build: str, complaint: str
+) -> None:
+    getattr(builds, f"coordinator_{build}")(monkeypatch.setattr)
+    with pytest.raises(AssertionError, match=complaint):
+        twins(monkeypatch)
 
 
 @pytest.mark.heavy

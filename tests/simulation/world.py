@@ -30,7 +30,7 @@ from tests.simulation.parts import (
 )
 
 Move = Callable[[], None]
-_NO_CAP = 1 << 24
+NO_CAP = 1 << 24
 _TIGHT_SHARES = Tuning(least_burst=5, least_unread=4, burst_s=0.05)
 """Under these, a few short sessions are enough to put a user over her share."""
 
@@ -44,7 +44,7 @@ class World:
         self.tuning = limits.choice([Tuning(), _TIGHT_SHARES])
         self.rooms = limits.choice([[None], [None], [1], [20], [None, 1, 20, 60]])
         """The tokens that the servers may say they can hold open."""
-        self.caps = limits.choice([[_NO_CAP], [_NO_CAP], [_NO_CAP, 8], [_NO_CAP, 8, 4, 1], [_NO_CAP, 1]])
+        self.caps = limits.choice([[NO_CAP], [NO_CAP], [NO_CAP, 8], [NO_CAP, 8, 4, 1], [NO_CAP, 1]])
         """The disclosure caps that a server may start with."""
         self.losses = limits.choice([[None], [None, None, "request", "reply"]])
         self.now = 0.0
@@ -146,7 +146,7 @@ class World:
             coordinator.sessions.decided(decided)
         for halted in step.halted:
             coordinator.sessions.halted(halted)
-        self.check_step(step)
+        self.check_step(coordinator, step)
         reached = {
             "held back": coordinator.engine.held_back,
             "waited for room": coordinator.engine.counters["space_waits"],
@@ -202,7 +202,7 @@ class World:
             assert told == self.expected[commit.session].tokens[: len(told)], "a wrong stream"
 
     def connect(self, coordinator: Coordinator, server: Server) -> None:
-        connection = Connection(next(self._ids), coordinator, server)
+        connection = Connection(next(self._ids), coordinator, server, server.cap)
         self.connections.append(connection)
         server.scorer.attach(connection.id, server.model)
         coordinator.engine.attach(
@@ -239,6 +239,7 @@ class World:
         payload = connection.up.pop(0)
         try:
             if connection.coordinator_open:
+                self._note_cap(connection.coordinator, connection.server.firm)
                 connection.coordinator.engine.receive(connection.id, payload, self.now)
         except ProtocolError:
             assert connection.tampered, "a sound answer was refused"
@@ -286,16 +287,23 @@ class World:
                 for index in range(span.start, span.start + span.count):
                     self._check_scored(name, index, span.servers)
 
-    def check_step(self, step: Step) -> None:
+    def check_step(self, coordinator: Coordinator, step: Step) -> None:
         for halted in step.halted:
-            self._check_halt(halted)
+            self._check_halt(coordinator, halted)
         for decided in step.decided:
             self._check_decision(decided)
 
-    def _check_halt(self, halted: Halted) -> None:
-        cap = min(server.least_cap for server in self.servers if server.firm == halted.firm)
+    def _note_cap(self, coordinator: Coordinator, firm: int) -> None:
+        links = [
+            each for each in self.connections if each.coordinator is coordinator and each.coordinator_open
+        ]
+        if max(each.cap for each in links if each.server.firm == firm) < self.roster.vocabulary.size:
+            coordinator.withholders.update((session, firm) for session in coordinator.sessions.held)
+
+    def _check_halt(self, coordinator: Coordinator, halted: Halted) -> None:
         assert halted.reason == "disclosure_cap", "an honest firm was blamed"
-        assert cap < self.roster.vocabulary.size, "a firm that discloses everything was blamed"
+        withheld = (halted.session, halted.firm) in coordinator.withholders
+        assert withheld, "a firm that discloses everything was blamed"
         self.capped.add(halted.session)
         self.seen["capped"] += 1
 

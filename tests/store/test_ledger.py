@@ -25,6 +25,7 @@ async def test_tokens_and_provenance_read_back_from_any_position(store: Store) -
             assert await tokens(store, session, after) == written[after:]
         spans = await store.sessions.provenance(session.id)
         assert [span.servers for span in spans for _ in range(span.count)] == rows
+        assert (await store.sessions.read(session.id)).servers == rows[-1]
         assert [span.start + span.count for span in spans[:-1]] == [span.start for span in spans[1:]]
         await store.sessions.cancel(session.id)
 
@@ -82,6 +83,16 @@ async def test_a_session_can_fail_without_a_token(store: Store) -> None:
     assert await accepts(store, append(session, 0, [], finish_reason="failed", failure="cap too low"))
     failed = await store.sessions.get(session.id)
     assert (failed.state, failed.failure, failed.count) == ("failed", "cap too low", 0)
+
+
+async def test_a_census_names_only_ones_own_sessions_and_counts_everybodys(store: Store) -> None:
+    sessions = [(await create(store)).id for _ in range(4)]
+    leases = await store.ledger.leases()
+    await store.ledger.transfer("second", leases[1:3])
+    await store.ledger.transfer(None, leases[3:])
+    census = await store.ledger.census("second")
+    assert list(census.epochs.items()) == [(sessions[1], 1), (sessions[2], 1)]
+    assert census.counts == {("first", ROSTER.id): 1, ("second", ROSTER.id): 2, (None, ROSTER.id): 1}
 
 
 async def test_a_claim_fences_off_the_old_owner(store: Store) -> None:

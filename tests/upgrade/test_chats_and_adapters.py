@@ -10,10 +10,10 @@ import pytest
 from enbanc.client import Client, Commit
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm
-from tests.models.test_adapters import save_adapter
-from tests.models.tiny import THINKING, add_conventions
+from tests.models.tiny import THINKING, add_conventions, save_adapter
 from tests.upgrade.releases import unpack
 
+pytest.importorskip("peft")
 pytestmark = pytest.mark.heavy
 
 RELEASED = "5b9b6e0"
@@ -32,7 +32,7 @@ BODIES = [
 
 
 def test_old_conversations_finish_read_the_same_and_pass_an_audit(tmp_path: Path) -> None:
-    released = unpack(RELEASED, tmp_path)
+    released = unpack(RELEASED)
     save_adapter(tmp_path)
     base, adapter, home = tmp_path / "base", tmp_path / "adapter", tmp_path / "cluster"
     add_conventions(adapter, TEMPLATE)

@@ -25,7 +25,7 @@ BODY = {"prompt": PROMPT, "seed": 7, "max_tokens": 250, "ignore_eos": True, "mat
 def test_old_masked_sessions_and_matters_open_whole(tmp_path: Path) -> None:
     (home := tmp_path / "cluster").mkdir()
     firms = Conditions((Firm(weight=1, pass_ms=25), Firm(weight=2, pass_ms=25)))
-    old = unpack(RELEASED, tmp_path)
+    old = unpack(RELEASED)
     fetching = "from enbanc.gateway.masking.recogniser import load; load()"
     subprocess.run([sys.executable, "-c", fetching], env=os.environ | old, check=True)
     recogniser.load()

@@ -45,7 +45,8 @@ def by_node(columns):
 def test_columns_survive_rice_coding(columns):
     numbers = np.array([number for column in columns for number in column], np.int64)
     sizes = np.array(list(map(len, columns)))
-    np.testing.assert_array_equal(rice.unpack(rice.pack(numbers, sizes), sizes), numbers)
+    unpacked, whole = rice.unpack(np.frombuffer(rice.pack(numbers, sizes), np.uint8), sizes)
+    assert (whole, unpacked.tolist()) == (True, numbers.tolist())
 
 
 @settings(deadline=None, derandomize=True)

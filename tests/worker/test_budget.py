@@ -51,12 +51,21 @@ def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
 def test_a_pass_waits_briefly_for_another_coordinator_and_not_at_all_once_it_has_gone():
     gathering = Gathering()
     for feed in (0, 1):
-        gathering.note(feed, awaited=True)
+        gathering.note(feed, 10, awaited=True)
     assert gathering.linger(0, 0.02) == 0
     gathering.begin()
-    gathering.note(0, awaited=True)
+    gathering.note(0, 10, awaited=True)
     assert [gathering.linger(now, 0.02) for now in (1, 1.015, 1.03)] == pytest.approx([0.02, 0.005, 0])
     gathering.begin()
-    gathering.note(0, awaited=True)
+    gathering.note(0, 10, awaited=True)
     gathering.leave(1)
     assert gathering.linger(2, 0.02) == 0
+
+
+def test_a_pass_hardly_waits_for_a_coordinator_that_has_one_session_in_a_hundred():
+    gathering = Gathering()
+    gathering.note(0, 99, awaited=True)
+    gathering.note(1, 1, awaited=False)
+    assert gathering.linger(0, 0.02) == pytest.approx(0.0008)
+    gathering.note(1, 0, awaited=False)
+    assert gathering.linger(0, 0.02) == 0

@@ -10,7 +10,8 @@ import pytest
 
 from enbanc.domain.settings import Settings
 from enbanc.wire import varint
-from enbanc.wire.reuse import IDLE_S, Erased, Published, Tagged, handle_of
+from enbanc.wire.reuse import IDLE_S, Erased, Published, handle_of
+from enbanc.wire.work import Tagged
 from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import VOCABULARY, MadeUp, Rig
@@ -86,8 +87,8 @@ class Firms(Rig):
 
     def start(self, name, prompt, user=ADA, length=6):
         self.asked[name] = prompt, Settings(seed=len(self.asked), max_tokens=length, ignore_eos=True)
-        self.tell(Tagged(handle_of(name), [user]))
         self.engine.open(name, prompt, 0, self.asked[name][1], self.now)
+        self.engine.tag(name, Tagged(handle_of(name), [user]))
 
     def write(self, name, prompt, user=ADA, length=6):
         """Run a session to its end, and return the tokens that it reused."""
@@ -194,7 +195,7 @@ def test_expendable_sessions_make_room_before_idler_ones():
     firms.write("his", text(1, 200), BOB, length=1)
     for number in range(2, 6):
         firms.start(name := str(number), text(number, 200), length=1)
-        firms.tell(Tagged(handle_of(name), [ADA], expendable=True))
+        firms.engine.tag(name, Tagged(handle_of(name), [ADA], expendable=True))
         firms.settle()
     assert firms.write("her last again", text(5, 200), length=1) == 199
     assert firms.write("his again", text(1, 200), BOB, length=1) == 199

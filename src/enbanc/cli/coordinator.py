@@ -37,7 +37,7 @@ def coordinator(config: CoordinatorConfig) -> None:
 
     async def run(stop: asyncio.Event) -> None:
         try:
-            store = await open_store(config.store)
+            store = await open_store(config.store, few=True)
         except StoreError as error:
             raise ConfigError(f"store: {error}") from None
         async with store:

@@ -1,22 +1,21 @@
-"""Tells the firms' prefix caches what to keep, who may reuse it, and what to erase."""
+"""Tells the firms' prefix caches what to keep and what to erase."""
 
 import asyncio
-import secrets
 import time
 from weakref import WeakSet
 
 import numpy as np
 
-from enbanc.coordinator.catalogue import Catalogue
 from enbanc.coordinator.kinship import Kinship
 from enbanc.coordinator.links import Downlink, Links
 from enbanc.coordinator.panel import Panel
 from enbanc.store import Store
+from enbanc.tagging.catalogue import Catalogue
+from enbanc.tagging.tags import shared_secret
 from enbanc.wire import varint
 from enbanc.wire.channel import encode
 from enbanc.wire.reuse import IDLE_S, Erased, Published, handle_of
 
-_SECRET = "prefix-cache-secret"
 _TOKENS_A_REVIEW = 32_768
 """Of published text to one server, so that a long list never holds up the sessions on its link."""
 _CLOCK_SLACK_S = 60.0
@@ -44,13 +43,6 @@ class Caching:
         if any(panel not in self._catalogues for panel in self._links.panels.values()):
             self.hurry.set()
 
-    def send_tags(self) -> None:
-        for panel, tagged in self._kinship.news:
-            frames = encode(tagged)
-            for seat in panel.seats.values():
-                seat.line.write(frames)
-        self._kinship.news.clear()
-
     def erase(self, sessions: list[str]) -> None:
         if handles := [handle for handle in map(handle_of, sessions) if handle not in self._erased]:
             self._erased |= dict.fromkeys(handles, time.monotonic())
@@ -74,7 +66,7 @@ class Caching:
     async def review_precedents(self) -> None:
         self._kinship.shares.tick(time.monotonic())
         if not self._kinship.secret:
-            self._kinship.secret = await self._store.registry.put_once(_SECRET, secrets.token_bytes(32))
+            self._kinship.secret = await shared_secret(self._store)
         published = await self._store.precedents.ids()
         panels = list(self._links.panels.values())
         self._catalogues = {
@@ -86,14 +78,12 @@ class Caching:
             await catalogue.update(self._store.precedents, published)
             self._send_precedents(catalogue, panel)
         self._kinship.set_common({panel.id: each.common for panel, each in self._catalogues.items()})
-        self.send_tags()
 
     def _send_precedents(self, catalogue: Catalogue, panel: Panel) -> None:
         known, self._sent[catalogue] = self._sent[catalogue], {}
         for link, seat in list(panel.seats.items()):
             sent = self._sent[catalogue][link] = known.get(link, set())
-            news = [] if link in known else [*map(encode, self._kinship.tagged(panel))]
-            news += [encode(Published(seat.lane, name)) for name in sent - catalogue.texts.keys()]
+            news = [encode(Published(seat.lane, name)) for name in sent - catalogue.texts.keys()]
             sent.intersection_update(catalogue.texts)
             allowance = _TOKENS_A_REVIEW
             for name, tokens in catalogue.texts.items() if len(sent) < len(catalogue.texts) else ():

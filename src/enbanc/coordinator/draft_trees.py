@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from enbanc.coordinator.trees import MARK, PLAN, Editor, Trees, edit, sprout
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.jit import inline_kernel, kernel, lean_kernel
+from enbanc.pinning import pinned
 from enbanc.wire.forest import NONE, child_of
 from enbanc.wire.work import DROP
 
@@ -107,7 +108,7 @@ class DraftTrees:
         nodes, marks = self.__editor.forest.nodes, self.__editor.marks
         if self.__nodes is None or self.__nodes[0] is not nodes:
             columns = ((marks if name in (MARK.names or ()) else nodes)[name] for name in Nodes._fields)
-            self.__nodes = nodes, Nodes(*map(_read_only, columns))
+            self.__nodes = nodes, pinned(Nodes(*map(_read_only, columns)))
         return self.__nodes[1]
 
     @property
@@ -117,7 +118,8 @@ class DraftTrees:
         slots, tokens = forest.slots, forest.tokens
         if self.__trunks is None or self.__trunks[0] is not slots or self.__trunks[1] is not tokens:
             columns = ((plans if name in (PLAN.names or ()) else slots)[name] for name in Trunks._fields[:-1])
-            self.__trunks = slots, tokens, Trunks(*map(_read_only, (*columns, tokens)))
+            trunks = Trunks(*map(_read_only, (*columns, tokens)))
+            self.__trunks = slots, tokens, pinned(trunks)
         return self.__trunks[2]
 
     def add(self, parents: I64, tokens: I64) -> I64:

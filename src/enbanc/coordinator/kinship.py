@@ -1,25 +1,17 @@
-"""Which sessions may share a cached start. No clock, socket or await.
+"""Which sessions may share a cached start. No clock, socket or await."""
 
-A tag is a keyed hash of the user, the period, and the session's tokens as far as `LONG_RUN` beyond any text
-that is common to all. So two sessions have a tag in common only if one user began them lately with the same
-long run of her own. Every coordinator works out the same tags, and none has to look another session up.
-"""
-
-import hashlib
-import hmac
 from dataclasses import dataclass, field
 
-import msgspec
 import numpy as np
 
 from enbanc.coordinator.cache_shares import CacheShares
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.session import Session
+from enbanc.tagging.tags import LONG_RUN, tags_of
 from enbanc.wire.prefixes import Prefixes
-from enbanc.wire.reuse import IDLE_S, Reused, Tagged, handle_of
+from enbanc.wire.reuse import Reused, handle_of
+from enbanc.wire.work import Tagged
 
-LONG_RUN = 128
-"""Tokens. Stock openings are shorter, and would otherwise link most of a lawyer's sessions."""
 _PREPAID = 128
 """Tokens of output that are paid for at a time. It also bounds how many sessions one bucket pays for."""
 
@@ -43,8 +35,6 @@ class Kinship:
         self.secret = b""
         self.shares = CacheShares()
         self._common: dict[str, Prefixes[str]] = {}
-        self.news: list[tuple[Panel, Tagged]] = []
-        """To send before the engines' next work, so that tags come ahead of their sessions."""
         self._followed: dict[int, _Followed] = {}
 
     def set_common(self, common: dict[str, Prefixes[str]]) -> None:
@@ -54,7 +44,10 @@ class Kinship:
             self.grew(followed.session.id)
 
     def opened(self, session: Session, panel: Panel, output: list[int]) -> None:
-        """`output` is the list that will grow. A session that had to wait its turn does not pay again."""
+        """Follow a session that its engine has just opened. `output` is the list that will grow.
+
+        A session that had to wait its turn does not pay again.
+        """
         before = self._followed.get(handle := handle_of(session.id))
         self._followed[handle] = _Followed(session, panel, output, paid=before.paid if before else 0)
         self.grew(session.id)
@@ -69,8 +62,8 @@ class Kinship:
             published = common.longest(tokens)[0]
             followed.needs, followed.paid = published + LONG_RUN, max(followed.paid, published)
             if size >= followed.needs:
-                period, start = int(session.created_at // IDLE_S), tokens[: followed.needs].tobytes()
-                tags = [self._tag(session, each, start) for each in (period, period - 1)]
+                start = tokens[: followed.needs]
+                tags = tags_of(self.secret, session.user, session.roster, session.created_at, start)
                 followed.tagged = Tagged(handle, tags)
         if followed.tagged and not followed.tagged.expendable and size > followed.paid:
             if self.shares.pay(session.user, size + _PREPAID - followed.paid, followed.panel.roster.context):
@@ -78,25 +71,10 @@ class Kinship:
             else:
                 followed.tagged = Tagged(handle, followed.tagged.tags, expendable=True)
         if followed.tagged and followed.tagged is not told:
-            self.news.append((followed.panel, followed.tagged))
-
-    def resumed(self, sessions: list[str]) -> None:
-        """Servers forget the tags of a session that is not open."""
-        for session in sessions:
-            if (followed := self._followed.get(handle_of(session))) and followed.tagged:
-                self.news.append((followed.panel, followed.tagged))
+            followed.panel.engine.tag(session_id, followed.tagged)
 
     def closed(self, session_id: str) -> None:
         self._followed.pop(handle_of(session_id), None)
-
-    def tag(self, session_id: str) -> int | None:
-        """The tag of the period in which the session began, if it has one yet."""
-        tagged = self._followed[handle_of(session_id)].tagged
-        return tagged.tags[0] if tagged else None
-
-    def tagged(self, panel: Panel) -> list[Tagged]:
-        """For a server that has just taken its seat."""
-        return [each.tagged for each in self._followed.values() if each.tagged and each.panel is panel]
 
     def hear(self, firm: str, reused: Reused) -> None:
         for handle, tokens in reused.tokens.items():
@@ -111,7 +89,3 @@ class Kinship:
         return min(
             len(followed.session.prompt), *(followed.reused.get(firm, 0) for firm in followed.panel.firms)
         )
-
-    def _tag(self, session: Session, period: int, start: bytes) -> int:
-        named = msgspec.msgpack.encode((session.user, session.roster, period, start))
-        return int.from_bytes(hmac.digest(self.secret, named, hashlib.sha256)[:8], "little", signed=True)

@@ -16,7 +16,7 @@ from enbanc.coordinator.panel import Line, Panel
 from enbanc.domain.outline import Outline
 from enbanc.store import StoreError
 from enbanc.wire import link
-from enbanc.wire.channel import Channel, Guard
+from enbanc.wire.channel import BEAT_S, Channel, Guard
 from enbanc.wire.credentials import Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluated
@@ -62,6 +62,8 @@ class Links:
         self.current = ""
         """The id of the roster that new sessions get."""
         self.servers: dict[tuple[str, int], Downlink] = {}
+        self.answered_at: dict[str, float] = {}
+        """For each firm, when one of its servers last answered work."""
         self.probes: dict[tuple[str, int, str, str], bool] = {}
         """For a firm, server, model and probe digest, whether the digest is the pinned one."""
         self.other_versions = OtherVersions()
@@ -116,6 +118,7 @@ class Downlink(Channel[FromWorker]):
                 self.send(Echo(message.sent_at))
                 for panel, seat in self._lanes.values():
                     panel.engine.expect(seat, message.quickest_s)
+                    panel.engine.overhear(seat, message.load)
                 self._sample()
                 self._renew()
             case Reused() if self.hello:
@@ -139,10 +142,19 @@ class Downlink(Channel[FromWorker]):
     def on_payload(self, lane: int, payload: bytes) -> None:
         if lane >= self._next_lane:
             raise ProtocolError(f"an answer on lane {lane}, which was never opened")
-        if lane in self._lanes:  # otherwise it crossed our release
+        if self.hello and lane in self._lanes:  # otherwise it crossed our release
+            self._links.answered_at[self.hello.firm] = self.heard_at
             panel, seat = self._answered = self._lanes[lane]
-            panel.receive(seat, payload, self.heard_at)
-            self._links.on_work()
+            if panel.receive(seat, payload, self.heard_at):
+                self._links.on_work()
+
+    def wants_echo(self) -> bool:
+        """Any one link that works vouches for its firm, but one that owes an answer must vouch for itself."""
+        if self.hello is None:
+            return False
+        owes = any(panel.seats[seat].waits.since is not None for panel, seat in self._lanes.values())
+        answered_at = max(self.payload_at, 0 if owes else self._links.answered_at.get(self.hello.firm, 0))
+        return time.monotonic() - answered_at > BEAT_S
 
     def on_close(self, reason: str) -> None:
         if self.hello is None:
@@ -231,7 +243,7 @@ class Downlink(Channel[FromWorker]):
                 return
             rival.close("it has connected again")
         _log.info("server joined", server=name)
-        self.hello, self.pings, self.ponged_at = hello, True, self.heard_at
+        self.hello, self.ponged_at = hello, self.heard_at
         self._links.servers[hello.firm, hello.server] = self
         self._renew()
         self.review()

@@ -139,8 +139,6 @@ class Coordinator:
         for panel in self._links.panels.values():
             now = time.monotonic()
             step = panel.engine.step(now)
-            self._sessions.kinship.resumed(step.resumed)
-            self._caching.send_tags()
             for link, payload in step.sends:
                 panel.send(link, payload, now)
             for decided in step.decided:
@@ -213,6 +211,7 @@ class Coordinator:
         now = time.monotonic()
         panels = self._links.panels
         calls = {roster: panel.roll_call(now) for roster, panel in panels.items()}
+        silent = {roster: firms for roster, (_, firms) in calls.items()}
         counters = Counter(self._sessions.counters)
         counters.update(self._links.counters())
         spending = sum((panel.engine.fairness.spending(now) for panel in panels.values()), Counter[int]())
@@ -220,10 +219,11 @@ class Coordinator:
             coordinator=self._name,
             sessions=len(self._sessions.held),
             absent={roster: absent for roster, (absent, _) in calls.items()},
-            silent={roster: silent for roster, (_, silent) in calls.items()},
-            paused=self._sessions.paused,
+            silent=silent,
+            paused=self._sessions.waiting(silent),
             queue=self._sessions.queue(),
             spending=spending,
+            spans={roster: panel.engine.span for roster, panel in panels.items()},
             servers=[server.status() for server in self._links.servers.values()],
             counters=dict(counters),
             rosters=dict(Counter(held.panel.id for held in self._sessions.held.values())),

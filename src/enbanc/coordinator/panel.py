@@ -1,6 +1,7 @@
 """One roster in use: its engine, the servers that sit for each firm, and who is absent."""
 
 import math
+import time
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -11,6 +12,9 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
 from enbanc.wire.link import Hello, Offer
+
+_IDLE_S = 0.5
+"""The oldest that the echo of a server that owes nothing can be: too old to vouch for it, but not overdue."""
 
 
 class Line(Protocol):
@@ -30,6 +34,7 @@ class Seat:
     line: Line
     lane: int
     firm: int
+    name: str
     proven: bool = False
     """Whether it has ever been out of debt. Reconnecting, alone, does not end a firm's silence."""
     waits: Waits = field(default_factory=Waits)
@@ -61,7 +66,7 @@ class Panel:
 
     def seat(self, link: int, line: Line, lane: int, hello: Hello, open_tokens: int | None = None) -> None:
         firm = self.firms.index(hello.firm)
-        self.seats[link] = Seat(line, lane, firm)
+        self.seats[link] = Seat(line, lane, firm, f"{hello.firm}/{hello.server}")
         self.engine.attach(link, firm, hello.server, max_entries=hello.max_entries, audits=hello.audits)
         self.engine.limit(link, open_tokens)
 
@@ -74,11 +79,12 @@ class Panel:
         seat.line.write(frame(seat.lane, payload))
         seat.waits.asked(now)
 
-    def receive(self, link: int, payload: bytes, now: float) -> None:
-        self.engine.receive(link, payload, now)
-        seat = self.seats[link]
+    def receive(self, link: int, payload: bytes, now: float) -> bool:
+        """Returns whether the engine needs a step."""
+        urgent, seat = self.engine.receive(link, payload, now), self.seats[link]
         seat.proven = True
         seat.waits.answered(now)
+        return urgent
 
     def well_at(self, link: int) -> float:
         """When a server last showed that it works: by answering, or by beating while it owed nothing."""
@@ -101,11 +107,23 @@ class Panel:
         return set(self.firms) - {self.firms[seat.firm] for seat in self.seats.values()}
 
     def echoes(self) -> dict[str, float]:
-        """When each firm last answered work or a ping, on any link; minus infinity if it has no seat."""
-        latest = [-math.inf] * len(self.firms)
+        """When each firm last answered work or a ping, on any link; minus infinity if it has no seat.
+
+        A server that has twins is listed too. If only we have lost it, another coordinator can go on with
+        its caches, where we would have to have all its sessions read again.
+        """
+        latest, seats, servers = [-math.inf] * len(self.firms), [0] * len(self.firms), {}
         for seat in self.seats.values():
             latest[seat.firm] = max(latest[seat.firm], seat.line.payload_at, seat.line.ponged_at)
-        return dict(zip(self.firms, latest, strict=True))
+            seats[seat.firm] += 1
+        idle_at = time.monotonic() - _IDLE_S
+        for seat in self.seats.values():
+            line, since = seat.line, seat.waits.since
+            if seats[seat.firm] > 1 and since is None:
+                servers[seat.name] = max(line.heard_at, idle_at)
+            elif seats[seat.firm] > 1 and since is not None:
+                servers[seat.name] = min(line.heard_at, max(line.payload_at, line.ponged_at, since))
+        return dict(zip(self.firms, latest, strict=True)) | servers
 
     def _lags(self, now: float) -> dict[str, float]:
         for link, seat in self.seats.items():

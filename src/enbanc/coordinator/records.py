@@ -61,8 +61,8 @@ async def _read(store: Store, name: str) -> tuple[Transcript, list[Span]]:
     except (msgspec.DecodeError, struct.error, LookupError, ValueError):
         raise Altered("the stored session cannot be decoded") from None
     if transcript is None:
-        if await store.sessions.get(name) is None:
-            raise NoSuchSession(f"there is no session {name}")
+        raise NoSuchSession(f"there is no session {name}")
+    if len(transcript.tokens) < transcript.session.count:
         raise Altered("fewer tokens are stored than the session counts")
     return transcript, spans
 

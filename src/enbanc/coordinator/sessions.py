@@ -6,7 +6,7 @@ Deciding never waits for the store. A session has at most one append out at a ti
 decided meanwhile goes into its next one.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from weakref import WeakSet
 
@@ -18,7 +18,7 @@ from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
-from enbanc.wire.feed import Commit, Queued
+from enbanc.wire.feed import SILENCE_S, Commit, Queued
 from enbanc.wire.reuse import handle_of
 
 MAX_UNSAVED = 512
@@ -68,6 +68,19 @@ class Sessions:
         resting = (name for panel in self._panels for name in panel.engine.states[State.RESTING])
         return {name: [self.held[name].blamed] for name in resting}
 
+    def waiting(self, silent: Mapping[str, list[str]]) -> dict[str, list[str]]:
+        """Those that are `paused`, and those that stand while a firm reads them again or is far behind.
+
+        `silent` has each roster's absent firms, which gateways name for all its sessions.
+        """
+        waiting = self.paused
+        for panel in self._panels:
+            for name, numbers in panel.engine.stalled(SILENCE_S).items():
+                firms = [firm for at in numbers if (firm := panel.firms[at]) not in silent.get(panel.id, ())]
+                if firms and name in self.held:
+                    waiting[name] = firms
+        return waiting
+
     def queue(self) -> dict[str, Queued]:
         return {
             name: Queued(held_back, draft.session.created_at, draft.size)
@@ -94,7 +107,7 @@ class Sessions:
         self._panels.add(panel)
         self.counters["opened"] += 1
         if session.settings.rule in RULES:
-            self._open(draft)
+            self._open(draft, transcript.servers)
         else:
             self._end(draft, "failed", f"this version cannot follow decoding rule {session.settings.rule}")
 
@@ -193,13 +206,13 @@ class Sessions:
         held = self.held
         return [a.session for a in appends if a.session in held and held[a.session].session.epoch == a.epoch]
 
-    def _open(self, draft: _Draft) -> None:
+    def _open(self, draft: _Draft, servers: bytes = b"") -> None:
         session, tokens = draft.session, draft.tokens
-        self.kinship.opened(session, draft.panel, tokens)
-        engine = draft.panel.engine
         prefix, user = session.prompt + tokens, handle_of(session.user)
-        tag = self.kinship.tag(session.id)
-        engine.open(session.id, prefix, len(tokens), session.settings, draft.started, user=user, tag=tag)
+        draft.panel.engine.open(
+            session.id, prefix, len(tokens), session.settings, draft.started, user=user, servers=servers
+        )
+        self.kinship.opened(session, draft.panel, tokens)
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
         draft.finish_reason, draft.failure = reason, failure

@@ -8,6 +8,7 @@ from enbanc.coordinator.verify.states import AWAITED
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
 from enbanc.jit import lean_kernel
+from enbanc.pinning import pinned
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE, Forest, apply
 from enbanc.wire.work import ADD, ADVANCE, CLOSE, FollowUp, Terms
@@ -46,7 +47,15 @@ PLAN = np.dtype(
 )
 """How a slot's lists are blended, and the length of its prompt."""
 
-CURSOR = np.dtype([("serial", np.int64), ("now", np.float64), ("edits", np.int64), ("taken", np.int64)])
+CURSOR = np.dtype(
+    [
+        ("serial", np.int64),
+        ("now", np.float64),
+        ("edits", np.int64),
+        ("free", np.int64),  # how many nodes `Trees.free` lists
+        ("taken", np.int64),  # how many of those have been used since the last flush
+    ]
+)
 
 
 class Trees(NamedTuple):
@@ -76,7 +85,7 @@ def edit(trees: Trees, kind: int, node: int, first: int, second: int) -> None:
 
 @lean_kernel
 def spare_nodes(trees: Trees) -> int:
-    return int(len(trees.free) - trees.cursor[0]["taken"])
+    return int(trees.cursor[0]["free"] - trees.cursor[0]["taken"])
 
 
 @lean_kernel
@@ -114,6 +123,8 @@ class Editor:
         self._journal: I64 = np.zeros((0, 4), np.int64)
         self._cursor: Records = np.zeros(1, CURSOR)
         self._cursor["serial"] = 1
+        self._position: np.void = self._cursor[0]
+        self._trees: Trees | None = None
         self.opened: set[int] = set()
         self.followed_up: set[int] = set()
         """The slots opened and the nodes followed up since the last flush."""
@@ -121,12 +132,12 @@ class Editor:
     @property
     def serial(self) -> int:
         """Of the work that is being put together."""
-        return int(self._cursor[0]["serial"])
+        return int(self._position["serial"])
 
     @property
     def journal(self) -> I64:
         """The edits since the last flush."""
-        return self._journal[: self._cursor[0]["edits"]]
+        return self._journal[: self._position["edits"]]
 
     @property
     def changed(self) -> bool:
@@ -134,18 +145,20 @@ class Editor:
 
     def added(self) -> int:
         """How many nodes it adds, and does not drop again."""
-        return int(np.count_nonzero(self.forest.nodes["size"][self._free[: self._cursor[0]["taken"]]]))
+        return int(np.count_nonzero(self.forest.nodes["size"][self._free[: self._position["taken"]]]))
 
     def set_time(self, now: float) -> None:
-        self._cursor["now"] = now
+        self._position["now"] = now
 
     def trees(self, room: int = 0) -> Trees:
         """The columns, with room for that many new nodes."""
         forest = self.forest
-        if len(self._free) - self._cursor[0]["taken"] < room:
+        if room and self._position["free"] - self._position["taken"] < room:
             self._widen(len(forest.nodes) + max(room, len(forest.nodes) // 4), len(forest.slots))
-        own = self.marks, self.cells, self.plans, self._free, self._journal, self._cursor
-        return Trees(forest.nodes, forest.slots, forest.tokens, *own)
+        if self._trees is None or self._trees.tokens is not forest.tokens:
+            own = self.marks, self.cells, self.plans, self._free, self._journal, self._cursor
+            self._trees = pinned(Trees(forest.nodes, forest.slots, forest.tokens, *own))
+        return self._trees
 
     def open(self, terms: Terms, prefix: I64, plan: Records) -> int:
         if not self._free_slots:
@@ -166,13 +179,16 @@ class Editor:
     def flush(self) -> None:
         """Every mirror has been sent the changes so far."""
         self.opened, self.followed_up = set(), set()
-        self._cursor["serial"] += 1
-        self._cursor["edits"] = self._cursor["taken"] = 0
-        self._free = np.flatnonzero(self.forest.nodes["size"] == 0)
+        free, position = np.flatnonzero(self.forest.nodes["size"] == 0), self._position
+        position["serial"] += 1
+        position["edits"] = position["taken"] = 0
+        self._free[: len(free)], position["free"] = free, len(free)
         self._free_slots = np.flatnonzero(self.forest.slots["size"] == 0)[::-1].tolist()
 
     def _widen(self, nodes: int, slots: int) -> None:
-        self._free = np.concatenate((self._free, np.arange(len(self.marks), nodes)))
+        new, self._free, self._trees = np.arange(len(self.marks), nodes), grown(self._free, nodes), None
+        self._free[self._position["free"] :][: len(new)] = new
+        self._position["free"] += len(new)
         self._free_slots[:0] = reversed(range(len(self.plans), slots))
         self.forest.widen(nodes, slots)
         self.marks, self.cells = grown(self.marks, nodes), grown(self.cells, nodes)

@@ -83,6 +83,8 @@ class Transcript(msgspec.Struct, frozen=True):
     session: Session
     start: int
     tokens: list[int]
+    servers: bytes = b""
+    """Each firm's server number for the last of those tokens."""
 
 
 class Span(msgspec.Struct, frozen=True):

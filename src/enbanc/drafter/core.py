@@ -98,9 +98,11 @@ class Lookahead:
 
     def finish(self, work: Pass, lists: Lists, lasted_s: float) -> bytes:
         """Returns the pass's guesses, for the coordinator."""
-        self._pass_s = min(self._pass_s, lasted_s)
-        self._spent_s = self._spent_s * _MEMORY + lasted_s - self._pass_s
-        self._tokens, self._passes = self._tokens * _MEMORY + work.tokens, self._passes + 1
+        if len(lists.entries):  # A pass that failed may have ended at once, and all later ones would shrink.
+            self._pass_s = min(self._pass_s, lasted_s)
+            self._spent_s = self._spent_s * _MEMORY + lasted_s - self._pass_s
+            self._tokens = self._tokens * _MEMORY + work.tokens
+        self._passes += 1
         known = self._sessions, self._curves, lists, self._vocabulary, self._passes
         return self._answer(take_lists(self._memory, work.chosen, *known).tobytes())
 

@@ -16,6 +16,8 @@ def no_guesses(positions: int) -> Lists:
 
 @kernel
 def _penalised(batch: Batch, ends: I64, listed: I64) -> I64:
+    if len(ends) != len(batch.asks) + 1 or not 0 <= ends.min() <= ends.max() <= len(listed):
+        raise ValueError("the lists do not fit the batch")
     entries = listed.copy()
     for index, ask in enumerate(batch.asks):
         if is_penalised(ask):
@@ -38,9 +40,7 @@ class Guarded:
         try:
             ends, entries, cutoffs = self._model.score(batch)
             ends, entries = np.ascontiguousarray(ends, np.int64), np.ascontiguousarray(entries, np.int64)
-            if ends.shape == (len(batch.asks) + 1,) and 0 <= ends.min() <= ends.max() <= len(entries):
-                return Lists(ends, _penalised(batch, ends, entries), cutoffs)
-            raise ValueError("the lists do not fit the batch")
+            return Lists(ends, _penalised(batch, ends, entries), cutoffs)
         except Exception as error:
             self._note(error)
         return no_guesses(len(batch.asks))

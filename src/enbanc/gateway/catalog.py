@@ -21,6 +21,8 @@ class Entry(msgspec.Struct, frozen=True):
 
 class Catalog:
     def __init__(self, store: Store) -> None:
+        self.latest: Entry | None = None
+        """What `current` last gave. It may have been replaced since."""
         self._store = store
         self._entries: dict[str, Entry] = {}
         self._tokenizers: dict[str, Tokenizer] = {}
@@ -31,7 +33,8 @@ class Catalog:
         roster = await self._store.rosters.current()
         if roster is None:
             raise ApiError(503, "no_roster", "the operator has not set up a roster yet", retry_after=30)
-        return await self.get(roster.id)
+        self.latest = entry = await self.get(roster.id)
+        return entry
 
     async def get(self, roster_id: str) -> Entry:
         if roster_id not in self._entries:

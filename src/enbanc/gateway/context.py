@@ -25,7 +25,9 @@ from enbanc.gateway.sessions import Sessions
 from enbanc.store import Store, User
 from enbanc.store.accounts import key_id
 
-_MAX_BODY = 1 << 20
+_MAX_BODY, _LIGHT_BODY = 1 << 20, 1 << 16
+_MOST_BRACKETS = 50_000
+"""In a body of the usual limit. Parsing 1 MB of empty lists holds the loop for 0.1 s, in one step."""
 ID = "{id:[0-9A-Za-z_-]+}"
 """An id in a route's path."""
 GO_ON_IF_ISOLATED = web.RequestKey[Callable[[], None]]("go on if isolated")
@@ -70,14 +72,18 @@ def bearer(request: web.Request) -> str:
     return key.strip()
 
 
-async def caller(request: web.Request) -> User:
-    """Whose key the request carries, once it is her turn. The store is asked every time."""
+async def caller(request: web.Request, *, light: bool = False) -> User:
+    """Whose key the request carries, once it is her turn. The store is asked every time.
+
+    A route is `light` if it does little and holds little unless its body is large.
+    """
+    light &= not request.body_exists or (request.content_length or _MAX_BODY) <= _LIGHT_BODY
     user = await request.app[GATEWAY].store.accounts.authenticate(bearer(request))
     if user is None:
         raise invalid_key()
     if not user.admin:
         async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
-            await visit().begin(user.id)
+            await visit().begin(user.id, light=light)
     request[CALLER] = user
     return user
 
@@ -119,7 +125,11 @@ async def upload(request: web.Request, limit: int) -> bytes:
 
 async def fields(request: web.Request, limit: int = _MAX_BODY) -> dict[str, object]:
     """The body's JSON object."""
-    return parse_object(await upload(request, limit))
+    content = await upload(request, limit)
+    if limit == _MAX_BODY and content.count(b"[") + content.count(b"{") > _MOST_BRACKETS:
+        raise RequestError(f"the body has over {_MOST_BRACKETS:,} opening brackets", code="invalid_json")
+    await visit().pace()  # or all that she uploaded together would be parsed before the first was charged
+    return parse_object(content)
 
 
 async def body(request: web.Request, kind: type[_Body], limit: int = _MAX_BODY) -> _Body:

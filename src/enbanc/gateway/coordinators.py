@@ -10,6 +10,7 @@ from enbanc.domain.request import RequestError
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Reconstruction, Settings
+from enbanc.gateway.affinities import Affinities
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.hub import Hub
 from enbanc.gateway.isolation import BEAT_S, Isolation
@@ -17,6 +18,7 @@ from enbanc.gateway.replies import ApiError
 from enbanc.store import Store, StoreError
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feeds import Feeds
+from enbanc.wire.spans import Affinity
 
 _POLL_S = 0.25
 _RESTART_S = 10.0
@@ -28,11 +30,13 @@ class Coordinators:
         credentials = Credentials(config.identity, Role.GATEWAY) if config.identity else None
         self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all, credentials)
         self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
+        self.affinities = Affinities(store, catalog, self.feeds)
         self._store = store
         self._catalog = catalog
         self._hub = hub
         self._roster = ""
-        self._lacking: object = None
+        self._silent: list[dict[str, list[str]]] = []
+        self._paused: dict[str, list[str]] = {}
         self._changed = asyncio.Event()
 
     @property
@@ -50,14 +54,14 @@ class Coordinators:
     def place(self, session: Session) -> int | None:
         return self.feeds.place(session.id) if session.open else None
 
-    async def choose(self, roster: str, patience_s: float) -> str:
+    async def choose(self, roster: str, patience_s: float, affinity: Affinity | None) -> str:
         """The owner for a new session, once every firm of its roster can answer."""
         await self._until(lambda: self.feeds.absent(roster) is not None, _RESTART_S)
         await self._until(lambda: self.feeds.absent(roster) == [], patience_s)
         if firms := self.feeds.absent(roster):
             message = f"every firm must answer, and there is no answer from {', '.join(firms)}"
             raise ApiError(503, "firm_unavailable", message, retry_after=2)
-        owner = self.feeds.choose(roster)
+        owner = self.feeds.choose(roster, affinity)
         if owner is None:
             raise ApiError(503, "coordinator_unavailable", "no coordinator is running", retry_after=5)
         return owner
@@ -107,7 +111,9 @@ class Coordinators:
         self._changed.set()
         if any(not feed.quiet_s for feed in self.feeds.live):
             self.isolation.heard()
-        lacking = [(status.silent, status.paused) for status in self.feeds.statuses]
-        if lacking != self._lacking:
-            self._lacking = lacking
+        silent = [status.silent for status in self.feeds.statuses]
+        paused = {name: firms for status in self.feeds.statuses for name, firms in status.paused.items()}
+        if silent != self._silent:
             self._hub.wake_all()
+        self._hub.wake(name for name in paused | self._paused if paused.get(name) != self._paused.get(name))
+        self._silent, self._paused = silent, paused

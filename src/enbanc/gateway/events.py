@@ -1,5 +1,7 @@
 """What one reader of a session is told, whichever protocol carries it."""
 
+import asyncio
+import contextlib
 import math
 import time
 from collections.abc import AsyncGenerator, Callable
@@ -55,12 +57,28 @@ async def events(
         elif finish_reason:
             yield Done(finish_reason, start, text.held, tail.failure)
             return
-        elif waiting and waiting != said and time.monotonic() - resumed_at > _STATUS_LAG_S:
+        elif waiting and waiting != said and _is_current(waiting, feeds, time.monotonic() - resumed_at):
             said = waiting
             yield Paused(waiting)
         elif time.monotonic() - spoke_at >= heartbeat_s:
             yield Heartbeat()
         else:
-            await tail.wait()
+            await (_wait(tail, resumed_at + _STATUS_LAG_S) if waiting and waiting != said else tail.wait())
             continue
         spoke_at = time.monotonic()
+
+
+async def _wait(tail: Tail, until: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(until - time.monotonic()):
+            await tail.wait()
+
+
+def _is_current(waiting: list[str], feeds: Feeds, resumed_s: float) -> bool:
+    """Tokens that a firm scored before it left may be committed long after, and do not show that it is back.
+
+    A coordinator tells of a server that joins before it can have any answer from it.
+    """
+    return resumed_s > _STATUS_LAG_S or not set(waiting) <= {
+        server.firm for status in feeds.statuses for server in status.servers
+    }

@@ -106,6 +106,11 @@ class Hub:
     def check_all(self) -> None:
         self.check(self._tails)
 
+    def wake(self, sessions: Iterable[str]) -> None:
+        for session in sessions:
+            if tail := self._tails.get(session):
+                tail.wake()
+
     def wake_all(self) -> None:
         for tail in self._tails.values():
             tail.wake()

@@ -37,7 +37,10 @@ from enbanc.store import RosterRetired, Store, User
 
 _LAST_WRITES_S = 2.0
 _LATE_WRITE_S = 1.0
+_SHORT = 1 << 16
+"""Characters. A longer prompt is not tokenized before it is known to be needed."""
 _Result = TypeVar("_Result")
+_Started = tuple[Session, bool]
 
 
 class Intake:
@@ -73,24 +76,46 @@ class Intake:
         """The durable session, and whether it is new rather than an earlier one with this key."""
         if user.admin:
             raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
+        began = time.monotonic()
+        started = await self._start_unchecked(user, request, key)
+        session, created = started or await self._start_checked(user, request, key)
+        if created:
+            self._metrics.start_seconds.observe(time.monotonic() - began)
+        else:
+            idempotency.require_same(request, session)
+        return session, created
+
+    async def _start_unchecked(self, user: User, request: SessionRequest, key: str | None) -> _Started | None:
+        """The usual case takes one wait for the store, since the write itself finds a repeated key or a newer
+        roster. None if the request would have to wait or be refused, which a repeated one must not be.
+        """
+        entry = self._catalog.latest
+        if entry is None or request.mask or request.parent or request.length > _SHORT:
+            return None
+        with contextlib.suppress(RequestError):
+            if self._is_clear(user, entry):
+                new = await self.draw_up(user, request, entry.roster)
+                if self._is_clear(user, entry):
+                    async with self._admission.place(user.id):
+                        return await self._save(user, request, new, key, if_current=True)
+        return None
+
+    def _is_clear(self, user: User, entry: Entry) -> bool:
+        return self._admission.has_room(user.id) and self._coordinators.feeds.absent(entry.id) == []
+
+    async def _start_checked(self, user: User, request: SessionRequest, key: str | None) -> _Started:
         earlier, roster = await asyncio.gather(self._earlier(user, key), self._store.rosters.current())
         if earlier:
-            idempotency.require_same(request, earlier)
             return earlier, False
         self._admission.refuse_if_full(user.id)  # before paying to tokenize
-        began, digest = time.monotonic(), idempotency.digest(request) if key else b""
         new = await self.draw_up(user, request, roster)
         queued = not self._admission.has_room(user.id)
         async with self._admission.place(user.id):
             if queued and await self._outdated(new):
                 new = await self.draw_up(user, request)
-            while not (started := await self._save(user, request, replace(new, request_digest=digest), key)):
+            while not (started := await self._save(user, request, new, key)):
                 new = await self.draw_up(user, request)
-        self._metrics.start_seconds.observe(time.monotonic() - began)
-        session, created = started
-        if not created:  # another request with this key was saved while this one waited
-            idempotency.require_same(request, session)
-        return session, created
+        return started
 
     def abandon(self, user: User, session_id: str) -> None:
         """Cancel a session soon, whatever becomes of the request that asks."""
@@ -163,11 +188,19 @@ class Intake:
         return (await self._catalog.current()).id != new.roster
 
     async def _save(
-        self, user: User, request: SessionRequest, new: NewSession, key: str | None
-    ) -> tuple[Session, bool] | None:
+        self,
+        user: User,
+        request: SessionRequest,
+        new: NewSession,
+        key: str | None,
+        *,
+        if_current: bool = False,
+    ) -> _Started | None:
         """None if the roster that `new` was drawn up for cannot serve, and another has replaced it."""
+        new = replace(new, request_digest=idempotency.digest(request) if key else b"")
+        affinity = self._coordinators.affinities.of(new)
         try:
-            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s)
+            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
         except ApiError:
             if await self._outdated(new):
                 return None
@@ -175,7 +208,7 @@ class Intake:
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
         # The store's answer may be lost, so even a request with no key is written under one.
         once = key or secrets.token_hex(16)
-        writing = self._errand(self._create(request, new, once, owner))
+        writing = self._errand(self._create(request, new, once, owner, if_current))
         try:
             session, created = await asyncio.shield(writing)
         except RosterRetired:
@@ -187,14 +220,16 @@ class Intake:
         return session, created or not key
 
     async def _create(
-        self, request: SessionRequest, new: NewSession, once: str, owner: str
-    ) -> tuple[Session, bool]:
+        self, request: SessionRequest, new: NewSession, once: str, owner: str, if_current: bool
+    ) -> _Started:
         session, created = await outwait(
-            lambda: self._store.sessions.create(new, idempotency_key=once, owner=owner),
+            lambda: self._store.sessions.create(
+                new, idempotency_key=once, owner=owner, if_current=if_current
+            ),
             self._config.store_wait_s,
         )
         self._coordinators.feeds.nudge(session, new=created)
-        if session.masking:
+        if session.masking and session.request_digest == new.request_digest:  # or the key was reused
             await outwait(partial(self._masker.remember, session, request), math.inf)
         return session, created
 

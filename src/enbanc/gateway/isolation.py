@@ -18,6 +18,8 @@ _ALONE_BEATS = 5
 """With no word from the store or from any coordinator."""
 _STRANDED_BEATS = 7
 """With no answer from the store while a coordinator is fit. One stays fit for 1 s after the store stops."""
+_OVERTAKEN_BEATS = 4
+"""The same, counting only beats with news of a commit. That news is at most two beats old."""
 _FRESH_S = 2 * BEAT_S
 
 
@@ -33,13 +35,16 @@ class Isolation:
         self._database = store.database
         self._feeds = feeds
         self._on_isolated = on_isolated
-        self._alone = self._stranded = self._answers = 0
+        self._alone = self._stranded = self._overtaken = self._answers = self._commits = 0
+        self._shared_outage = False
+        """Whether the coordinators too have lacked the store since it last answered us. Their commits then
+        prove little, since each node finds a new primary in its own time."""
         self._requests: set[asyncio.Timeout] = set()
 
     @property
     def stranded(self) -> bool:
         """Whether the store is known to work for others, so that another gateway would do better."""
-        return self._stranded >= _STRANDED_BEATS
+        return self._stranded >= _STRANDED_BEATS or self._overtaken >= _OVERTAKEN_BEATS
 
     def heard(self) -> None:
         """The store or a coordinator has spoken."""
@@ -48,6 +53,10 @@ class Isolation:
     def beat(self) -> None:
         self._alone += 1
         self._stranded = self._stranded + 1 if self._store_answers_only_others() else 0
+        before = self._commits
+        self._commits = sum(status.counters.get("commits", 0) for status in self._feeds.live.values())
+        counts = self._stranded and not self._shared_outage
+        self._overtaken = self._overtaken + (self._commits > before) if counts else 0
         cause = ""
         if self.stranded:
             cause = f"{self._name} cannot reach the store, although coordinators can"
@@ -85,4 +94,5 @@ class Isolation:
             return False
         before, self._answers = self._answers, self._database.answers
         fit = any(status.fit and feed.quiet_s < _FRESH_S for feed, status in self._feeds.live.items())
+        self._shared_outage = before == self._answers and (self._shared_outage or not fit)
         return fit and before == self._answers

@@ -21,7 +21,7 @@ _encode = msgspec.json.Encoder().encode
 
 @routes.post("/v1/sessions")
 async def create(request: web.Request) -> web.Response:
-    gateway, user = request.app[GATEWAY], await caller(request)
+    gateway, user = request.app[GATEWAY], await caller(request, light=True)
     key = request.headers.get("Idempotency-Key")
     if key is not None and not 1 <= len(key) <= _MAX_KEY_LENGTH:
         raise RequestError(f"Idempotency-Key must have 1 to {_MAX_KEY_LENGTH} characters", "Idempotency-Key")
@@ -64,7 +64,7 @@ async def show(request: web.Request) -> web.Response:
 
 @routes.get(f"{_SESSION}/stream", allow_head=False)
 async def stream(request: web.Request) -> web.StreamResponse:
-    gateway, user = request.app[GATEWAY], await caller(request)
+    gateway, user = request.app[GATEWAY], await caller(request, light=True)
     after = whole_number("after", request.query.get("after", "0"))
     # A browser reconnects to its first URL, so the header is the later word.
     if last_event := request.headers.get("Last-Event-ID"):

@@ -59,6 +59,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     chores = [
         gateway.coordinators.discover(),
         gateway.coordinators.beat(),
+        gateway.coordinators.affinities.follow(),
         gateway.hub.sweep(),
         gateway.hub.repair(),
         gateway.admission.count(),

@@ -3,19 +3,19 @@
 import contextlib
 import http.client
 import os
-import signal
 import subprocess
 import sys
 import time
 import urllib.request
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from signal import SIGKILL
 from typing import Literal, Self
 
 import msgspec
-import psutil
 
 from enbanc.errors import Explained
+from enbanc.lab import processes
 from enbanc.lab.conditions import Conditions, plain
 from enbanc.lab.manifest import Manifest, read_manifest, write_json
 
@@ -82,15 +82,32 @@ class Cluster:
     def url(self) -> str:
         return self.manifest.url
 
+    @property
+    def supervisor(self) -> int:
+        """The process of `enbanc up`."""
+        if self._up is None or self._up.poll() is not None:
+            raise ClusterError(f"this handle's cluster is not running; see {self.directory / 'up.log'}")
+        return self._up.pid
+
     def start(self, timeout: float = 900) -> Self:
         """Return once the cluster can serve. After `stop` or `crash` it carries on with the same data."""
+        supervisor = self.launch()
+        try:
+            self._wait(lambda manifest: manifest.supervisor == supervisor, timeout)
+        except BaseException:
+            self.stop()
+            raise
+        return self
+
+    def launch(self) -> int:
+        """As `start`, but it returns the supervisor at once."""
         conditions = self.directory / "conditions.json"
         write_json(conditions, self.conditions)
         command = [sys.executable, "-m", "enbanc", "up", "--dir", str(self.directory), "--port", "0"]
         command += ["--conditions", str(conditions), "--parent", str(os.getpid())]
         command += ["--coordinators", "1", *self.options]
         with (self.directory / "up.log").open("ab") as log:
-            self._up = up = subprocess.Popen(
+            self._up = subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -98,12 +115,7 @@ class Cluster:
                 start_new_session=True,
                 env=os.environ | self.env,
             )
-        try:
-            self._wait(lambda manifest: manifest.supervisor == up.pid, timeout)
-        except BaseException:
-            self.stop()
-            raise
-        return self
+        return self._up.pid
 
     def stop(self) -> None:
         if self._up is not None:
@@ -113,14 +125,7 @@ class Cluster:
 
     def crash(self) -> None:
         """SIGKILL the supervisor and every node at once."""
-        if self._up is None:
-            raise ClusterError("this handle has no cluster of its own running")
-        self._up.send_signal(signal.SIGSTOP)
-        nodes = psutil.Process(self._up.pid).children(recursive=True)
-        for node in nodes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                node.kill()
-        self._up.kill()
+        processes.wait_until_dead(processes.kill([self.supervisor]))
         self.stop()
 
     def signal(self, name: str, number: int) -> int:
@@ -131,7 +136,7 @@ class Cluster:
 
     def kill(self, name: str, timeout: float = 120) -> None:
         """SIGKILL one node, and return once the supervisor has started another in its place."""
-        pid = self.signal(name, signal.SIGKILL)
+        pid = self.signal(name, SIGKILL)
         self._wait(lambda manifest: manifest.process(name).pid != pid, timeout)
 
     def cut(self, firm: int, direction: Direction = "both") -> None:

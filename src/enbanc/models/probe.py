@@ -30,3 +30,11 @@ def probe(model: Model) -> str:
     model.forget(_HANDLE)
     digest = hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes())
     return digest.hexdigest()[:32]
+
+
+def score_one_token(model: Model) -> None:
+    """The least work that a pass can hold. Call it before the model serves any session."""
+    asks = np.zeros(1, ASK)
+    asks["handle"], asks["trunk_size"], asks["k"], asks["top_p"] = _HANDLE, 1, 1, 1 << 16
+    model.score(Batch(np.array([260 % model.vocabulary.size], np.int32), asks))
+    model.forget(_HANDLE)

@@ -16,7 +16,7 @@ import aiohttp
 import msgspec
 
 from enbanc.replica import patroni
-from enbanc.replica.config import Port, StoreConfig, endpoint, member_name
+from enbanc.replica.config import NODES, Port, StoreConfig, endpoint, member_name
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import Term
 from enbanc.replica.installed import version
@@ -110,13 +110,26 @@ class Etcd:
 
     async def begin(self, term: Term, after: Record) -> None:
         """Starts the term, and tells Patroni in the same write, unless another has started first."""
-        values = {_TERM: msgspec.json.encode(term).decode(), _LEADER: _holder(term)}
+        values = {_TERM: _text(term), _LEADER: _holder(term)}
         if term.in_recess:
             values[f"{patroni.KEYS}/members/{patroni.RECESS}"] = json.dumps(patroni.recess_member(term.id))
             values[f"{patroni.KEYS}/config"] = json.dumps(patroni.SHARED_SETTINGS)
         unchanged = {"key": _encode(_TERM), "target": "MOD", "mod_revision": after.revision}
         puts = [{"request_put": {"key": _encode(k), "value": _encode(v)}} for k, v in values.items()]
-        await self._call("kv/txn", {"compare": [unchanged], "success": puts})
+        ends = [{"request_delete_range": {"key": _relay_key(index)}} for index in range(NODES)]
+        await self._call("kv/txn", {"compare": [unchanged], "success": ends + puts})
+
+    async def offer_relay(self, term: Term, disk: Disk) -> None:
+        """Only during the term, so that no node that has joined a later recess can be led out of it."""
+        lasts = {"key": _encode(_TERM), "target": "VALUE", "value": _encode(_text(term))}
+        put = {
+            "key": _relay_key(self._config.index),
+            "value": _encode(json.dumps(patroni.relay_member(disk))),
+        }
+        await self._call("kv/txn", {"compare": [lasts], "success": [{"request_put": put}]})
+
+    async def withdraw_relay(self) -> None:
+        await self._call("kv/deleterange", {"key": _relay_key(self._config.index)})
 
     async def _call(self, method: str, request: object, through: int | None = None) -> Any:
         node = self._config.node if through is None else self._config.nodes[through]
@@ -132,6 +145,14 @@ class Etcd:
                 return await reply.json()
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdError(str(error) or "no answer") from None
+
+
+def _text(term: Term) -> str:
+    return msgspec.json.encode(term).decode()
+
+
+def _relay_key(index: int) -> str:
+    return _encode(f"{patroni.KEYS}/members/{patroni.relay_name(index)}")
 
 
 def _holder(term: Term) -> str:

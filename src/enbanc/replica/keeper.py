@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable
 from typing import Literal
 
 import structlog
@@ -27,6 +28,14 @@ _Ending = Literal["restart", "useless", "failed", "mute"]
 log = structlog.get_logger()
 
 
+async def recover(config: StoreConfig, bind: str, disk: Disk) -> Process:
+    """Starts the database as a standby that follows nobody. Returns a Patroni that waits to be released."""
+    process = patroni.load(disk)
+    Settings(config, bind, disk).reset()
+    await disk.start_as_standby(config.node)
+    return process
+
+
 class Keeper:
     def __init__(self, config: StoreConfig, bind: str, disk: Disk, member: Member, etcd: Process) -> None:
         self.copying = False
@@ -39,15 +48,17 @@ class Keeper:
         self._examined_in = ""
         """The recess for which the database was last examined. A long recovery is interrupted only once."""
 
-    async def run(self) -> None:
+    async def run(self, recovery: Awaitable[Process] | None) -> None:
+        """`recovery` is one that has already begun."""
         while True:
+            begun, recovery = recovery, None
             try:
                 if self._disk.has_remains and not (self._disk.exists or self._member.damaged):
                     self._condemn("it has no control file")
                 if not self._disk.exists or self._disk.rewinding or self._member.damaged:
                     await self._obtain()
                     continue
-                ending = await self._serve()
+                ending = await self._serve(begun or recover(self._config, self._bind, self._disk))
                 if ending in ("failed", "mute"):
                     await self._examine()
                 if ending in ("failed", "useless") and not self._member.damaged:
@@ -107,12 +118,11 @@ class Keeper:
             copy.cancel()
             await asyncio.wait([copy])
 
-    async def _serve(self) -> _Ending:
+    async def _serve(self, recovery: Awaitable[Process]) -> _Ending:
         """Runs Patroni until it ends, or this copy proves useless or suspect."""
-        process = patroni.load(self._disk)
+        self._settings = Settings(self._config, self._bind, self._disk)
         try:
-            self._settings.reset()
-            await self._disk.start_as_standby(self._config.node)
+            process = await recovery
         except ProgramFailed as error:
             log.error("the database does not recover", reason=str(error))
             await self._stop()
@@ -120,6 +130,7 @@ class Keeper:
         while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
         patroni.release(self._config, self._bind, self._disk)
+        self._member.released_in = self._member.term
         ending = await self._watch(process)
         await self._stop()
         return ending

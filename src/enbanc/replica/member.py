@@ -8,7 +8,7 @@ from collections.abc import Iterable
 import structlog
 from msgspec.structs import replace
 
-from enbanc.replica import election, fitness, witnesses
+from enbanc.replica import election, fitness, relay, witnesses
 from enbanc.replica.config import NODES, StoreConfig, member_name
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import EMPTY, Position, Term, Vote
@@ -22,6 +22,8 @@ from enbanc.replica.status import POLL_S, Peers, Role, Status
 _PROMOTION_S = 30.0
 _ESTRANGED_S = 10.0
 _HURRY_S = 3.0
+_MENDED_S = 60.0
+"""How long a disk must have been well before its relay goes. Each change restarts the log's receiver."""
 
 log = structlog.get_logger()
 
@@ -40,6 +42,8 @@ class Member:
         """Set by the keeper of the database while there is none, and none is on its way."""
         self.damaged = False
         """Set by the keeper from when the database is found damaged until it has been replaced."""
+        self.released_in: Term | None = None
+        """Set by the keeper as it lets Patroni start, which will therefore never see an earlier term."""
         self._config = config
         self._disk = disk
         self._etcd = etcd
@@ -100,11 +104,20 @@ class Member:
 
     def distrust_disk(self) -> None:
         self._proven, self._target, self._vote, self._won = False, None, None, ""
+        self.released_in = None
         self._disk.permit.unlink(missing_ok=True)
 
     async def run(self) -> None:
+        """Once the node's etcd member has been started."""
         async with asyncio.TaskGroup() as tasks:
-            for job in self._observe, self._follow_terms, self._qualify, self._admit, self._excuse:
+            for job in (
+                self._observe,
+                self._follow_terms,
+                self._qualify,
+                self._admit,
+                self._excuse,
+                self._relay,
+            ):
                 tasks.create_task(job())
             for job in self._examine, self._pulse.run, self._losses.run:
                 tasks.create_task(job())
@@ -113,7 +126,7 @@ class Member:
         with contextlib.closing(self._probe(self._config.index)) as probe:
             while True:
                 self.reading = await probe.read()
-                if self.reading and self.reading.primary:
+                if self.reading.primary if self.reading else self._promotion_failed():
                     self._promoting_until = 0.0
                 await asyncio.sleep(self._poll_s)
 
@@ -178,6 +191,37 @@ class Member:
         with contextlib.closing(self._probe(self._config.index)) as probe:
             await witnesses.admit(probe, lambda: self.reading, self._peers)
 
+    async def _relay(self) -> None:
+        """Takes the log through a relay while the disk is slow. A restart may have left an offer."""
+        while True:
+            try:
+                await self._etcd.withdraw_relay()
+                while not (self._role() == "standby" and self.duty() == "slow standby"):  # noqa: ASYNC110
+                    await asyncio.sleep(POLL_S)
+                await self._relay_for(self.term)
+            except EtcdError:
+                await asyncio.sleep(POLL_S)
+
+    async def _relay_for(self, term: Term | None) -> None:
+        if term is None or term.primary is None:
+            return
+        slow_at = time.monotonic()
+        async with contextlib.AsyncExitStack() as stack:
+            try:
+                await stack.enter_async_context(relay.relaying(self._disk, self._config.nodes[term.primary]))
+            except OSError as error:  # as when a socket's name would be too long
+                log.warning("a slow disk may fall behind, for want of a relay", reason=str(error))
+            else:
+                await self._etcd.offer_relay(term, self._disk)
+                log.info("taking the log through a relay, since the disk is slow")
+            while self.term == term and time.monotonic() < slow_at + _MENDED_S:
+                if self.duty() == "slow standby":
+                    slow_at = time.monotonic()
+                await asyncio.sleep(POLL_S)
+            await self._etcd.withdraw_relay()
+            if self.term == term:
+                await asyncio.sleep(_HURRY_S)  # until Patroni has noticed
+
     async def _examine(self) -> None:
         """Logs what ails any node, once it has been seen twice running."""
         seen: dict[int, str | None] = {}
@@ -206,7 +250,7 @@ class Member:
             proven = [node for node, peer in self._peers.current().items() if peer.proven]
             if len(proven) == NODES - 1 and self._yields_to(proven):
                 return  # those two can decide, and this node's log, perhaps the longest, would win
-            if found := await probe.final_position(recess.id):
+            if found := await probe.final_position(recess.id, unled=self.released_in == recess):
                 self._vote = Vote(recess.id, found[1], self._proven, found[0])
                 log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=self._proven)
         elif election.rival_databases(recess, self._ballots()):
@@ -248,6 +292,10 @@ class Member:
             heard_at = self._peers.led_at(self.term.primary, self.term.id)
             self._primary_seen_at = max(self._primary_seen_at, heard_at)
 
+    def _promotion_failed(self) -> bool:
+        """Whether PostgreSQL has stopped since the permit was used, as on a full disk. It gets no second."""
+        return not (self._disk.permit.exists() or (self._disk.data / "postmaster.pid").exists())
+
     def _leads(self) -> bool:
         working = (self.reading and self.reading.primary) or time.monotonic() < self._promoting_until
         return bool(self.term and self.term.id == self._won and working)
@@ -284,7 +332,7 @@ class Member:
         return self._config.index not in fit and not fit.isdisjoint(rivals)
 
     def _logged(self) -> int:
-        return self.reading.received if self.reading and self.reading.receiver else 0
+        return self.reading.received if self.reading and self.reading.streaming else 0
 
     def _statuses(self) -> dict[int, Status]:
         return self._peers.current() | {self._config.index: self._condition()}

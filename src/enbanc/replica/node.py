@@ -7,7 +7,7 @@ import functools
 import secrets
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import structlog
@@ -17,7 +17,7 @@ from enbanc.replica import buffers, revocations
 from enbanc.replica.config import NODES, Port, StoreConfig
 from enbanc.replica.disk import Disk
 from enbanc.replica.etcd import Etcd, EtcdError
-from enbanc.replica.keeper import Keeper
+from enbanc.replica.keeper import Keeper, recover
 from enbanc.replica.member import Estranged, Member
 from enbanc.replica.programs import Process, ProgramFailed
 from enbanc.replica.scratch import scratch
@@ -78,7 +78,7 @@ class Node:
                 began = time.monotonic()
                 try:
                     self._disk.prepare(credentials.folder)
-                    await self._serve(await self._join(), credentials)
+                    await self._live(credentials)
                 except* (Estranged, ProgramFailed, OSError) as failure:
                     log.warning("starting afresh", reason=_first_cause(failure))
                 finally:
@@ -88,12 +88,26 @@ class Node:
         finally:
             reaping.cancel()
 
+    async def _live(self, credentials: Credentials) -> None:
+        """The database recovers while the node waits for the others, since an election needs both."""
+        config, disk = self._config, self._disk
+        whole = disk.exists and not disk.rewinding
+        recovery = asyncio.create_task(recover(config, self._bind, disk)) if whole else None
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(revocations.enforce(config.node, credentials, disk))
+                await self._serve(await self._join(), recovery)
+        finally:
+            if recovery:
+                recovery.cancel()
+                await asyncio.gather(recovery, return_exceptions=True)
+
     async def _join(self) -> Process:
         """Takes a seat in the running etcd cluster or, if all three nodes are waiting, founds a new one."""
         log.info("waiting for both other store nodes")
         self._seat = Status(name=self._config.name, role="waiting", ticket=secrets.token_hex(8))
         while (founders := await self._find_seat()) is None:  # noqa: ASYNC110
-            await asyncio.sleep(POLL_S)
+            await asyncio.sleep(POLL_S / 2)
         self._seat = Status(name=self._config.name, founders=founders)
         return self._etcd.start(self._disk.programs, self._disk, founders)
 
@@ -111,7 +125,7 @@ class Node:
                 return ()
         return None
 
-    async def _serve(self, etcd: Process, credentials: Credentials) -> None:
+    async def _serve(self, etcd: Process, recovery: Awaitable[Process] | None) -> None:
         member = Member(self._config, self._disk, self._etcd, self._peers)
         keeper = Keeper(self._config, self._bind, self._disk, member, etcd)
         self._serving = lambda: (
@@ -119,9 +133,8 @@ class Node:
         )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
-            tasks.create_task(keeper.run())
+            tasks.create_task(keeper.run(recovery))
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))
-            tasks.create_task(revocations.enforce(self._config.node, credentials, self._disk))
             while etcd.poll() is None:
                 tickets = {peer.ticket for peer in self._peers.current().values()}
                 if len(tickets - {"", *self._seat.founders}) == NODES - 1:

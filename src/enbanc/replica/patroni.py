@@ -4,6 +4,7 @@ import json
 import shlex
 import sys
 
+from enbanc.replica import relay
 from enbanc.replica.config import Port, StoreConfig, endpoint
 from enbanc.replica.disk import Disk
 from enbanc.replica.programs import Process
@@ -45,6 +46,15 @@ def recess_member(recess: str) -> dict[str, object]:
     return {"conn_url": "postgres://recess", "conn_kwargs": {"host": recess_socket(recess), "port": 1}}
 
 
+def relay_name(index: int) -> str:
+    """A member that stands for this node's relay. While there is none, Patroni follows the leader."""
+    return f"relay-{index}"
+
+
+def relay_member(disk: Disk) -> dict[str, object]:
+    return {"conn_url": "postgres://relay", "conn_kwargs": {"host": str(disk.scratch), "port": relay.PORT}}
+
+
 def load(disk: Disk) -> Process:
     """Starts Patroni's imports, which take most of a second. It does nothing else until `release`."""
     (disk.run / _SETTINGS).unlink(missing_ok=True)
@@ -65,7 +75,7 @@ def release(config: StoreConfig, bind: str, disk: Disk) -> None:
         "scope": SCOPE,
         "name": config.name,
         "log": {"level": "WARNING", "traceback_level": "DEBUG"},
-        "tags": {"nofailover": True},
+        "tags": {"nofailover": True, "replicatefrom": relay_name(config.index)},
         "watchdog": {"mode": "off"},
         # Nothing uses the control port, but it cannot be turned off and checks no revocation list.
         # So it is local, and trusts only a root whose key is thrown away.

@@ -39,7 +39,7 @@ _QUESTION = f"""
                 WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'),
         ARRAY(SELECT DISTINCT role FROM callers),
         ARRAY(SELECT DISTINCT role FROM callers WHERE standby AND stays),
-        (SELECT pid FROM pg_stat_wal_receiver WHERE status = 'streaming')
+        EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')
     FROM pg_is_in_recovery() AS standby
 """
 
@@ -57,15 +57,17 @@ class Reading(NamedTuple):
     """Whether replay is waiting for a source to come back."""
     callers: list[str]
     seekers: list[str]
-    receiver: int | None
-    """The process that takes the log from the primary."""
+    streaming: bool
+    """Whether it is taking the log from a primary."""
 
     @property
     def position(self) -> Position:
         return Position(self.timeline, self.lsn)
 
-    def at_rest_in(self, recess: str) -> bool:
-        return not (self.primary or self.timeline) and self.idle and recess_socket(recess) in self.source
+    def at_rest_in(self, recess: str, *, unled: bool) -> bool:
+        """`unled` says that nothing is left that could make it follow an earlier primary."""
+        joined = recess_socket(recess) in self.source or (unled and not self.source)
+        return not (self.primary or self.timeline) and self.idle and joined
 
 
 class Probe:
@@ -83,14 +85,14 @@ class Probe:
             self.close()
             return None
 
-    async def final_position(self, recess: str) -> tuple[str, Position] | None:
+    async def final_position(self, recess: str, *, unled: bool) -> tuple[str, Position] | None:
         """The database's identifier and the end of its log, if that can no longer grow in this recess.
 
         Replay also pauses once when its source goes, before it turns to what is left on the disk.
         So it must be seen at the same place on both sides of one such pause.
         """
         before = await self.read()
-        if not (before and before.at_rest_in(recess)) or before.witnesses != any_one_of([]):
+        if not (before and before.at_rest_in(recess, unled=unled)) or before.witnesses != any_one_of([]):
             return None  # a winner must begin with no witnesses
         await asyncio.sleep(_REPLAY_RETRY_S)
         programs, login = self._disk.programs, f"{self._disk.login(self._node)} replication=true"
@@ -101,9 +103,9 @@ class Probe:
         system, timeline, end, _ = answer.splitlines()[-1].split("|")
         high, low = (int(half, 16) for half in end.split("/"))
         position, after = Position(int(timeline), high << 32 | low), await self.read()
-        if after and after.at_rest_in(recess) and after.lsn == before.lsn and after.received <= position.lsn:
-            return system, position
-        return None
+        if not (after and after.at_rest_in(recess, unled=unled)):
+            return None
+        return (system, position) if after.lsn == before.lsn and after.received <= position.lsn else None
 
     async def accept_witnesses(self, names: Iterable[str]) -> None:
         """Sets which standbys may confirm commits. A later reading shows whether it worked."""

@@ -25,8 +25,9 @@ enbanc "/,O=(coordinator|gateway|store)$" enbanc
 enbanc "/,O=store$" postgres
 """
 _CHECKPOINTS: Mapping[Duty, _Values] = {
-    # After a loss of power a node replays the log since its last checkpoint, so they are frequent.
-    "primary": {"checkpoint_timeout": "30s"},
+    # After a loss of power a node replays the log since its last checkpoint, so they are frequent. One
+    # counts only once it has ended.
+    "primary": {"checkpoint_timeout": "30s", "checkpoint_completion_target": 0.3},
     # Brief, so that a disk that turns slow is seldom in the middle of one.
     "standby": {
         "checkpoint_timeout": "30s",

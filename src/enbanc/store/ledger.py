@@ -25,6 +25,15 @@ class Lease(msgspec.Struct, frozen=True):
     roster: str
 
 
+class Census(msgspec.Struct, frozen=True):
+    """What one coordinator needs to know of the open sessions, several times a second."""
+
+    epochs: dict[str, int]
+    """Of its own, oldest first."""
+    counts: dict[tuple[str | None, str], int]
+    """Of all, by owner and roster."""
+
+
 class Append(msgspec.Struct, frozen=True):
     """The next tokens of one session. It may have none, if it only ends the session."""
 
@@ -62,6 +71,17 @@ class Ledger:
         """Every open session, oldest first."""
         rows = await self._database.read("SELECT id, owner, epoch, roster FROM live ORDER BY number")
         return [Lease(*row) for row in rows]
+
+    async def census(self, owner: str) -> Census:
+        rows = await self._database.read(
+            """SELECT id, owner, roster, epoch, number FROM live WHERE owner = $1 UNION ALL
+               SELECT NULL, owner, roster, 0, count(*) FROM live GROUP BY owner, roster ORDER BY 5""",
+            owner,
+        )
+        return Census(
+            {session: epoch for session, _, _, epoch, _ in rows if session is not None},
+            {(name, roster): count for session, name, roster, _, count in rows if session is None},
+        )
 
     async def transfer(self, owner: str | None, leases: Sequence[Lease]) -> list[str]:
         """Hands over those sessions that are still open at the lease's epoch, and fences off its holder.

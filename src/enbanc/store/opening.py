@@ -13,9 +13,12 @@ from enbanc.store.schema import migrate
 from enbanc.store.sqlite.database import SqliteDatabase
 
 
-async def open_store(address: str | Path, *, patience_s: float = 0) -> Store:
-    """Opens a store, creating and migrating its tables as needed. It waits `patience_s` for it to come up."""
-    database, deadline = connect(address), time.monotonic() + patience_s
+async def open_store(address: str | Path, *, patience_s: float = 0, few: bool = False) -> Store:
+    """Opens a store, creating and migrating its tables as needed. It waits `patience_s` for it to come up.
+
+    With `few` it makes only a few connections, so that a database can serve more such nodes.
+    """
+    database, deadline = connect(address, few=few), time.monotonic() + patience_s
     try:
         while True:
             try:
@@ -33,7 +36,7 @@ async def open_store(address: str | Path, *, patience_s: float = 0) -> Store:
         raise
 
 
-def connect(address: str | Path) -> Database:
+def connect(address: str | Path, *, few: bool = False) -> Database:
     if (path := sqlite_path(address)) is not None:
         return SqliteDatabase(path)
     if not is_postgres(address := str(address)):
@@ -45,5 +48,5 @@ def connect(address: str | Path) -> Database:
     from enbanc.store.postgres.servers import Servers, parse_address
 
     return PostgresDatabase(
-        Servers(*parse_address(address)) if is_replicated(address) else OrdinaryServers(address)
+        Servers(*parse_address(address)) if is_replicated(address) else OrdinaryServers(address), few=few
     )

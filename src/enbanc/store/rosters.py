@@ -45,7 +45,7 @@ class Rosters:
         """Ends the roster's open sessions with `roster_retired`, and refuses new ones for good."""
         if not await self._database.write(
             f"""UPDATE rosters SET retired_at = coalesce(retired_at, $2)
-                WHERE id = $1 AND id NOT IN ({_CURRENT}) RETURNING 1""",
+                WHERE id = $1 AND id NOT IN ({CURRENT}) RETURNING 1""",
             *(roster, time.time()),
         ):
             raise StoreError(f"roster {roster} is unknown, or is current and must be replaced first")
@@ -60,7 +60,7 @@ class Rosters:
 
     async def all(self) -> list[RosterRecord]:
         rows = await self._database.read(
-            f"""SELECT id, content, id IN ({_CURRENT}), created_at, retired_at,
+            f"""SELECT id, content, id IN ({CURRENT}), created_at, retired_at,
                        (SELECT count(*) FROM live WHERE live.roster = rosters.id)
                 FROM rosters ORDER BY created_at, id"""
         )
@@ -80,9 +80,9 @@ class Rosters:
         return rows[0][0] if rows else None
 
     async def _read_current(self, _: list[None]) -> dict[None, Roster]:
-        rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({_CURRENT})")
+        rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({CURRENT})")
         return {None: _decode(rows[0][0])} if rows else {}
 
 
-_CURRENT = "SELECT id FROM rosters WHERE adopted > 0 AND retired_at IS NULL ORDER BY adopted DESC, id LIMIT 1"
+CURRENT = "SELECT id FROM rosters WHERE adopted > 0 AND retired_at IS NULL ORDER BY adopted DESC, id LIMIT 1"
 _decode = msgspec.json.Decoder(Roster).decode

@@ -53,6 +53,12 @@ def spans(data: bytes) -> list[Span]:
     return found
 
 
+def last_servers(data: bytes) -> bytes:
+    """The provenance of the last token, if there is one."""
+    start = max((at - _HEADER.size for *_, at in _segments(data)), default=0)
+    return [b"", *_server_rows(data[start:])][-1]
+
+
 def _segments(data: bytes) -> Iterator[tuple[int, int, int, int, int]]:
     at = 0
     while at < len(data):

@@ -13,25 +13,22 @@ from enbanc.store import segments
 from enbanc.store.database import Batch, Database, Row, Value
 from enbanc.store.errors import NoSuchSession, RosterRetired
 from enbanc.store.lookups import Lookups
+from enbanc.store.rosters import CURRENT
 from enbanc.store.uptime import MINUTES
 
-_SELECT = """
-    SELECT s.request, s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
-           live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached
-    FROM sessions AS s LEFT JOIN live ON live.id = s.id
-"""
-_OUTPUT = """
-    SELECT s.id, pages.start, pages.data FROM {batch}
+_COLUMNS = """s.request, s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
+              live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached"""
+_SESSIONS = "sessions AS s LEFT JOIN live ON live.id = s.id"
+_WITH_OUTPUT = f"""
+    SELECT coalesce(live.sealed, s.count), coalesce(live.tail, {{no_bytes}}), {_COLUMNS} FROM {_SESSIONS}
+    WHERE s.id IN (SELECT id FROM {{batch}})
+    UNION ALL
+    SELECT pages.start, pages.data, NULL, s.id {", NULL" * 8} FROM {{batch}}
     CROSS JOIN sessions AS s CROSS JOIN pages
     WHERE s.id = batch.id AND pages.session = s.number AND pages.stop > $1
-    UNION ALL
-    SELECT live.id, live.sealed, live.tail FROM {batch} CROSS JOIN live WHERE live.id {is_batch_id}
-    UNION ALL
-    SELECT s.id, s.count, {no_bytes} FROM {batch} CROSS JOIN sessions AS s
-    WHERE s.id = batch.id AND s.finish_reason IS NOT NULL
-    ORDER BY 2
 """
-"""Every session that exists has a last row, from `live` or from `sessions`, even if it has no tokens."""
+"""Segments and where they start. A session's last row, even if it has no tokens, also holds the session.
+It is one statement, since each waits for a standby."""
 
 
 class Sessions:
@@ -43,11 +40,17 @@ class Sessions:
         self._whole = Lookups(self._transcripts)
 
     async def create(
-        self, new: NewSession, *, idempotency_key: str | None = None, owner: str | None = None
+        self,
+        new: NewSession,
+        *,
+        idempotency_key: str | None = None,
+        owner: str | None = None,
+        if_current: bool = False,
     ) -> tuple[Session, bool]:
         """The session, and whether this call made it rather than an earlier one with the same key.
 
-        A coordinator named as `owner` can append at epoch 0, with no further write.
+        A coordinator named as `owner` can append at epoch 0, with no further write. With `if_current`, any
+        roster but the current one counts as retired.
         """
         session_id, now = secrets.token_hex(12), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
@@ -55,7 +58,7 @@ class Sessions:
             f"""INSERT INTO sessions
                 (id, user_id, roster, once, request, matter, created_at, owner, minute)
                 SELECT $1, $2, id, $4, $5, $6, $7, $8, ({MINUTES}) FROM rosters
-                WHERE id = $3 AND retired_at IS NULL {{for_share}}
+                WHERE id = $3 AND retired_at IS NULL {f"AND id IN ({CURRENT})" * if_current} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             *(session_id, new.user, new.roster, once, msgspec.msgpack.encode(new), new.matter),
             *(now, owner),
@@ -99,22 +102,18 @@ class Sessions:
         return next(iter(await self.read_many([session], after)), None)
 
     async def read_many(self, sessions: Sequence[str], after: int = 0) -> list[Transcript]:
-        found = await self.get_many(sessions)
-        output = await self._output([session.id for session in found if session.count > after], after)
         transcripts = []
-        for session in found:
+        for session, first, data in await self._with_output(sessions, after):
             start = min(after, session.count)
-            first, data = output.get(session.id, (start, b""))
-            tokens = segments.tokens(data)[start - first : session.count - first]
-            if start + len(tokens) == session.count:  # or else it was deleted between the two reads
-                transcripts.append(Transcript(session, start, tokens))
+            tokens = segments.tokens(data)[start - first :]
+            transcripts.append(Transcript(session, start, tokens, segments.last_servers(data)))
         return transcripts
 
     async def provenance(self, session: str) -> list[Span]:
         """Which servers produced each committed token. Raises `NoSuchSession`."""
-        if (output := (await self._output([session], 0)).get(session)) is None:
-            raise NoSuchSession(f"there is no session {session}")
-        return segments.spans(output[1])
+        for _, _, data in await self._with_output([session], 0):
+            return segments.spans(data)
+        raise NoSuchSession(f"there is no session {session}")
 
     async def history(
         self,
@@ -188,17 +187,16 @@ class Sessions:
         return {transcript.session.id: transcript for transcript in await self.read_many(sessions)}
 
     async def _find(self, where: str, *arguments: Value, batch: Batch | None = None) -> list[Session]:
-        rows = await self._database.read(f"{_SELECT} WHERE {where}", *arguments, batch=batch)
-        return [_session(row) for row in rows]
+        sql = f"SELECT {_COLUMNS} FROM {_SESSIONS} WHERE {where}"
+        return [_session(row) for row in await self._database.read(sql, *arguments, batch=batch)]
 
-    async def _output(self, sessions: Sequence[str], after: int) -> dict[str, tuple[int, bytes]]:
-        """For each session, its segments from at or before `after`, and the position they start at."""
-        if not sessions:
-            return {}
+    async def _with_output(self, sessions: Sequence[str], after: int) -> list[tuple[Session, int, bytes]]:
+        """Each session, a position at or before `after`, and its segments from there."""
         pages: defaultdict[str, list[Row]] = defaultdict(list)
-        for row in await self._database.read(_OUTPUT, after, batch=_ids(sessions)):
-            pages[row[0]].append(row)
-        return {name: (rows[0][1], b"".join(row[2] for row in rows)) for name, rows in pages.items()}
+        for row in await self._database.read(_WITH_OUTPUT, after, batch=_ids(sessions)) if sessions else ():
+            pages[row[3]].append(row)
+        ordered = (sorted(rows, key=lambda row: row[0]) for rows in pages.values())
+        return [(_session(rows[-1][2:]), rows[0][0], b"".join(row[1] for row in rows)) for rows in ordered]
 
 
 def number_of(session: str) -> str:

@@ -21,6 +21,9 @@ from enbanc.wire.frames import CONTROL, HEARTBEAT, PING, PONG, PREAMBLE, Deframe
 from enbanc.wire.link import Revocations
 
 BEAT_S = 0.25
+_PATIENT_S = 4.0
+"""With such a timeout a heartbeat goes only at every other beat, which is under the least timeout that a peer
+may have. So a firm's link that carries only reports needs none."""
 _CONNECT_S = 2.0
 _REDIAL_S = 0.2
 _SIOCOUTQNSD = 0x894B
@@ -71,15 +74,14 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self.quiet_s = 0.0
         self.heard_at = self.payload_at = 0.0
         """When any byte, and a byte of a payload, last arrived. They use the monotonic clock."""
-        self.pings = False
-        """Whether to ask for an echo at each beat that has brought no payload."""
         self.ponged_at = 0.0
         self.ended: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._inbox = inbox
         self._max_queue = max_queue
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
-        self._spoke = False
+        self._silent_s = 0.0
+        """For how long we will have written nothing by the next beat, in whole beats."""
         self._revocations = b""
 
     def on_open(self) -> None:
@@ -93,6 +95,10 @@ class Channel(asyncio.Protocol, Generic[_Message]):
 
     def on_close(self, reason: str) -> None:
         pass
+
+    def wants_echo(self) -> bool:
+        """Whether to ping the peer at this beat."""
+        return False
 
     def on_nobody(self) -> None:
         """The machine that we dialled answered that no process listens there."""
@@ -110,7 +116,7 @@ class Channel(asyncio.Protocol, Generic[_Message]):
             transport.abort()
             return
         transport.write(frames)
-        self._spoke = True
+        self._silent_s = 0.0
 
     def unsent(self) -> int:
         """The bytes that the kernel has yet to put on the wire. Only Linux tells; elsewhere it is 0."""
@@ -218,11 +224,11 @@ class Channel(asyncio.Protocol, Generic[_Message]):
             return
         self.quiet_s += BEAT_S
         self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
-        if self.pings and time.monotonic() - self.payload_at > BEAT_S:
+        if self.wants_echo():
             self.write(frame(CONTROL, PING))
-        elif not self._spoke:
+        elif self._silent_s >= (2 * BEAT_S if self.timeout_s >= _PATIENT_S else BEAT_S):
             self.write(HEARTBEAT)
-        self._spoke = False
+        self._silent_s += BEAT_S
 
 
 async def connect(target: str, channel: Channel[Any]) -> str:

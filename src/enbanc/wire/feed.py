@@ -11,6 +11,7 @@ from enbanc.domain.session import Session
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.link import Offer, Revocations
 from enbanc.wire.reuse import CacheUse
+from enbanc.wire.spans import Span
 
 SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
@@ -119,6 +120,8 @@ class Status(msgspec.Struct, tag=2):
     queue: dict[str, Queued] = {}
     spending: dict[int, int] = {}
     """What each active user's sessions here have lately cost the firms, in tokens."""
+    spans: dict[str, Span] = {}
+    """For each roster, the positions at whose servers it would keep a new session."""
 
 
 class Nudge(msgspec.Struct, tag=3):
@@ -176,12 +179,18 @@ class Spenders(msgspec.Struct, tag=9):
     users: int
     shares: dict[int, float]
     """Of the few who spend most."""
+    total: int = 0
+    """What they are shares of, in tokens."""
 
     @classmethod
     def of(cls, spendings: Iterable[Mapping[int, int]]) -> "Spenders":
-        spent = sum(map(Counter, spendings), Counter[int]())
+        spent = Counter[int]()
+        for spending in spendings:
+            spent.update(spending)
+        spent = +spent
         total = spent.total()
-        return cls(len(spent), {user: tokens / total for user, tokens in spent.most_common(_MOST_SPENDERS)})
+        shares = {user: tokens / total for user, tokens in spent.most_common(_MOST_SPENDERS)}
+        return cls(len(spent), shares, total)
 
 
 ToGateway = Commits | Status | Finding | Revocations | PassageLoss

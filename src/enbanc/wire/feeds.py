@@ -28,13 +28,11 @@ from enbanc.wire.feed import (
     ToGateway,
 )
 from enbanc.wire.link import Revocations
+from enbanc.wire.spans import Affinity, Bid, Span, choose
 from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
-_SLIGHT_LAG_S = 0.01
-"""A coordinator's share of the sessions falls with the square of this plus its lag. Much of a round's cost
-does not depend on the sessions, so a slower machine must shed more than its share."""
 
 
 class Feeds:
@@ -81,6 +79,11 @@ class Feeds:
         """The last word of every connected coordinator."""
         return list(self.live.values())
 
+    @property
+    def divided(self) -> bool:
+        """Whether any coordinator keeps to some of the servers."""
+        return any(span != Span() for status in self.live.values() for span in status.spans.values())
+
     def absent(self, roster: str) -> list[str] | None:
         """Why a session could not start now: [] if it could, None if no coordinator serves the roster."""
         known = [status.absent[roster] for status in self.live.values() if roster in status.absent]
@@ -88,13 +91,12 @@ class Feeds:
 
     def waiting_for(self, session: str, roster: str) -> list[str]:
         """The firms that an open session is paused for."""
-        for status in self.live.values():
-            if session in status.paused:
-                return status.paused[session]
+        own = {firm for status in self.live.values() for firm in status.paused.get(session, ())}
         # Sessions leave a coordinator that alone lacks a firm, and an idle one asks the firms nothing.
         known = [status for status in self.live.values() if roster in status.silent]
         busy = [status for status in known if status.sessions] or known
-        return min((status.silent[roster] for status in busy), key=len, default=[])
+        silent = min((status.silent[roster] for status in busy), key=len, default=[])
+        return sorted(own.union(silent)) if own else silent
 
     def place(self, session: str) -> int | None:
         """Counted from 1 over all coordinators, or None if the session is in no queue."""
@@ -103,9 +105,9 @@ class Feeds:
             return None
         return 1 + sum(other < own for queue in queues for other in queue.values())
 
-    def choose(self, roster: str) -> str | None:
-        """The coordinator that should own a new session: the least busy of those best able to serve it."""
-        feed = self._best(roster)
+    def choose(self, roster: str, affinity: Affinity | None = None) -> str | None:
+        """The coordinator that should own a new session, among those best able to serve it."""
+        feed = self._best(roster, affinity)
         if feed is None:
             return None
         feed.chosen += 1
@@ -151,15 +153,20 @@ class Feeds:
         feed.send(Passage(number, roster, tokens))
         return await asyncio.shield(feed.losses[number])
 
-    def _best(self, roster: str) -> "_Feed | None":
-        def burden(feed: _Feed) -> tuple[int, bool, float, float]:
+    def _best(self, roster: str, affinity: Affinity | None = None) -> "_Feed | None":
+        def flaws(feed: _Feed) -> tuple[int, bool]:
             status = self.live[feed]
-            doubtful = feed.quiet_s > _DOUBT_S or status.draining or not status.fit
-            load = (status.sessions + feed.chosen + 1) * (_SLIGHT_LAG_S + status.lag_s) ** 2
-            return len(status.absent[roster]), doubtful, load, random.random()
+            return len(status.absent[roster]), feed.quiet_s > _DOUBT_S or status.draining or not status.fit
 
-        able = [feed for feed, status in self.live.items() if roster in status.absent]
-        return min(able, key=burden, default=None)
+        def bid(feed: _Feed) -> Bid:
+            status = self.live[feed]
+            return Bid(status.sessions + feed.chosen, status.lag_s, status.spans.get(roster, Span()))
+
+        able = {feed: flaws(feed) for feed, status in self.live.items() if roster in status.absent}
+        least = min(able.values(), default=None)
+        best = [feed for feed, each in able.items() if each == least]
+        random.shuffle(best)  # or all gateways would break a tie alike
+        return best[choose([*map(bid, best)], affinity)] if best else None
 
 
 class _Feed(Channel[ToGateway]):

@@ -47,6 +47,15 @@ class Hello(msgspec.Struct, tag=1):
     evaluations: Stance = "blended"
 
 
+class Load(msgspec.Struct, frozen=True, array_like=True):
+    """What a server's answers say of its load, for the coordinators that ask it nothing."""
+
+    homes: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    """How many sessions have their home there."""
+    token_s: _Seconds = 0.0
+    leaving: bool = False
+
+
 class Report(msgspec.Struct, tag=2):
     """A server's work since it started."""
 
@@ -62,6 +71,7 @@ class Report(msgspec.Struct, tag=2):
     """The shortest on this link. Like the next, it is known once `quickest_s` is."""
     pass_s: _Seconds = 0.0
     """The median length of its latest passes."""
+    load: Load = Load()
 
 
 class Serve(msgspec.Struct, tag=3):

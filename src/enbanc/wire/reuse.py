@@ -17,15 +17,6 @@ def handle_of(session: str) -> int:
     return int.from_bytes(hashlib.sha256(session.encode()).digest()[:8], "little", signed=True)
 
 
-class Tagged(msgspec.Struct, tag=20):
-    """This session may reuse, and be reused by, those with which it has a tag in common."""
-
-    handle: Int64
-    tags: Annotated[list[Int64], Meta(max_length=2)]
-    expendable: bool = False
-    """Once the session has ended, a full cache drops it before the others."""
-
-
 class Erased(msgspec.Struct, tag=21):
     """These sessions were deleted: keep nothing of them."""
 
@@ -57,4 +48,4 @@ class CacheUse(msgspec.Struct, frozen=True):
     """Those that it has yet to read, or has no room for."""
 
 
-CacheNews = Tagged | Erased | Published
+CacheNews = Erased | Published

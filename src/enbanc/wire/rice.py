@@ -8,9 +8,8 @@ import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from enbanc.decoding.arrays import I64
+from enbanc.decoding.arrays import I64, U8
 from enbanc.jit import kernel, lean_kernel
-from enbanc.wire.errors import ProtocolError
 
 _Words = NDArray[np.uint64]
 _WIDTH_BITS = 5
@@ -84,11 +83,14 @@ def pack(numbers: I64, sizes: I64) -> bytes:
     return words.view(np.uint8)[: (_pack(numbers, sizes, words) + 7) // 8].tobytes()
 
 
-def unpack(data: bytes | memoryview, sizes: I64) -> I64:
-    count = sum(sizes.tolist())
-    if count // 8 <= len(data) <= _MOST_BYTES * (count + len(sizes)):
-        words = np.frombuffer(b"".join((data, bytes(24 - len(data) % 8))), np.uint64)
-        numbers = np.empty(count, np.int64)
-        if _unpack(words, 8 * len(data), sizes, numbers):
-            return numbers
-    raise ProtocolError("the columns' lengths do not add up, or a number is too large")
+@kernel
+def unpack(data: U8, sizes: I64) -> tuple[I64, bool]:
+    """The numbers, and whether the data is just columns of those sizes with no number too large."""
+    count = sizes.sum()
+    if not count // 8 <= len(data) <= _MOST_BYTES * (count + len(sizes)):
+        return np.empty(0, np.int64), False
+    words, numbers = np.zeros(len(data) // 8 + 3, np.uint64), np.empty(count, np.int64)
+    padded = words.view(np.uint8)
+    for at in range(len(data)):
+        padded[at] = data[at]
+    return numbers, _unpack(words, 8 * len(data), sizes, numbers)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I32, I64, Lists, Records
+from enbanc.decoding.arrays import F64, I32, I64, U8, Lists, Records
 from enbanc.decoding.codes import MAX_CODE, entry_token
 from enbanc.jit import kernel
 from enbanc.wire import rice
@@ -15,6 +15,7 @@ from enbanc.wire.errors import ProtocolError
 
 _HEAD = struct.Struct("<qq8sI?ffI?IIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
+_ROWS_AT, _ROW_BYTES = _HEAD.size, _LIST.itemsize
 
 SCORED, CAPPED, MODEL_FAILED = range(3)
 """A position's outcome. Unless it was scored, its list is empty."""
@@ -59,6 +60,7 @@ class Columns(NamedTuple):
     remarks: Records
 
 
+@kernel
 def _sizes(count: int, total: int, distinct: int) -> I64:
     """Of the columns of numbers: node steps, levels, lengths, token gaps, codes and the dictionary."""
     return np.array([count, count, count, total, total, distinct])
@@ -130,6 +132,19 @@ def _join(rows: Records, numbers: I64, total: int, cutoffs: F64, ends: I64, dige
 
 
 @kernel
+def _unpack(
+    data: U8, start: int, count: int, total: int, distinct: int
+) -> tuple[bool, I64, I64, I64, I64, I64, F64]:
+    """Whether the numbers from `start` on add up; then the nodes, digests and levels, and the `Lists`."""
+    numbers, whole = rice.unpack(data[start:], _sizes(count, total, distinct))
+    rows = np.frombuffer(data[_ROWS_AT : _ROWS_AT + count * _ROW_BYTES], _LIST)
+    cutoffs, ends, digests = np.empty(count), np.empty(count + 1, np.int64), np.empty(count, np.int64)
+    whole = whole and _join(rows, numbers, total, cutoffs, ends, digests)
+    entries = numbers[3 * count : 3 * count + total]
+    return whole, numbers[:count], digests, numbers[count : 2 * count], ends, entries, cutoffs
+
+
+@kernel
 def _remarked(remarks: Records, order: I64) -> I64:
     rows, count = np.empty(len(order), np.int64), 0
     for row, index in enumerate(order):
@@ -153,21 +168,22 @@ def decode(payload: bytes) -> tuple[Head, Columns]:
     """The lists come in order of node."""
     try:
         *fields, count, total, distinct, remarked = _HEAD.unpack_from(payload)
-        rows = np.frombuffer(payload, _LIST, count, _HEAD.size)
-        sent = np.frombuffer(payload, _REMARK_AT, remarked, _HEAD.size + rows.nbytes)
+        remarks_at = _ROWS_AT + count * _ROW_BYTES
+        if (start := remarks_at + remarked * _REMARK_AT.itemsize) > len(payload):
+            raise ValueError("they are cut short")
         remarks = np.zeros(count, REMARK)
         if remarked:
+            sent = np.frombuffer(payload, _REMARK_AT, remarked, remarks_at)
             remarks[sent["row"]] = sent["remark"]
     except (struct.error, ValueError, IndexError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
-    head = Head(*fields)
+    head = Head._make(fields)
     if not (0 <= head.backlog_s < math.inf and 0 <= head.token_s < math.inf):
         raise ProtocolError("an answer's times are not lengths of time")
     if distinct <= total <= len(payload):  # no part of a distribution packs into less than a byte an entry
-        packed = memoryview(payload)[_HEAD.size + rows.nbytes + sent.nbytes :]
-        numbers = rice.unpack(packed, _sizes(count, total, distinct))
-        cutoffs, ends, digests = np.empty(count), np.empty(count + 1, np.int64), np.empty(count, np.int64)
-        if _join(rows, numbers, total, cutoffs, ends, digests):
-            lists = Lists(ends, numbers[3 * count : 3 * count + total], cutoffs)
-            return head, Columns(numbers[:count], digests, numbers[count : 2 * count], lists, remarks)
+        whole, nodes, digests, levels, *lists = _unpack(
+            np.frombuffer(payload, np.uint8), start, count, total, distinct
+        )
+        if whole:
+            return head, Columns(nodes, digests, levels, Lists._make(lists), remarks)
     raise ProtocolError("the lists' lengths do not add up")

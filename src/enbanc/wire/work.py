@@ -84,6 +84,15 @@ class Open(msgspec.Struct, frozen=True, array_like=True):
         return cls(slot, root, terms, varint.pack(prefix), new)
 
 
+class Tagged(msgspec.Struct, frozen=True, array_like=True):
+    """This session may reuse, and be reused by, those with which it has a prefix-cache tag in common."""
+
+    handle: Int64
+    tags: Annotated[list[Int64], Meta(max_length=2)]
+    expendable: bool = False
+    """Once the session has ended, a full cache drops it before the others."""
+
+
 class FollowUp(msgspec.Struct, frozen=True, array_like=True):
     """A node's next question: the list of that level, and the named tokens whether it holds them or not."""
 
@@ -96,7 +105,8 @@ class FollowUp(msgspec.Struct, frozen=True, array_like=True):
 class Work(msgspec.Struct, frozen=True, array_like=True):
     """One step's changes, or with `mirror` a snapshot that starts a mirror afresh.
 
-    Opens are applied first, then edits, then follow-ups.
+    Tags are applied first, then opens, edits and follow-ups. A mirror that holds no session, and is to hold
+    none, is sent nothing, so its serials may jump.
     """
 
     serial: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
@@ -112,6 +122,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     """Whether the sender waits for an answer, even one with no lists."""
     urgencies: bytes = b""
     """For each slot, the worth of serving it first; see `pack_urgencies`. Empty if all are equal."""
+    tags: list[Tagged] = []
+    """Of the sessions that it opens, and of those that the mirror held if theirs have changed."""
+    skipped: Annotated[int, Meta(ge=0)] = 0
+    """How many serials since this mirror's last were never sent to it. Any other gap is a lost message."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

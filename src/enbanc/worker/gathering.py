@@ -4,29 +4,35 @@ A coordinator sends a batch when the answers to an earlier one come. So those th
 together for a later one, and the wait is short. One that misses a pass is in the next.
 """
 
+_WORTH_WAITING = 0.25
+"""The wait is whole while this share of the sessions is missing, and shorter for fewer. A coordinator that
+has one session here is not in step with the others, and would otherwise hold up every pass."""
+
 
 class Gathering:
     def __init__(self) -> None:
-        self._busy: set[int] = set()
-        """The feeds that have sessions."""
+        self._sessions: dict[int, int] = {}
+        """For each feed, how many sessions this server scores."""
         self._arrived: set[int] = set()
         """Those whose batch waits for a pass."""
         self._since: float | None = None
 
-    def note(self, feed: int, *, awaited: bool) -> None:
+    def note(self, feed: int, sessions: int, *, awaited: bool) -> None:
         """A feed that has sessions has sent work."""
-        self._busy.add(feed)
+        self._sessions[feed] = sessions
         if awaited:
             self._arrived.add(feed)
 
     def leave(self, feed: int) -> None:
-        self._busy.discard(feed)
+        self._sessions.pop(feed, None)
         self._arrived.discard(feed)
 
     def linger(self, now: float, longest_s: float) -> float:
         """How much longer the next pass should wait."""
-        if not self._arrived or self._arrived == self._busy:
+        missing = sum(count for feed, count in self._sessions.items() if feed not in self._arrived)
+        if not (self._arrived and missing):
             return 0.0
+        longest_s *= min(missing / sum(self._sessions.values()) / _WORTH_WAITING, 1)
         self._since = now if self._since is None else self._since
         return max(self._since + longest_s - now, 0.0)
 

@@ -1,11 +1,27 @@
 """How long this server's passes take, measured from the passes themselves."""
 
-from collections import deque
-
 import numpy as np
+
+from enbanc.decoding.arrays import F64
+from enbanc.jit import kernel
 
 _PASSES = 48
 _FEWEST_PAIRS = 16
+
+
+@kernel
+def _measure(sizes: F64, seconds: F64) -> tuple[float, float, bool]:
+    """The median slope between pairs of passes (Theil-Sen) takes no notice of stalls."""
+    apart, at_most = max(sizes.std(), sizes.mean() / 16), np.inf
+    slopes, pairs = np.empty(len(sizes) ** 2), 0
+    for one in range(len(sizes)):
+        at_most = min(at_most, seconds[one] / max(sizes[one], 1))
+        for other in range(len(sizes)):
+            more = sizes[one] - sizes[other]
+            if more > apart:
+                slopes[pairs], pairs = (seconds[one] - seconds[other]) / more, pairs + 1
+    slope = np.median(slopes[:pairs]) if pairs >= _FEWEST_PAIRS else at_most / 2
+    return float(np.median(seconds)), min(max(float(slope), at_most / 1000), at_most), pairs >= _FEWEST_PAIRS
 
 
 class Meter:
@@ -16,16 +32,10 @@ class Meter:
         """Whether that was measured from passes of different sizes. Otherwise it is a guess."""
         self.usual_s = 0.0
         """The median length of a pass."""
-        self._passes: deque[tuple[int, float]] = deque(maxlen=_PASSES)
+        self._sizes, self._seconds, self._passes = np.zeros(_PASSES), np.zeros(_PASSES), 0
 
     def record(self, tokens: int, lasted_s: float) -> None:
-        self._passes.append((tokens, lasted_s))
-        sizes, seconds = np.array(self._passes).T
-        self.usual_s = float(np.median(seconds))
-        at_most = float(np.min(seconds / np.maximum(sizes, 1)))
-        # The median slope between pairs of passes (Theil-Sen) takes no notice of stalls.
-        more, longer = sizes[:, None] - sizes, seconds[:, None] - seconds
-        apart = more > max(np.std(sizes), sizes.mean() / 16)
-        self.is_sure = bool(apart.sum() >= _FEWEST_PAIRS)
-        slope = float(np.median(longer[apart] / more[apart])) if self.is_sure else at_most / 2
-        self.token_s = min(max(slope, at_most / 1000), at_most)
+        self._sizes[self._passes % _PASSES], self._seconds[self._passes % _PASSES] = tokens, lasted_s
+        self._passes += 1
+        known = slice(self._passes)
+        self.usual_s, self.token_s, self.is_sure = _measure(self._sizes[known], self._seconds[known])

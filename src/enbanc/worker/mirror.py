@@ -25,7 +25,7 @@ def _demands(nodes: Records, slots: Records, mine: Flags) -> tuple[I64, I64]:
 
 
 @kernel
-def _claim(nodes: Records, slots: Records, mine: Flags, served: Flags) -> I64:
+def _claim(nodes: Records, slots: Records, mine: Flags, served: Flags, drafts: bool) -> I64:
     wanted, count = np.empty(len(nodes), np.int64), 0
     for index, slot in enumerate(slots):
         ready = served[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
@@ -35,7 +35,7 @@ def _claim(nodes: Records, slots: Records, mine: Flags, served: Flags) -> I64:
                 nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
                 wanted[count] = node
                 count += 1
-            node = following(nodes, slot["root"], node) if mine[index] else NONE
+            node = following(nodes, slot["root"], node) if mine[index] and drafts else NONE
     return wanted[:count]
 
 
@@ -54,7 +54,7 @@ class Mirror:
 
     def follow(self, work: Work) -> None:
         """Make the coordinator's changes, which must be the next in order."""
-        if work.serial != self._head.serial + 1:
+        if work.serial != self._head.serial + 1 + work.skipped:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
         self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
@@ -84,7 +84,11 @@ class Mirror:
 
         They count as scored.
         """
-        return _claim(self.forest.nodes, self.forest.slots, self.mine, served)
+        return _claim(self.forest.nodes, self.forest.slots, self.mine, served, True)
+
+    def claim_roots(self, served: Flags) -> I64:
+        """As `claim`, but no drafts."""
+        return _claim(self.forest.nodes, self.forest.slots, self.mine, served, False)
 
     def next_head(self) -> Head:
         self._head, self.owes = self._head._replace(number=self._head.number + 1), False

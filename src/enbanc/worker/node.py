@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from enbanc.config import WorkerConfig
 from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
-from enbanc.models.probe import probe
+from enbanc.models.probe import score_one_token
 from enbanc.wire import link
 from enbanc.wire.channel import Channel, Guard, dial, encode
 from enbanc.wire.credentials import Credentials, Role
@@ -38,8 +38,9 @@ from enbanc.wire.link import (
     Serve,
     ToWorker,
 )
-from enbanc.wire.reuse import Erased, Published, Reused, Tagged
+from enbanc.wire.reuse import Erased, Published, Reused
 from enbanc.worker.cache import Bounds, Caches, run_chores
+from enbanc.worker.drain import Drain
 from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.pacer import Pacer
@@ -50,9 +51,9 @@ from enbanc.worker.scorer import Scorer, warm
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
 _FOLLOW_S = 1.0
+_LEAST_PASSES = 3
 _BACKLOG = 256 << 10
 _STUCK_S = 0.25
-_DRAIN_S, _UNMOVED_S = 5.0, 1.0
 _BUSY_S = 30.0
 """Hanging up on an overloaded coordinator would only make it send every session again."""
 _log = structlog.get_logger()
@@ -89,8 +90,10 @@ class Worker:
     async def run(self, stop: asyncio.Event) -> None:
         gc.freeze()
         sys.setswitchinterval(0.0005)  # a pass must not wait long for the interpreter lock
-        # A busy server sees no short pass.
-        await self._pacer.run(lambda: probe(next(iter(self.holdings.models.values()))), 1, self._pacer.now())
+        # A busy server sees no short pass. If it reported a long one as its shortest, drafts would look free.
+        least_pass = partial(score_one_token, next(iter(self.holdings.models.values())))
+        for _ in range(_LEAST_PASSES):
+            await self._pacer.run(least_pass, 1, self._pacer.now())
         _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
@@ -105,11 +108,11 @@ class Worker:
 
     async def _drain(self) -> None:
         """Go on answering for as long as sessions are leaving for the firm's other servers."""
-        self.scorer.leaving, began, before = True, time.monotonic(), self.scorer.homes
-        while self.scorer.sessions and time.monotonic() - began < _DRAIN_S:
+        scorer, report = self.scorer, self._report
+        scorer.leaving, drain = True, Drain(time.monotonic(), scorer.homes, scorer.sessions, report.scored)
+        _log.info("draining", sessions=scorer.sessions)
+        while not drain.is_over(time.monotonic(), scorer.homes, scorer.sessions, report.scored):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
-            if time.monotonic() - began > _UNMOVED_S and 2 * self.scorer.homes > before:
-                return  # The firm has no other server.
 
     async def _follow_settings(self) -> NoReturn:
         while True:
@@ -181,6 +184,7 @@ class Worker:
                 self.asked.set()
             await asyncio.sleep(_REPORT_S)
             self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
+            self._report.load = self.scorer.load
             for uplink in self._uplinks():
                 uplink.report(self._report, self._pacer.shortest_s)
 
@@ -234,8 +238,6 @@ class Uplink(Channel[ToWorker]):
                 _log.info("attached", to=self.identity.name, model=model)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
-            case Tagged():
-                worker.caches.hear(message)
             case Erased():
                 worker.caches.hear(message)
                 worker.asked.set()

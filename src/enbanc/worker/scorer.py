@@ -10,6 +10,7 @@ from enbanc.models.flat import FlatModel
 from enbanc.tuning import Tuning
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import Forest
+from enbanc.wire.link import Load
 from enbanc.wire.scores import Head
 from enbanc.wire.work import Terms, Work
 from enbanc.worker.budget import Budget
@@ -19,6 +20,7 @@ from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
+from enbanc.worker.recovery import Recovery
 
 _LEAST_TOKEN_S = 1e-9
 """So that a backlog shows before any pass has been timed."""
@@ -34,6 +36,7 @@ class Scorer:
         self._mirrors: dict[int, Mirror] = {}
         self.caches = caches or Caches()
         self._budget = Budget(self._tuning)
+        self._recovery = Recovery(self._tuning)
         self._gathering = Gathering()
         self._meter = Meter()
         self.leaving = False
@@ -49,6 +52,10 @@ class Scorer:
     def homes(self) -> int:
         """How many of those sessions have their home here."""
         return sum(mirror.homes for mirror in self._mirrors.values())
+
+    @property
+    def load(self) -> Load:
+        return Load(self.homes, self._meter.token_s if self._meter.is_sure else 0, self.leaving)
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
@@ -68,13 +75,15 @@ class Scorer:
             self._mirrors[feed] = Mirror(self._models[feed], work.mirror, work.serial)
         if (mirror := self._mirrors.get(feed)) is None:
             raise ProtocolError("edits came before a snapshot")
+        for tagged in work.tags:
+            self.caches.hear(tagged)
         try:
             mirror.follow(work)
         except ProtocolError:
             self._orphan(feed)
             raise
         if mirror.forest.slots["size"].any():
-            self._gathering.note(feed, awaited=work.awaited)
+            self._gathering.note(feed, int(np.count_nonzero(mirror.mine)), awaited=work.awaited)
         else:
             self._gathering.leave(feed)
         self.caches.follow(feed, mirror)
@@ -98,22 +107,25 @@ class Scorer:
         )
         urgencies = np.concatenate([mirror.urgencies for mirror in mirrors])
         new = np.concatenate([mirror.forest.slots["opened"] > 0 for mirror in mirrors])
-        reads, served = self._budget.fit(nodes, unread, new, urgencies, reading)
-        left = int((unread - reads).sum() + nodes[~served | (reads < unread)].sum())
+        if (reads := self._recovery.reads(unread, new, urgencies, reading)) is None:
+            (reads, served), drafts = self._budget.fit(nodes, unread, new, urgencies, reading), True
+        else:
+            served, drafts = np.ones(len(nodes), np.bool_), False
+        left = int((unread - reads).sum() + nodes[~served | (reads < unread) | (not drafts)].sum())
         backlog_s = left * max(self._meter.token_s, _LEAST_TOKEN_S)
-        work, start, homes = Pass(self._disclosure), 0, self.homes
+        work, start, load = Pass(self._disclosure), 0, self.load
         for feed, mirror in self._mirrors.items():
             part = slice(start, start := start + len(mirror.mine))
             self._read(work, mirror, reads[part])
-            chosen = mirror.claim(served[part])
+            chosen = mirror.claim(served[part]) if drafts else mirror.claim_roots(served[part])
             if mirror.owes or nodes[part].any() or unread[part].any():  # Even an empty answer shows life.
                 behind = (unread[part] - reads[part])[~new[part]].sum()
                 head = mirror.next_head()._replace(
                     warm=bool(behind <= reading / len(mirrors)),
                     backlog_s=backlog_s,
-                    token_s=self._meter.token_s if self._meter.is_sure else 0,
-                    elsewhere=homes - mirror.homes,
-                    leaving=self.leaving,
+                    token_s=load.token_s,
+                    elsewhere=load.homes - mirror.homes,
+                    leaving=load.leaving,
                 )
                 work.shares.append(self._share(feed, mirror, chosen, head))
         work.read += self.caches.read_precedents(max(work.tokens, 1))
@@ -161,3 +173,4 @@ def warm() -> None:
     scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())
     if work := scorer.next_pass():
         work.run()
+    scorer.next_pass()

@@ -17,7 +17,10 @@ REAL = {
 
 
 def read(tokenizer: Tokenizer, text: str, rule: int, stop: tuple[str, ...] = (), *, eos: bool = False) -> str:
-    """The whole text after the prompt "The Principal", which must not depend on where commits fall."""
+    """What is said after the prompt "The Principal", a bar, and what is held back until the end.
+
+    Neither may depend on where commits fall.
+    """
     masking = Masking("The Principal", (), tuple(Mask(*mask) for mask in REAL.items()), Terms(), rule=rule)
     tokens = tokenizer.encode(text)[1:] + [*tokenizer.vocabulary.ends][:eos]
     readings = set()
@@ -26,29 +29,33 @@ def read(tokenizer: Tokenizer, text: str, rule: int, stop: tuple[str, ...] = (),
         said = "".join(stream.feed(tokens[at : at + step]).text for at in range(0, len(tokens), step))
         readings.add((said, stream.held))
     [(said, held)] = readings
-    return (said + held).strip()
+    return f"{said}|{held}"
 
 
 @pytest.mark.parametrize("stop", [(), ("] end", "zz")])
 @pytest.mark.parametrize(
     ("written", "shown", "under_rule_1"),
     [
-        ("[[Party 2][Party 10] [Party 3] Party 10. Party", "[Énergie [SA]Tenth [Party 3] Tenth. Party", None),
-        ("a Party 1,000 or Party 1's [Party 1]s", "a Party 1,000 or Quarle's Quarles", None),
-        ("Pay Amount 1 per month to Party 1 and Person 1.", "Pay $900 per month to Quarle and Roe.", None),
-        ("to [Party 1", "to", "to [Quarle"),
-        ("to Party 1", "to", "to Quarle"),
-        ("to [Party 10", "to Tenth", "to [Tenth"),
-        ("to [Party 2", "to Énergie [SA]", "to [Énergie [SA]"),
-        ("to [Person ", "to", "to [Person"),
-        ("to [Per", "to", "to [Per"),
-        ("to [insert", "to [insert", None),
-        ("of Amount 1", "of", "of $900"),
-        ("on Principal Amount 1% a year", "on Principal Amount 1% a year", "on Principal $900% a year"),
-        ("Amount 1 is due", "Amount 1 is due", "$900 is due"),
-        ("the Amount 1 per cent", "the Amount 1 per cent", "the $900 per cent"),
-        ("that Party 10 Business Days", "that Party 10 Business Days", "that Tenth Business Days"),
-        ("a Third Party 1 or Party 1st", "a Third Party 1 or Party 1st", "a Third Quarle or Quarlest"),
+        (
+            "[[Party 2][Party 10] [Party 3] Party 10. Party",
+            " [Énergie [SA]Tenth [Party 3] Tenth. |Party",
+            None,
+        ),
+        ("a Party 1,000 or Party 1's [Party 1]s", " a Party 1,000 or Quarle's Quarles|", None),
+        ("Pay Amount 1 per month to Party 1 and Person 1.", " Pay $900 per month to Quarle and |Roe.", None),
+        ("to [Party 1", " to |", " to |[Quarle"),
+        ("to Party 1", " to |", " to |Quarle"),
+        ("to [Party 10", " to |Tenth", " to |[Tenth"),
+        ("to [Party 2", " to |Énergie [SA]", " to |[Énergie [SA]"),
+        ("to [Person ", " to |", " to |[Person "),
+        ("to [Per", " to |", " to |[Per"),
+        ("to [insert", " to [insert|", None),
+        ("of Amount 1", " of |", " of |$900"),
+        ("on Principal Amount 1% a year", " on Principal Amount 1% a year|", " on Principal $900% a year|"),
+        ("Amount 1 is due", " |Amount 1 is due", " $900 is due|"),
+        ("the Amount 1 per cent", " the |Amount 1 per cent", " the $900 per cent|"),
+        ("that Party 10 Business Days", " that |Party 10 Business Days", " that Tenth Business Days|"),
+        ("a Third Party 1 or Party 1st", " a Third Party 1 or Party 1st|", " a Third Quarle or Quarlest|"),
     ],
 )
 def test_only_what_surely_stands_for_a_term_is_revealed(
@@ -66,6 +73,6 @@ def test_only_what_may_begin_a_placeholder_is_held_back(tokenizer: Tokenizer) ->
 
 
 def test_a_draft_that_ends_by_itself_ends_in_a_whole_number(tokenizer: Tokenizer) -> None:
-    assert read(tokenizer, "to Party 1", RULE, eos=True) == "to Quarle"
-    assert read(tokenizer, "to [Party 1] or", RULE, ("]",)) == "to Quarle"
-    assert read(tokenizer, "to [Party 10] or", RULE, ("0",)) == "to"
+    assert read(tokenizer, "to Party 1", RULE, eos=True) == " to |Quarle"
+    assert read(tokenizer, "to [Party 1] or", RULE, ("]",)) == " to |Quarle"
+    assert read(tokenizer, "to [Party 10] or", RULE, ("0",)) == " to |"

@@ -20,13 +20,17 @@ from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.events import Decided, Halted, Reason, Step
 from enbanc.coordinator.verify.servers import Server
+from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
 from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
+from enbanc.wire.link import Load
 from enbanc.wire.reuse import handle_of
+from enbanc.wire.spans import Span
+from enbanc.wire.work import Tagged
 
 COUNTERS = (
     "tokens",
@@ -62,7 +66,7 @@ class Engine:
         self._verdicts = Verdicts(roster, self._editor, self._answers, self.counters)
         units, tuning = roster.units(), tuning or Tuning()
         self._dispatch = Dispatch(self._editor, tuning)
-        shares, sources = [unit / sum(units) for unit in units], self._dispatch.sources.values()
+        shares, sources = [unit / sum(units) for unit in units], self._dispatch.sources
         trees = DraftTrees(self._editor, roster.vocabulary.size)
         self.fairness = Fairness(trees, tuning)
         self._drafts = Drafts(trees, self.counters, draft_tokens, tuning)
@@ -75,8 +79,7 @@ class Engine:
             self.states, self._dispatch, self.fairness.must_wait, long_lists, self.counters
         )
         self._names: dict[int, str] = {}
-        self._now = 0.0
-        self._resumed: list[str] = []
+        self._now, self._wake_at = 0.0, math.inf
         self._halted: list[Halted] = []
         self._unverified = False
         """Whether an answer has come that may decide or end a session."""
@@ -95,6 +98,24 @@ class Engine:
         """The firm for whose room sessions wait, if any do."""
         return self._admission.full_firm
 
+    @property
+    def span(self) -> Span:
+        """What `keep_to` was given, fitted to whole groups of servers."""
+        return self._dispatch.span
+
+    def keep_to(self, span: Span) -> None:
+        """Prefer the servers at these positions for new sessions."""
+        self._dispatch.keep_to(span)
+
+    def stalled(self, seconds: float) -> dict[str, list[int]]:
+        """The sessions under way that had stood so long at the last step, and the firms that each awaits."""
+        slots, cells, since = self._editor.forest.slots, self._editor.cells, self._now - seconds
+        return {
+            name: np.flatnonzero(cells[slots[entry.slot]["root"]]["state"] < LISTED).tolist()
+            for name, entry in self.states[State.RUNNING].items()
+            if entry.moved_at <= since and len(entry.tokens) > entry.prompt
+        }
+
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Draft with this model from now on. Open sessions carry on."""
         fits = drafter is not None and drafter.vocabulary.size == self._roster.vocabulary.size
@@ -110,16 +131,24 @@ class Engine:
         *,
         audit: bool = False,
         user: int = 0,
-        tag: int | None = None,
+        servers: bytes = b"",
     ) -> None:
-        """Go on from `prefix`: the prompt and `done` written tokens. `tag` is the prefix cache's."""
+        """Go on from `prefix`: the prompt and `done` written tokens, the last of them from `servers`."""
         self.close(session)
         if done < settings.max_tokens:
-            entry = Entry(session, settings, len(prefix) - done, list(prefix), started, audit, user, tag)
+            entry = Entry(session, settings, len(prefix) - done, list(prefix), started, audit, user)
+            entry.servers = servers
             self._rebuild(entry)
             self.states.add(entry, self._now)
             self.fairness.enter(user)
             self._policy.wanted = True
+
+    def tag(self, session: str, tagged: Tagged) -> None:
+        """Give a session its prefix-cache tags. If they come before its first step, they choose its homes."""
+        if entry := self.states.entries.get(session):
+            entry.tagged = tagged
+            if entry.slot is not None:
+                self._dispatch.tag(entry.slot, tagged)
 
     def close(self, session: str) -> None:
         self.notify(session, Event.CLOSED)
@@ -138,21 +167,26 @@ class Engine:
 
     def expect(self, link: int, quickest_s: float | None) -> None:
         """Note the least time in which a server can answer."""
-        if source := self._dispatch.sources.get(link):
+        if source := self._dispatch.source(link):
             source.quickest_s = quickest_s
+
+    def overhear(self, link: int, load: Load) -> None:
+        """Note the load that a server reports."""
+        self._dispatch.overhear(link, load)
 
     def limit(self, link: int, open_tokens: int | None) -> None:
         """Note how many tokens of open sessions a server can hold, if there is a limit."""
         self._dispatch.limit(link, math.inf if open_tokens is None else open_tokens)
 
     def lag(self, link: int) -> Lag | None:
-        source = self._dispatch.sources.get(link)
+        source = self._dispatch.source(link)
         return source.lag if source else None
 
-    def receive(self, link: int, payload: bytes, now: float) -> None:
-        (server, twins), source = self._dispatch.server(link), self._dispatch.sources[link]
+    def receive(self, link: int, payload: bytes, now: float) -> bool:
+        """Take in an answer. Returns whether it calls for a step; if not, the last `wake_at` still holds."""
+        server, twins, source = self._dispatch.server(link)
         if (taken := self._answers.take(server, payload, twins)) is None:
-            return
+            return False
         self._drafts.hear(taken, self._policy.setting.shares[server.firm])
         self._policy.hear(source, taken, now)
         self.fairness.hear(taken)
@@ -161,11 +195,14 @@ class Engine:
         self._policy.wanted |= bool(taken.referred)
         for slot in taken.contradicted:
             self._halt(slot, server.firm, "contradiction")
+        if self._unverified or self._halted or now >= self._wake_at or now >= self._dispatch.inspect_at:
+            return True
+        return min(self._policy.send_at(now), self._drafts.report_at) < self._wake_at
 
     def step(self, now: float) -> Step:
         """Act on all that has happened. A new mirror gets its snapshot without waiting for the policy."""
         self._editor.set_time(now)
-        self._now, self._resumed = now, []
+        self._now = now
         for entry in self.states.timed_out(now) if now >= self.states.next_timeout else ():
             self._move(entry, Event.TIME_UP)
         decided = self._verify(now) if self._unverified else []
@@ -180,8 +217,10 @@ class Engine:
         if self.states.waiting and not self._policy.wanted:
             send_at = min(send_at, self.fairness.review_at)
         halted, self._halted = self._halted, []
-        wake_at = min(send_at, self._drafts.report(now), self._dispatch.overdue_at, self.states.next_timeout)
-        return Step(sends, decided, halted, wake_at if wake_at < math.inf else None, self._resumed)
+        self._drafts.report(now)
+        wake_at = min(send_at, self._drafts.report_at, self._dispatch.overdue_at, self.states.next_timeout)
+        self._wake_at = wake_at
+        return Step(sends, decided, halted, wake_at if wake_at < math.inf else None)
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
@@ -212,15 +251,19 @@ class Engine:
         for entry, room in self._admission.admit(now):
             self.states.move(entry, Event.ADMITTED, now)
             entry.slot = slot = self._editor.open(*entry.arrival)
-            self._names[slot] = entry.session
+            self._names[slot], entry.moved_at = entry.session, now
             self.fairness.seat(slot, entry.user, entry.arrival)
             self._drafts.admit(slot)
             # With no tag, a session that resumes still prefers the homes that have read it.
-            untagged = entry.tag is None and entry.has_waited
-            self._dispatch.admit(slot, handle_of(entry.session) if untagged else entry.tag, room)
+            own = handle_of(entry.session) if entry.has_waited else None
+            self._dispatch.admit(slot, entry.tagged.tags[0] if entry.tagged else own, room)
+            if entry.tagged:
+                self._dispatch.tag(slot, entry.tagged)
+            if entry.servers:  # It goes to its caches. If they are lost, it is read ahead of new prompts.
+                self._dispatch.recall(slot, entry.servers)
+                self._editor.opened.remove(slot)
+                self._dispatch.pressing, entry.servers = True, b""
             self._policy.admit(slot, entry.started, now)
-            if entry.has_waited:
-                self._resumed.append(entry.session)
 
     def _unseat(self, slot: int) -> None:
         del self._names[slot]
@@ -239,6 +282,7 @@ class Engine:
         for run in decided:
             entry = entries[run.session]
             entry.tokens += run.tokens
+            entry.moved_at = now
             if not slots[entry.slot]["size"]:
                 self._move(entry, Event.CLOSED)
         for slot, firm, reason in self._verdicts.dead_ends():

@@ -35,8 +35,11 @@ def warm() -> None:
         engine.receive(0, _first_answer(model, Work.decode(payload)), 0)
         engine.owed_since(0)
         engine.step(1)
-        engine.close("warm")
+        engine.attach(1, 0, 1, max_entries=64, audits=False)
+        engine.detach(0)
         engine.step(2)
+        engine.close("warm")
+        engine.step(3)
 
 
 def _first_answer(model: FlatModel, snapshot: Work) -> bytes:

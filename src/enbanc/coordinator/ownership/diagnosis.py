@@ -17,8 +17,12 @@ _LATE_S = 0.6
 """An echo so old is overdue. It exceeds `_FRESH_S` so that a stall ends the vouching first."""
 _STARVED = 1 / 3
 """How much more of its time than the median of the others a slow coordinator loses."""
+_SLOWER, _LAGGARD, _SLIGHT_LAG_S = 1.25, 2.0, 0.02
+"""Or else its pace and its lag are these multiples of the others' medians, and its lag is not slight."""
 CUT_ROUNDS = 4
 SLOW_ROUNDS = 6
+OUTPACED_ROUNDS = 20
+"""Being outpaced costs less than starving, and a burst of work can look like it for a few seconds."""
 _MEMORY_ROUNDS = 8
 """The most that a tally holds, for or against, and so the longest that the past can delay a verdict."""
 
@@ -33,15 +37,17 @@ class Diagnosis:
         below zero while nobody hears the firm, so one that returns has time to reach everybody."""
         self._unloaded: set[str] = set()
         self._starved = 0.0
-        self._starving = 0
+        self._starving = self._outpaced = 0
         self._slow = False
+        self._lag_s = 0.0
+        """Under its own sessions. So it stands still once they are being handed over."""
 
     @property
     def complaints(self) -> list[str]:
         """Why we want sessions taken, in words."""
         cut = {f"no link to {firm}" for (_, firm), tally in self._missed.items() if tally >= CUT_ROUNDS}
         unloaded = {f"roster {roster} is not loaded" for roster in self._unloaded}
-        return sorted(cut | unloaded) + ["this machine is short of processor time"] * self._slow
+        return sorted(cut | unloaded) + ["this machine is slow or short of processor time"] * self._slow
 
     def review(self, vitals: Vitals, others: Collection[Note], owned: set[str]) -> None:
         """One round. `others` are fresh, and we own sessions of the `owned` rosters."""
@@ -52,8 +58,12 @@ class Diagnosis:
         self._tally_links(vitals, others)
         self._starved = (vitals.starved_s - last.starved_s) / (vitals.at - last.at)
         usual = statistics.median_low([note.starved for note in others] or [self._starved])
+        self._lag_s = self._lag_s if self._slow else vitals.lag_s
         self._starving = _tally(self._starving, self._starved - usual >= _STARVED, least=0)
-        self._slow = self._starving >= (1 if self._slow else SLOW_ROUNDS)
+        outpaced = self._is_outpaced(vitals.pace_s, others)
+        self._outpaced = _tally(self._outpaced, outpaced, least=0, most=OUTPACED_ROUNDS)
+        lately = self._slow and bool(self._starving or self._outpaced)
+        self._slow = lately or self._starving >= SLOW_ROUNDS or self._outpaced >= OUTPACED_ROUNDS
 
     def note(self, vitals: Vitals, now: float) -> Note:
         rosters = dict.fromkeys(self._unloaded, Hearing(Reach.CUT, None))
@@ -63,7 +73,16 @@ class Diagnosis:
             doubtful = worst > 0 or -math.inf in echoes.values()
             reach = Reach.CUT if worst >= CUT_ROUNDS else Reach.DOUBTFUL if doubtful else Reach.WHOLE
             rosters[roster] = Hearing(reach, unheard)
-        return Note(rosters, self._starved, self._slow)
+        return Note(rosters, self._starved, self._slow, vitals.lag_s, vitals.pace_s)
+
+    def _is_outpaced(self, pace_s: float, others: Collection[Note]) -> bool:
+        """Lag alone may come from a heavy session, which would tour the cluster. And a slower machine is of
+        use for as long as it keeps up, or the others do no better."""
+        if not (well := [note for note in others if note.pace_s and not note.slow]):
+            return False
+        slower = pace_s >= _SLOWER * statistics.median(note.pace_s for note in well)
+        usual_lag_s = statistics.median(note.lag_s for note in well)
+        return slower and self._lag_s >= max(_LAGGARD * usual_lag_s, _SLIGHT_LAG_S)
 
     def _tally_links(self, vitals: Vitals, others: Collection[Note]) -> None:
         missed = {}
@@ -76,5 +95,5 @@ class Diagnosis:
         self._missed = missed
 
 
-def _tally(count: int, evidence: bool, least: int = -_MEMORY_ROUNDS) -> int:
-    return min(count + 1, _MEMORY_ROUNDS) if evidence else max(count - 1, least)
+def _tally(count: int, evidence: bool, least: int = -_MEMORY_ROUNDS, most: int = _MEMORY_ROUNDS) -> int:
+    return min(count + 1, most) if evidence else max(count - 1, least)

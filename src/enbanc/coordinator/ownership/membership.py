@@ -79,13 +79,11 @@ class Membership:
 
     async def _reconcile(self, found: Round) -> None:
         """Catch up with what no nudge told us. Only what we held before the reading can be judged lost."""
-        before, now = self._held, self._sessions.epochs()
-        mine = {lease.session: lease.epoch for lease in found.leases if lease.owner == self._name}
-        if lost := {s for s, epoch in before.items() if s not in mine and now.get(s) == epoch}:
-            moved = lost.intersection(lease.session for lease in found.leases)
-            self._sessions.drop(lost - moved)
-            self._sessions.surrender(moved)
+        before, now, mine = self._held, self._sessions.epochs(), found.epochs
+        self._sessions.surrender([s for s, epoch in before.items() if s not in mine and now.get(s) == epoch])
         self._intake.want(found.claimed)
         self._intake.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))
         self.moved.update(found.reasons)
+        for roster in found.spans.keys() & self._links.panels.keys():
+            self._links.panels[roster].engine.keep_to(found.spans[roster])
         self._held, self._inherited = self._sessions.epochs(), found.inherited

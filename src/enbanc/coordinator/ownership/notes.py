@@ -30,7 +30,10 @@ class Note(msgspec.Struct, frozen=True):
     starved: float = 0.0
     """The share of the last round in which its loop was due to run and its machine did not run it."""
     slow: bool = False
-    """Whether it wants all its sessions taken, having been starved for far more than the others."""
+    """Whether it wants all its sessions taken, since its machine is far worse than the others'."""
+    lag_s: float = 0.0
+    pace_s: float = 0.0
+    """As in `Vitals`."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -17,27 +17,29 @@ import structlog
 from enbanc.coordinator.ownership.diagnosis import Diagnosis
 from enbanc.coordinator.ownership.notes import Note
 from enbanc.coordinator.ownership.succession import DEAD_ROUNDS, ROUND_S, Succession
-from enbanc.coordinator.ownership.vitals import Probe
+from enbanc.coordinator.ownership.vitals import STUCK_S, Probe
 from enbanc.coordinator.repeating import repeat
-from enbanc.store import Coordinator, Lease, Store
+from enbanc.store import Coordinator, Store
 from enbanc.store.opening import connect
+from enbanc.wire.spans import Span
 
 SILENCE_S = DEAD_ROUNDS * ROUND_S
 """The others take a longer gap between heartbeats for death."""
-STUCK_S = 1.5
-"""Heartbeats stop while the engine's loop has not turned for so long."""
 _log = structlog.get_logger()
 
 
 class Round(NamedTuple):
     """What the engine's loop must learn from a round."""
 
-    leases: list[Lease]
+    epochs: dict[str, int]
+    """Of our sessions."""
     claimed: list[str]
-    """The sessions that have become ours since `leases` was read."""
+    """The sessions that have become ours since `epochs` was read."""
     reasons: Counter[str]
     inherited: set[str]
     """The rosters whose sessions another coordinator would take if we drained."""
+    spans: dict[str, Span]
+    """By roster."""
 
 
 class Pulse:
@@ -100,9 +102,8 @@ class Pulse:
         await self._store.registry.heartbeat(self._name, self.address, draining=self.draining, note=note)
         now = time.monotonic()
         late, self.beat_at = now - self.beat_at > SILENCE_S, now
-        self._gap |= (
-            late and not self._late
-        )  # only once, or a store that is always slow would shield the dead
+        # Only once, or a store that is always slow would shield the dead.
+        self._gap |= late and not self._late
         self._late = late
         self._beaten.set()
 
@@ -111,12 +112,16 @@ class Pulse:
         await self._beaten.wait()
         self._beaten.clear()
         store, succession = self._store, self._succession
-        leases = await store.ledger.leases()
+        after_gap = self._gap  # A listing from before the gap says nothing about it.
+        census = await store.ledger.census(self._name)
         listed = await store.registry.coordinators()
-        others, self._gap = succession.observe(listed, after_gap=self._gap), False
-        self._diagnose(others, {lease.roster for lease in leases if lease.owner == self._name})
+        self._gap &= not after_gap
+        others = succession.observe(listed, after_gap=after_gap)
+        self._diagnose(others, {roster for owner, roster in census.counts if owner == self._name})
         self._check_name(listed)
         claimed, reasons = [], Counter[str]()
+        moving = succession.moving(census.counts)
+        leases = [x for x in await store.ledger.leases() if (x.owner, x.roster) in moving] if moving else []
         if claims := succession.claims(leases):
             claimed = await store.ledger.transfer(self._name, [claim.lease for claim in claims])
             won = Counter((lease.owner, why) for lease, why in claims if lease.session in claimed)
@@ -124,7 +129,8 @@ class Pulse:
                 _log.info("taking over", sessions=count, owner=owner, reason=reason)
                 reasons[reason] += count
         inherited = {r for r in self.note.rosters if set(succession.heirs(r, "draining")) - {self._name}}
-        await self._report(Round(leases, claimed, reasons, inherited))
+        spans = {roster: succession.span(roster, census.counts) for roster in self.note.rosters}
+        await self._report(Round(census.epochs, claimed, reasons, inherited, spans))
         for name, beats in succession.forgotten():
             await store.registry.remove(name, beats=beats)
 

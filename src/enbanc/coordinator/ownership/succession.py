@@ -6,11 +6,12 @@ Each of us is judged by the note in the store, even by itself. So whoever is cou
 """
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 from enbanc.coordinator.ownership.notes import Note, Reach
 from enbanc.store import Coordinator, Lease
+from enbanc.wire.spans import Span, span_of
 
 ROUND_S = 0.25
 DEAD_ROUNDS = 4
@@ -21,6 +22,8 @@ _GRACE_ROUNDS = 12
 _FORGET_ROUNDS = 240
 
 Reason = Literal["silent", "draining", "slow", "cut_off"]
+Holding = tuple[str | None, str]
+"""An owner and a roster."""
 
 
 class Claim(NamedTuple):
@@ -57,17 +60,22 @@ class Succession:
         self._name = name
         self._peers: dict[str, _Peer] = {}
         self._gone: set[str] = set()
+        self._since_outrun = DEAD_ROUNDS
+        """Our rounds since the others were last seen to have gone on without us."""
 
     def observe(self, listed: Sequence[Coordinator], *, after_gap: bool = False) -> list[Note]:
         """Take in the registry, and return the notes that the others have written in the last two rounds.
 
         `after_gap` says that our own heartbeats were held up. If nobody else's went on meanwhile, the
-        store was away, and the others may need longer than we did to find it again.
+        store was away, and the others may need longer than we did to find it again. A listing that was
+        under way may have shown their progress before our late heartbeat was accepted.
         """
         before, gone = self._peers, self._gone
         gained = {peer.name: peer.beats - before[peer.name].beats for peer in listed if peer.name in before}
         rounds = max(gained.pop(self._name, 0), 0)
-        outage = after_gap and max(gained.values(), default=0) < DEAD_ROUNDS
+        theirs = max(gained.values(), default=0)
+        self._since_outrun = 0 if theirs - rounds >= DEAD_ROUNDS else self._since_outrun + rounds
+        outage = after_gap and theirs < DEAD_ROUNDS <= self._since_outrun
         self._peers, self._gone = {}, set()
         for row in listed:
             peer = _Peer(row.beats, 0, DEAD_ROUNDS, row.draining, Note.decode(row.note))
@@ -104,13 +112,23 @@ class Succession:
         best = min(fitness.values(), default=None)
         return [name for name, each in fitness.items() if each == best]
 
-    def claims(self, leases: Sequence[Lease]) -> list[Claim]:
-        """Our share of the sessions that should move, oldest first. Read `leases` before the registry."""
-        moving: dict[tuple[str | None, str], tuple[Reason, list[str]]] = {}
-        for owner, roster in {(lease.owner, lease.roster) for lease in leases if lease.owner != self._name}:
+    def span(self, roster: str, counts: Mapping[Holding, int]) -> Span:
+        """Our part of the firms' servers. Those who are in no trouble divide them."""
+        sound = (name for name, peer in self._peers.items() if not peer.trouble(roster))
+        return span_of(self._name, {name: counts.get((name, roster), 0) for name in sound})
+
+    def moving(self, holdings: Iterable[Holding]) -> dict[Holding, tuple[Reason, list[str]]]:
+        """Those of which we are an heir, with the reason and all heirs. Read them before the registry."""
+        moving = {}
+        for owner, roster in holdings:
             reason = self._peers[owner].trouble(roster) if owner in self._peers else "silent"
-            if reason and self._name in (heirs := self.heirs(roster, reason)):
+            if reason and owner != self._name and self._name in (heirs := self.heirs(roster, reason)):
                 moving[owner, roster] = reason, heirs
+        return moving
+
+    def claims(self, leases: Sequence[Lease]) -> list[Claim]:
+        """Our share of these sessions that should move, oldest first."""
+        moving = self.moving({(lease.owner, lease.roster) for lease in leases})
         claims: list[Claim] = []
         for lease in leases if moving else ():
             if len(claims) < MOST_CLAIMS and (case := moving.get((lease.owner, lease.roster))):

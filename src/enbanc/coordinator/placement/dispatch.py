@@ -7,21 +7,21 @@ import numpy as np
 from msgspec.structs import replace
 
 from enbanc.coordinator.placement.homes import Homes
-from enbanc.coordinator.placement.loads import SERVER
+from enbanc.coordinator.placement.loads import SERVER, fit_span
 from enbanc.coordinator.placement.mirrors import Contents, Order, Updates
-from enbanc.coordinator.placement.room import Room
+from enbanc.coordinator.placement.room import Room, is_limited
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.servers import Server
-from enbanc.decoding.arrays import F32, F64, Records
+from enbanc.decoding.arrays import F32, F64, U8, Records
 from enbanc.tuning import Tuning
+from enbanc.wire.link import Load
 from enbanc.wire.scores import Head
-from enbanc.wire.work import STAND_IN
+from enbanc.wire.spans import Span
+from enbanc.wire.work import STAND_IN, Tagged
 
 _INSPECT_S = 0.2
-_BELIEVED_S = 2.0
-"""A server that holds none of our sessions sends us nothing, so what it last said of its load grows old."""
 _OVERDUE_ANSWERS = 3
 """A server with slow passes is overdue only after this many of its usual answers."""
 
@@ -31,85 +31,131 @@ class _Link:
     server: Server
     source: Source
     budget: float
+    twins: list[Server] = field(default_factory=list)
+    """All the servers of its firm."""
     contents: Contents = field(default_factory=Contents)
     roles: bytes = b""
+    serial: int = 0
+    """Of the last work that it was sent."""
+    holds: bool = False
+    """Whether its mirror holds a session. If not it is sent nothing, and only its reports say its load."""
     heard_at: float | None = None
     """None until its snapshot has been sent."""
     head: Head = field(default_factory=lambda: Head(0, 0, b"", 0, warm=False))
-    """Of its last answer."""
+    """Of its last answer, but with the load that it has last told."""
     overdue: bool = False
+    late: bool = False
+    """`source.late`, as the table has it."""
 
 
 class Dispatch:
     def __init__(self, editor: Editor, tuning: Tuning) -> None:
-        self.sources: dict[int, Source] = {}
+        self.sources: list[Source] = []
+        """The servers in use, which a policy compares: those that held sessions last, or owe an answer."""
         self.overdue_at = math.inf
         """When `inspect` may next find that a server has to be stood in for."""
-        self._editor, self._tuning, self._homes = editor, tuning, Homes(editor, tuning)
-        self._links: dict[int, _Link] = {}
-        self._firms: list[list[Server]] = [[] for _ in range(editor.cells.shape[1])]
-        self._columns = 1
-        self._debts: F64 | None = None
-        self._now = self._inspected_at = -math.inf
         self.pressing = False
         """Whether work must go now, whatever the policy says: a server is new or gone, or a session moved."""
+        self._editor, self._tuning, self._homes = editor, tuning, Homes(editor, tuning)
+        self._links: dict[int, _Link] = {}
+        self._servers: Records = np.zeros((editor.cells.shape[1], 1), SERVER)
+        """The links as kernels take them. `_enter` follows every change to one."""
+        self._tags: dict[int, Tagged] = {}
+        self._retagged: set[int] = set()
+        """By slot, and the slots whose tags have changed since the last work went."""
+        self._debts: F64 | None = None
+        self._now = self._inspected_at = -math.inf
 
     def attach(self, link: int, server: Server, budget: float = math.inf) -> None:
-        self.sources[link] = source = Source(server.firm)
-        self._links[link] = _Link(server, source, budget)
-        self._firms[server.firm] = [x.server for x in self._links.values() if x.server.firm == server.firm]
-        self._columns, self._debts, self.pressing = max(self._columns, server.server + 1), None, True
+        if (lacking := server.server + 1 - self._servers.shape[1]) > 0:
+            self._servers = np.hstack((self._servers, np.zeros((len(self._servers), lacking), SERVER)))
+        if former := self._links.get(link):
+            self._retire(former)
+        self._links[link] = held = _Link(server, Source(server.firm), budget)
+        self.sources.append(held.source)
+        self._enter(held)
+        self._regroup(server.firm)
+        self._debts, self.pressing = None, True
 
     def detach(self, link: int) -> None:
         """A twin that discloses less could not answer for the firm until now, so it is asked again."""
         if (gone := self._links.pop(link, None)) is None:
             return
-        del self.sources[link]
-        self._firms[gone.server.firm].remove(gone.server)
-        self.pressing |= bool(self._firms[gone.server.firm])
+        self._retire(gone)
+        self._regroup(gone.server.firm)
+        self.pressing |= len(gone.twins) > 1
         for twin, other in list(self._links.items()):
             if any(other.server.outranked([gone.server])):
                 self.attach(twin, other.server.afresh(), other.budget)
 
-    def server(self, link: int) -> tuple[Server, list[Server]]:
-        """A link's server, and all those of its firm."""
-        server = self._links[link].server
-        return server, self._firms[server.firm]
+    def source(self, link: int) -> Source | None:
+        return held.source if (held := self._links.get(link)) else None
+
+    def server(self, link: int) -> tuple[Server, list[Server], Source]:
+        """A link's server, all those of its firm, and what the policy knows of it."""
+        held = self._links[link]
+        return held.server, held.twins, held.source
 
     def limit(self, link: int, budget: float) -> None:
-        if link in self._links:
-            self._links[link].budget, self.pressing = budget, True
+        if held := self._links.get(link):
+            held.budget, self.pressing = budget, True
+            self._enter(held)
+
+    def overhear(self, link: int, load: Load) -> None:
+        """The answers of a server that holds our sessions are fresher, and do not count those."""
+        if (held := self._links.get(link)) and not held.holds:
+            held.head = held.head._replace(elsewhere=load.homes, token_s=load.token_s, leaving=load.leaving)
+            self._enter(held)
+
+    def keep_to(self, span: Span) -> None:
+        self._homes.span = span
+
+    @property
+    def span(self) -> Span:
+        return fit_span(self._servers, self._homes.span)
 
     @property
     def is_limited(self) -> bool:
-        return any(held.budget < math.inf for held in self._links.values())
+        return is_limited(self._servers)
 
     def room(self) -> Room:
-        """A lost server's sessions are first given their new homes, so that they count there."""
-        servers = self._table()
-        if self.pressing and self.is_limited:
-            self._homes.review(servers)
-        return self._homes.room(servers)
+        return self._homes.room(self._servers)
 
     def admit(self, slot: int, tag: int | None, room: Room) -> None:
+        self._tags.pop(slot, None)
         self._homes.place(slot, tag, room)
+
+    def recall(self, slot: int, servers: bytes) -> None:
+        self._homes.recall(slot, servers)
+
+    def tag(self, slot: int, tagged: Tagged) -> None:
+        self._tags[slot] = tagged
+        self._retagged.add(slot)
 
     def hear(self, link: int, taken: Taken, now: float) -> None:
         held = self._links[link]
+        if taken.head.number == 1 and not taken.head.token_s:  # It has timed no passes yet.
+            self._homes.note_restart(held.server.firm, held.server.server)
         held.source.lag.answered(taken.head, now)
         held.source.serial, held.head, self._debts = taken.head.serial, taken.head, None
         if held.heard_at is not None:
             held.heard_at = now
+        self._enter(held)
         for slot in taken.referred:
-            self._homes.refer(slot, held.server.firm, self._table())
+            self._homes.refer(slot, held.server.firm, self._servers)
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
         if self._debts is None:
-            self._debts = self._homes.debts(self._table())[0]
+            self._debts = self._homes.debts(self._servers)[0]
         held = self._links[link]
-        asked_at = float(self._debts[held.server.firm, held.server.server])
-        return None if asked_at == np.inf or held.heard_at is None else max(asked_at, held.heard_at)
+        asked_at = self._debts.item(held.server.firm, held.server.server)
+        return None if asked_at == math.inf or held.heard_at is None else max(asked_at, held.heard_at)
+
+    @property
+    def inspect_at(self) -> float:
+        """From when `inspect` will look again."""
+        return min(self._inspected_at + _INSPECT_S, self.overdue_at)
 
     def inspect(self, now: float) -> list[tuple[int, int]]:
         """A few times a second, look for servers that are frozen, overloaded or faulty.
@@ -117,68 +163,115 @@ class Dispatch:
         Returns each slot and firm at which every server has omitted the root.
         """
         self._now, self._debts = now, None
-        if now < min(self._inspected_at + _INSPECT_S, self.overdue_at):
+        due = now >= self.inspect_at
+        if self.pressing or due:  # before admission, which counts the room that the homes take
+            self.pressing |= self._homes.replace_lost(self._servers)
+        if not due:
             return []
-        self._inspected_at, servers = now, self._table()
+        self._inspected_at, self.overdue_at, servers = now, math.inf, self._servers
         self._debts, omitted = self._homes.debts(servers)
         self.pressing |= bool(len(omitted))
         lost = [(slot, firm) for slot, firm in omitted.tolist() if not self._homes.evict(slot, firm, servers)]
-        self.overdue_at = math.inf
-        for link, held in self._links.items() if self._columns > 1 else ():
-            owed_since = self.owed_since(link)
-            since = min(held.source.lag.oldest[1], math.inf if owed_since is None else owed_since)
-            if (overdue := now >= (due_at := self._due_at(held, since))) and not held.overdue:
-                self.pressing = True
-            held.overdue, self.overdue_at = overdue, min(self.overdue_at, math.inf if overdue else due_at)
-        if self._columns > 1:
-            self._homes.rebalance(self._table())
+        if servers.shape[1] > 1:
+            for link, held in self._links.items():
+                if held.holds or held.overdue or held.source.lag.oldest[1] < math.inf:
+                    self._time(link, held, now)
+            self._homes.rebalance(servers)
         return lost
 
     def send(self, urgencies: bytes, worth: F32, *, awaited: bool) -> list[tuple[int, bytes]]:
-        """The work for every server, if there is any. The farthest set the pace, so they go first."""
-        editor, servers, self._debts = self._editor, self._table(), None
-        roles, updates = self._homes.review(servers), Updates(editor, worth)
-        links = sorted(self._links.items(), key=lambda item: -(item[1].source.quickest_s or 0))
-        orders = [Order(roles[x.server.firm, x.server.server].tobytes(), x.source.price) for _, x in links]
-        due = [updates.of(held.contents, order) for (_, held), order in zip(links, orders, strict=True)]
-        recast = any(held.roles != order.roles for (_, held), order in zip(links, orders, strict=True))
-        changed = self.pressing or editor.changed or recast or not all(update.is_empty for update in due)
-        self.pressing = False
+        """The work for every server that has any. The farthest set the pace, so they go first."""
+        editor, self._debts = self._editor, None
+        for held in self._links.values():
+            if held.late != held.source.late:
+                self._enter(held)
+        roles = self._homes.review(self._servers)
+        updates, holding = (
+            Updates(editor, worth, self._tags, self._retagged),
+            roles.max(axis=2, initial=0).tolist(),
+        )
+        due, changed, self.pressing = [], self.pressing or editor.changed, False
+        for link, held in self._links.items():
+            firm, number = held.server.firm, held.server.server
+            if (holds := holding[firm][number] > 0) or held.holds or held.heard_at is None:
+                order = Order(roles[firm, number].tobytes(), held.source.price)
+                update = updates.of(held.contents, order)
+                changed = changed or held.roles != order.roles or not update.is_empty
+                due.append((-(held.source.quickest_s or 0), link, held, update, holds))
         if not changed:
             return []
-        sends, payloads, holding = [], {}, (roles.max(axis=2, initial=0) > 0).tolist()
-        sessions = np.count_nonzero(editor.forest.slots["size"])
-        parts = (np.count_nonzero(roles >= STAND_IN, axis=2) / max(sessions, 1)).tolist()
-        for (link, held), order, update in zip(links, orders, due, strict=True):
-            firm, number = held.server.firm, held.server.server
+        sends, payloads, serial = [], {}, editor.serial
+        for _, link, held, update, holds in sorted(due):
             mirror = held.server.mirror if held.heard_at is None else None
-            asked = awaited and holding[firm][number]
-            if (key := (id(update), mirror)) not in payloads:
-                work = replace(update.work, mirror=mirror, awaited=asked, urgencies=urgencies)
-                payloads[key] = work.encode()
+            skipped, held.serial = (serial - held.serial - 1 if mirror is None else 0), serial
+            if (key := (id(update), mirror, skipped)) not in payloads:
+                work = replace(update.work, mirror=mirror, awaited=awaited and holds, urgencies=urgencies)
+                payloads[key] = replace(work, skipped=skipped).encode()
             sends.append((link, payloads[key]))
-            held.contents, held.roles = update.contents, order.roles
+            held.contents, held.roles, held.holds = update.contents, update.work.roles, holds
             held.heard_at = held.heard_at if mirror is None else self._now
-            held.source.part = parts[firm][number] if sessions else held.source.part
-            if asked:
-                held.source.lag.asked(editor.serial, self._now)
-        if sessions and self._columns > 1:
-            self.overdue_at = min(self.overdue_at, self._now + self._tuning.overdue_server_s)
+            if awaited and holds:
+                held.source.lag.asked(serial, self._now)
+        self._apportion(roles)
+        self._retagged.clear()
         editor.flush()
         return sends
 
+    def _apportion(self, roles: U8) -> None:
+        """Say which servers are in use, and for what share of the sessions."""
+        if not (sessions := np.count_nonzero(self._editor.forest.slots["size"])):
+            return
+        parts = ((roles >= STAND_IN).sum(axis=2) / sessions).tolist()
+        self.sources.clear()
+        for held in self._links.values():
+            source = held.source
+            source.part = parts[held.server.firm][held.server.server]
+            if held.holds or source.late or source.lag.oldest[1] < math.inf:
+                self.sources.append(source)
+        if self._servers.shape[1] > 1:
+            self.overdue_at = min(self.overdue_at, self._now + self._tuning.overdue_server_s)
+
+    def _time(self, link: int, held: _Link, now: float) -> None:
+        """Find whether a server is overdue, or else when it will be."""
+        owed_since, lag = self.owed_since(link), held.source.lag
+        since = min(lag.oldest[1], math.inf if owed_since is None else owed_since)
+        if now >= (due_at := self._due_at(held, since)) and not held.overdue:
+            due_at += self._recovery_s(held)
+        if now < due_at:
+            self.overdue_at = min(self.overdue_at, due_at)
+        if held.overdue != (now >= due_at):
+            held.overdue = not held.overdue
+            self.pressing |= held.overdue
+            self._enter(held)
+
     def _due_at(self, held: _Link, since: float) -> float:
-        if len(self._firms[held.server.firm]) == 1:
+        if len(held.twins) == 1:
             return math.inf
         return since + max(self._tuning.overdue_server_s, _OVERDUE_ANSWERS * held.source.lag.answer_s)
 
-    def _table(self) -> Records:
-        table = np.zeros((len(self._firms), self._columns), SERVER)
-        for held in self._links.values():
-            server, source, head = held.server, held.source, held.head
-            fit = head.warm and not (source.late or held.overdue)
-            lately = held.heard_at is not None and self._now < held.heard_at + _BELIEVED_S
-            load = head.elsewhere * lately, head.token_s
-            row = True, fit, head.leaving, head.serial, *source.lag.done, *load, server.caps, held.overdue
-            table[server.firm, server.server] = *row, held.budget
-        return table
+    def _recovery_s(self, held: _Link) -> float:
+        """How much longer a server gets while its firm reads a lost one's sessions, ours or others'.
+
+        Its passes are then long, its twins could not stand in soon, and a false alarm adds to the reading.
+        """
+        own_s = held.head.backlog_s * (held.head.backlog_s > self._tuning.read_s)
+        twins = (x for x in self._links.values() if x.server.firm == held.server.firm and x.holds)
+        overdue_s = self._tuning.overdue_server_s
+        return max(
+            [own_s, *(overdue_s if x.overdue else x.head.backlog_s * (not x.head.warm) for x in twins)]
+        )
+
+    def _enter(self, held: _Link) -> None:
+        server, head, held.late = held.server, held.head, held.source.late
+        fit = head.warm and not (held.late or held.overdue)
+        row = True, fit, head.leaving, head.serial, *held.source.lag.done, head.elsewhere, head.token_s
+        self._servers[server.firm, server.server] = *row, server.caps, held.overdue, held.budget
+
+    def _retire(self, held: _Link) -> None:
+        self._servers[held.server.firm, held.server.server] = 0
+        self.sources[:] = [source for source in self.sources if source is not held.source]
+
+    def _regroup(self, firm: int) -> None:
+        links = [held for held in self._links.values() if held.server.firm == firm]
+        for held in links:
+            held.twins = [twin.server for twin in links]

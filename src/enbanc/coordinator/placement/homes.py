@@ -3,8 +3,8 @@
 Only its home reads a session's prompt, scores its drafts and keeps its cache, so a firm's servers add up.
 A copy keeps the text read, and stands in while the home cannot be relied on.
 
-After `review`, every open slot has a home at every firm that has a server. A home scores whatever the policy
-advises, so every root is asked of every firm.
+After `replace_lost`, every open slot has a home at every firm that has a server. A home scores whatever the
+policy advises, so every root is asked of every firm.
 """
 
 import itertools
@@ -12,42 +12,59 @@ import itertools
 import numpy as np
 
 from enbanc.coordinator.placement.loads import Loads, costs, other_than
-from enbanc.coordinator.placement.room import Room, is_limited, trim_copies
+from enbanc.coordinator.placement.losses import replace_absent, take_back
+from enbanc.coordinator.placement.room import Room, is_limited, spare_room, trim_copies
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.states import LISTED
-from enbanc.decoding.arrays import F64, I64, U8, Records
+from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.jit import kernel
 from enbanc.tuning import Tuning
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
+from enbanc.wire.spans import Affinity, Span
 from enbanc.wire.work import HOME, STAND_IN, STANDBY
 
 FEWEST_SESSIONS = 16
 """With fewer, every copy scores: sharing would save less time than it takes to notice a stall."""
+_ROAMING_SESSIONS = 4
+"""With no more, a tag may lead outside our span, since spans then shift faster than gateways hear of it."""
 CHECK_EVERY = 100
-"""One session in this many is scored by two servers of each firm, whose answers are compared."""
-_KEEP_COPY = 1.5
+"""At each firm one session in this many is scored by two servers, whose answers are compared."""
+_CHECK_TURNS = 5
+"""The firms take turns at that, in so many sets. Each check lies outside our span, and adds a link."""
+_KEEP_COPY = 1.3
 """Copies are dropped only once they cost this multiple of what a new one may."""
-_MOST_LOYALTY = 0.3
+_SLIGHT_READING_S = 0.2
 _LOPSIDED, _SPARE_SESSIONS = 1.6, 4
 """Sessions under way move only off a server with this multiple of another's load, and this many more."""
+_LASTING = 10
+"""They leave our span only once that has lasted for so many calls, since we hear late of the load there."""
+_STARVED_S = 5.0
+"""A session that has waited this long at a server that answers is tried at one where none waits."""
 
 _PLACE = np.dtype(
     [
         ("home", np.int64),  # a server's number, or NONE
         ("copy", np.int64),
         ("since", np.int64),  # the serial of the work that moved the session to this home, or 0
-        ("omissions", np.int64),  # how many homes said that they were done, but left out its root
+        ("proven", np.int64),  # `since` plus one, once this home has been reliable, and so has read the text
+        ("former", np.int64),  # a lost home that may still have its text read, or NONE
+        ("owed_size", np.int64),  # its size when the firm first owed it a root after that loss, or 0
+        ("omissions", np.int64),  # how many homes said that they were done, but left out one root
+        ("omitted_size", np.int64),  # its size at that root
+        ("checked", np.bool_),
+        ("cold", np.bool_),  # its former home has restarted
+        ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
     ]
 )
-_SESSION = np.dtype([("salt", np.int64), ("checked", np.bool_)])
+_SESSION = np.dtype([("salt", np.int64), ("seated_at", np.float64)])
 
 
 @kernel
 def _review(
-    slots: Records, sessions: Records, places: Records, servers: Records, prices: F64, serial: int, few: bool
+    slots: Records, sessions: Records, places: Records, servers: Records, prices: F64, few: bool
 ) -> U8:
-    """Replace lost homes, and add and drop copies. Returns the role of each firm's each server in each slot.
+    """Add and drop copies. Returns the role of each firm's each server in each slot.
 
     `prices` is, for each firm, what copies would cost as a share of the most that they are worth.
     """
@@ -55,27 +72,29 @@ def _review(
     for slot in range(len(places)):
         for firm in range(len(servers) if slots[slot]["size"] else 0):
             place, row, session = places[slot, firm], servers[firm], sessions[slot]
-            if place["copy"] != NONE and not row[place["copy"]]["present"]:
-                place["copy"] = NONE
-            if place["home"] == NONE or not row[place["home"]]["present"]:
-                heir = place["copy"] if place["copy"] != NONE else other_than(row, NONE, session["salt"])
-                place["home"], place["copy"], place["since"] = heir, NONE, serial
-                if heir == NONE:
-                    continue
+            if place["home"] == NONE:
+                continue
             home, copy = row[place["home"]], place["copy"]
             reliable = home["fit"] and home["serial"] >= place["since"]
+            if reliable:
+                place["proven"] = place["since"] + 1
             if copy != NONE and reliable and row[copy]["leaving"]:
                 place["copy"] = copy = NONE
-            if home["overdue"] or session["checked"] or prices[firm] < (_KEEP_COPY if copy >= 0 else 1):
+            if place["worthwhile"] and copy != NONE:
+                place["worthwhile"] = prices[firm] < _KEEP_COPY
+            else:  # A text that was lost is read once first. Servers that have restarted seem to be free.
+                place["worthwhile"] = prices[firm] < 1 and place["former"] == NONE
+            if home["overdue"] or place["checked"] or place["worthwhile"]:
                 if copy == NONE or (home["overdue"] and row[copy]["overdue"]):
-                    other = other_than(row, place["home"], session["salt"])
+                    salt = place["home"] if place["checked"] else session["salt"]
+                    other = other_than(row, place["home"], salt)
                     if other != NONE and (home["overdue"] or not row[other]["leaving"]):
                         place["copy"] = other
-            elif reliable:
+            elif place["proven"] > place["since"]:
                 place["copy"] = NONE
             roles[firm, place["home"], slot] = HOME
             if place["copy"] != NONE:
-                idle = reliable and not (few or session["checked"])
+                idle = reliable and not (few or place["checked"])
                 roles[firm, place["copy"], slot] = STANDBY if idle else STAND_IN
     return roles
 
@@ -101,6 +120,19 @@ def _debts(trees: Trees, places: Records, servers: Records) -> tuple[F64, I64]:
 
 
 @kernel
+def _starved(trees: Trees, places: Records, asked_before: float) -> I64:
+    """At each firm, the longest session whose root has been owed since then, or NONE."""
+    longest = np.full(places.shape[1], NONE)
+    for slot in range(len(places)):
+        root, size = trees.slots[slot]["root"], trees.slots[slot]["size"]
+        for firm in range(len(longest) if size and trees.marks[root]["asked_at"] < asked_before else 0):
+            owed = trees.cells[root, firm]["state"] < LISTED and places[slot, firm]["home"] != NONE
+            if owed and (longest[firm] == NONE or size > trees.slots[longest[firm]]["size"]):
+                longest[firm] = slot
+    return longest
+
+
+@kernel
 def _count(slots: Records, places: Records, servers: Records) -> F64:
     sessions = np.zeros(servers.shape)
     for firm, number in np.ndindex(servers.shape):
@@ -118,11 +150,16 @@ class Homes:
         self._editor, self._tuning = editor, tuning
         self._places: Records = np.zeros((0, editor.cells.shape[1]), _PLACE)
         self._sessions: Records = np.zeros(0, _SESSION)
-        self._admitted = itertools.count(1)
+        self._admitted, self._turn, self._turn_ends = itertools.count(1), 0, 0
+        self._lopsided_for = np.zeros(editor.cells.shape[1], np.int64)
+        self.span = Span()
+        """The positions to which new sessions keep."""
 
     def room(self, servers: Records) -> Room:
         slots = self._editor.forest.slots
-        return Room(slots, self._places, servers, Loads(servers, _count(slots, self._places, servers)))
+        return Room(
+            slots, self._places, servers, Loads(servers, _count(slots, self._places, servers), self.span)
+        )
 
     def place(self, slot: int, tag: int | None, room: Room) -> None:
         """Find homes for a new slot.
@@ -131,25 +168,50 @@ class Homes:
         """
         slots = self._editor.forest.slots
         self._places, self._sessions = grown(self._places, len(slots)), grown(self._sessions, len(slots))
-        salt, position = divmod(int(slots[slot]["handle"] if tag is None else tag) % 2**62, 2**32)
-        size = int(slots[slot]["size"])
-        loyalty = 0 if tag is None else min(size / self._tuning.loyal_tokens, _MOST_LOYALTY)
-        self._places[slot] = NONE, NONE, 0, 0
-        self._places["home"][slot] = room.choose(size, position / 2**32, loyalty)
-        self._sessions[slot] = salt, next(self._admitted) % CHECK_EVERY == 0
+        size, key = int(slots[slot]["size"]), int(slots[slot]["handle"] if tag is None else tag)
+        position, loyalty = Affinity.of(key, 0 if tag is None else size, self._tuning)
+        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, False, False, False
+        sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
+        roams = tag is not None and sessions <= _ROAMING_SESSIONS
+        self._places["home"][slot] = room.choose(size, position, loyalty, roams=roams)
+        self._sessions[slot] = key % 2**62 >> 32, self._editor.trees().cursor[0]["now"]
+        if admitted >= CHECK_EVERY and admitted % (CHECK_EVERY // _CHECK_TURNS) == 0:
+            if admitted >= self._turn_ends:  # A turn outlasts most of the sessions that it begins with.
+                self._turn, self._turn_ends = self._turn + 1, admitted + 2 * sessions
+            self._places["checked"][slot, (self._turn - 1) % _CHECK_TURNS :: _CHECK_TURNS] = True
+
+    def recall(self, slot: int, servers: bytes) -> None:
+        """A slot that has just been placed had its last token from these servers, one of each firm."""
+        self._places["former"][slot] = np.frombuffer(servers, np.uint8)
+
+    def note_restart(self, firm: int, server: int) -> None:
+        self._places["cold"][:, firm] |= self._places["former"][:, firm] == server
+
+    def replace_lost(self, servers: Records) -> bool:
+        """Give a lost server's sessions other homes, and return to one that is back those that still wait.
+
+        Returns whether any has returned.
+        """
+        trees, places = self._editor.trees(), self._places
+        if not replace_absent(trees, places, self._sessions, servers):
+            return False
+        before = places["home"].copy()
+        take_back(trees, places, servers, spare_room(trees.slots, places, servers))
+        return bool((before != places["home"]).any())
 
     def review(self, servers: Records) -> U8:
         """Returns the roles by firm, server and slot."""
+        self.replace_lost(servers)
         slots = self._editor.forest.slots
         sizes, prices = slots["size"], np.full(len(servers), np.inf)
         if servers.shape[1] > 1 and sizes.any():
             sessions, present = _count(slots, self._places, servers), servers["present"]
             reading_s = sizes[sizes > 0].mean() * sessions * servers["token_s"] * present
             means_s = reading_s.sum(axis=1) / np.maximum(present.sum(axis=1), 1)
-            prices = (means_s + 1e-9) / self._tuning.copy_reading_s
+            prices = (means_s + 1e-9) / self._copy_worth_s(sizes > 0)
         few = int(np.count_nonzero(sizes)) < FEWEST_SESSIONS
         copies = self._places["copy"].copy() if is_limited(servers) else None
-        roles = _review(slots, self._sessions, self._places, servers, prices, self._editor.serial, few)
+        roles = _review(slots, self._sessions, self._places, servers, prices, few)
         if copies is not None:
             trim_copies(slots, self._places, copies, servers, roles)
         return roles
@@ -162,7 +224,10 @@ class Homes:
         return _debts(self._editor.trees(), self._places, servers)
 
     def rebalance(self, servers: Records) -> None:
-        """Move sessions off servers that are leaving, and one at each firm that is lopsided."""
+        """Move sessions off servers that are leaving or neglect them, and one at each lopsided firm."""
+        self._rescue_starved(servers)
+        if is_limited(servers):
+            self._leave_overdue(servers)
         slots, each = self._editor.forest.slots, costs(servers)
         sizes, sessions = slots["size"][: len(self._places)], _count(slots, self._places, servers)
         for firm, number in np.argwhere(servers["leaving"] & (each == np.inf)).tolist():
@@ -170,13 +235,15 @@ class Homes:
                 self._move(slot, firm, other_than(servers[firm], number, self._sessions[slot]["salt"]))
         loads = np.where(each < np.inf, (sessions + 1) * each, np.nan)
         most, least = np.fmax.reduce(loads, axis=1), np.fmin.reduce(loads, axis=1)
+        self._lopsided_for = (self._lopsided_for + 1) * (most > _LOPSIDED * least + _SPARE_SESSIONS)
         room = None
-        for firm in np.flatnonzero(most > _LOPSIDED * least + _SPARE_SESSIONS).tolist():
+        for firm in np.flatnonzero(self._lopsided_for).tolist():
             full, empty = np.nanargmax(loads[firm]), int(np.nanargmin(loads[firm]))
             here = np.flatnonzero((sizes > 0) & (self._places["home"][:, firm] == full))
             if len(here) and (servers[firm, empty]["caps"] >= servers[firm, full]["caps"]).all():
                 slot, room = here[sizes[here].argmin()], room or self.room(servers)
-                if room.takers(sizes[slot])[firm, empty]:
+                allowed = room.ours[firm, empty] or self._lopsided_for[firm] > _LASTING
+                if allowed and room.takers(sizes[slot])[firm, empty]:
                     self._move(slot, firm, empty)
 
     def refer(self, slot: int, firm: int, servers: Records) -> None:
@@ -190,12 +257,54 @@ class Homes:
     def evict(self, slot: int, firm: int, servers: Records) -> bool:
         """Move a session from a home that omitted its root. False once every server has had its turn."""
         place, present = self._places[slot, firm], np.flatnonzero(servers[firm]["present"])
-        place["omissions"] += 1
+        size = self._editor.forest.slots[slot]["size"]
+        place["omissions"] = 1 + place["omissions"] * (place["omitted_size"] == size)
+        place["omitted_size"] = size
         self._move(slot, firm, int(present[np.searchsorted(present, place["home"], "right") % len(present)]))
         return bool(place["omissions"] < len(present))
+
+    def _copy_worth_s(self, live: Flags) -> float:
+        """The most reading that a server's copies are worth. Young sessions mean that text arrives fast."""
+        tuning, now = self._tuning, self._editor.trees().cursor[0]["now"]
+        age_s = now - self._sessions["seated_at"][live[: len(self._sessions)]].mean()
+        return float(min(_SLIGHT_READING_S + tuning.copy_share * age_s, tuning.copy_reading_s))
+
+    def _rescue_starved(self, servers: Records) -> None:
+        """An honest backlog cannot be told from a false one, so both are met in the same harmless way.
+
+        The home goes on as a stand-in, and a session that has a copy only changes places with it. So no
+        reading is thrown away, however long it takes.
+        """
+        trees = self._editor.trees()
+        now = trees.cursor[0]["now"]
+        if ((starved := _starved(trees, self._places, now - _STARVED_S)) == NONE).all():
+            return
+        prompt = servers["fit"] & (self.debts(servers)[0] > now - self._tuning.overdue_server_s)
+        room = self.room(servers)
+        for firm in np.flatnonzero(starved != NONE).tolist():
+            slot, row = starved[firm], servers[firm]
+            home, copy = self._places[["home", "copy"]][slot, firm].tolist()
+            able = (row["caps"] >= row[home]["caps"]).all(axis=1)
+            free = np.flatnonzero(able & prompt[firm] & room.takers(trees.slots[slot]["size"])[firm])
+            if copy == NONE and len(free):
+                self._move(slot, firm, int(free[self._sessions[slot]["salt"] % len(free)]))
+            elif copy != NONE and row[home]["fit"] and able[copy] and not row[copy]["overdue"]:
+                self._move(slot, firm, copy)
+
+    def _leave_overdue(self, servers: Records) -> None:
+        """Where room is limited a copy may not fit, so the home itself moves, and admission makes room."""
+        places = self._places
+        sizes = self._editor.forest.slots["size"][: len(places)]
+        for firm, number in np.argwhere(servers["overdue"] & (costs(servers) == np.inf)).tolist():
+            alone = (sizes > 0) & (places["home"][:, firm] == number) & (places["copy"][:, firm] == NONE)
+            for slot in np.flatnonzero(alone).tolist():
+                self._move(slot, firm, other_than(servers[firm], number, self._sessions[slot]["salt"]))
+                place = places[slot, firm]
+                place["former"], place["owed_size"], place["cold"] = number, 0, False
 
     def _move(self, slot: int, firm: int, to: int) -> None:
         """The former home stands in until the new one has read the text."""
         place = self._places[slot, firm]
         if to != place["home"]:
             place["copy"], place["home"], place["since"] = place["home"], to, self._editor.serial
+            place["former"] = NONE

@@ -5,12 +5,11 @@ answer, and running ahead would only lengthen its queue. The median of the last 
 """
 
 import math
-import statistics
 from collections import deque
 
 from enbanc.wire.scores import Head
 
-_ANSWERS = 5
+_ANSWERS, _MIDDLE = 5, 2
 _MOST_UNANSWERED = 1024
 
 
@@ -40,5 +39,5 @@ class Lag:
         if batch:
             self._answers_s.append(now - batch[1])
             self._lags_s.append(now - batch[1] + head.backlog_s)
-            self.answer_s, self.usual_s = statistics.median(self._answers_s), statistics.median(self._lags_s)
+            self.answer_s, self.usual_s = sorted(self._answers_s)[_MIDDLE], sorted(self._lags_s)[_MIDDLE]
             self.done = self.done if head.backlog_s else batch

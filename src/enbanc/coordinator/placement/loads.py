@@ -7,6 +7,7 @@ import numpy as np
 from enbanc.decoding.arrays import F64, I64, Flags, Records
 from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.forest import NONE
+from enbanc.wire.spans import Span
 
 SERVER = np.dtype(
     [
@@ -30,6 +31,9 @@ _ALIKE, _MOST_SLOWER = 1.35, 8.0
 _MOST_POSITIONS = 60
 _UNEVEN, _SPARE_SESSIONS = 1.2, 2
 """A session leaves its group at a firm where the group's server has this multiple of the least load."""
+_SLIVER = 0.08
+"""A span leaves out a position if it has only this share of it, and most of itself elsewhere. Even one
+session there would make us write to those servers, and hear from them, in every batch."""
 
 
 @lean_kernel
@@ -70,6 +74,28 @@ def costs(servers: Records) -> F64:
     return found
 
 
+def _line_up(servers: Records) -> I64:
+    """For each position and firm, the server's number."""
+    counts = servers["present"].sum(axis=1)
+    positions = min(math.lcm(*counts[counts > 0].tolist()), _MOST_POSITIONS)
+    ranks = ((np.arange(positions)[:, None] + 0.5) / positions * counts).astype(np.int64)
+    present_first = np.argsort(~servers["present"], axis=1, kind="stable")
+    return np.asarray(present_first[np.arange(len(servers)), ranks])
+
+
+def _positions_in(span: Span, positions: int) -> range:
+    edges = np.arange(positions + 1) / positions
+    overlaps = np.diff(edges.clip(span.start, span.end))
+    own = np.flatnonzero(overlaps >= min(_SLIVER / positions, 0.49 * (span.end - span.start)))
+    return range(own[0], own[-1] + 1)
+
+
+def fit_span(servers: Records, span: Span) -> Span:
+    """The whole positions that a span comes to."""
+    own = _positions_in(span, positions := len(_line_up(servers)))
+    return Span(own.start / positions, own.stop / positions)
+
+
 class Loads:
     """Chooses homes for the sessions that arrive together.
 
@@ -78,21 +104,26 @@ class Loads:
     stall holds up only its own group.
     """
 
-    def __init__(self, servers: Records, sessions: F64) -> None:
+    def __init__(self, servers: Records, sessions: F64, span: Span) -> None:
         """`sessions` counts those that have their home at each server. It is kept up to date."""
         self._sessions, self._costs = sessions, costs(servers)
-        self._firms = np.arange(len(servers))
-        counts = servers["present"].sum(axis=1)
-        positions = min(math.lcm(*counts[counts > 0].tolist()), _MOST_POSITIONS)
-        ranks = ((np.arange(positions)[:, None] + 0.5) / positions * counts).astype(np.int64)
-        self._homes = np.argsort(~servers["present"], axis=1, kind="stable")[self._firms, ranks]
+        self._firms, self._homes = np.arange(len(servers)), _line_up(servers)
+        self._own = _positions_in(span, len(self._homes))
+        self.ours = np.zeros(servers.shape, np.bool_)
+        """The servers in our span."""
+        self.ours[self._firms, self._homes[self._own]] = True
 
-    def choose(self, position: float, loyalty: float, takers: Flags | bool = True) -> I64:
+    def choose(
+        self, position: float, loyalty: float, takers: Flags | bool = True, *, roams: bool = False
+    ) -> I64:
         """A home among the `takers` at each firm, or NONE.
 
-        The session gets `position` unless its servers have `loyalty` more load, as a share, than the best.
+        The session gets `position` if that is in our span or it `roams`, unless those servers have `loyalty`
+        more load, as a share, than our best. Otherwise it leaves the span only at a firm where our servers
+        are slow or unable. That others have fewer sessions is no reason: the spans see to that.
         """
-        loads = np.where(takers, (self._sessions + 1) * self._costs, np.inf)
+        fewest = self._sessions.min(axis=1, where=self.ours, initial=np.inf, keepdims=True)
+        loads = np.where(takers, (np.maximum(self._sessions, fewest) + 1) * self._costs, np.inf)
         least = loads.min(axis=1)
         served = least < np.inf
         least[~served] = 1
@@ -100,7 +131,10 @@ class Loads:
             (loads[self._firms, self._homes] + _SPARE_SESSIONS) / (least + _SPARE_SESSIONS), 2
         )
         burdens, wanted = ratios.mean(axis=1), int(position * len(ratios))
-        chosen = wanted if burdens[wanted] <= burdens.min() + loyalty else burdens.argmin()
+        best = self._own[burdens[self._own].argmin()]
+        chosen = (
+            wanted if (roams or wanted in self._own) and burdens[wanted] <= burdens[best] + loyalty else best
+        )
         stays = loads[self._firms, self._homes[chosen]] <= (_UNEVEN + loyalty) * (least + _SPARE_SESSIONS)
         homes = np.where(stays, self._homes[chosen], loads.argmin(axis=1))
         self._sessions[self._firms, homes] += served

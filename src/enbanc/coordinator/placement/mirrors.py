@@ -13,7 +13,7 @@ from enbanc.decoding.arrays import F32, I64, U8, Records
 from enbanc.jit import kernel, lean_kernel
 from enbanc.wire import varint
 from enbanc.wire.forest import NONE, following
-from enbanc.wire.work import ABSENT, ADD, ADVANCE, CLOSE, DROP, STAND_IN, FollowUp, Open, Work
+from enbanc.wire.work import ABSENT, ADD, ADVANCE, CLOSE, DROP, STAND_IN, FollowUp, Open, Tagged, Work
 
 
 class Contents(NamedTuple):
@@ -39,7 +39,7 @@ class Update(NamedTuple):
 
     @property
     def is_empty(self) -> bool:
-        return not (self.work.edits or self.work.opens or self.work.follow_ups)
+        return not (self.work.edits or self.work.opens or self.work.follow_ups or self.work.tags)
 
 
 @lean_kernel
@@ -98,11 +98,11 @@ class Updates:
     """The work for each server, just before one flush. Every mirror must be given its update, or none.
 
     `worth` is, for each node, the highest price at which a server should score it. If it does not
-    fit the trees, every draft is sent.
+    fit the trees, every draft is sent. `tags` and `retagged` are by slot.
     """
 
-    def __init__(self, editor: Editor, worth: F32) -> None:
-        self._editor, self._worth = editor, worth
+    def __init__(self, editor: Editor, worth: F32, tags: dict[int, Tagged], retagged: set[int]) -> None:
+        self._editor, self._worth, self._tags, self._retagged = editor, worth, tags, retagged
         nodes = editor.forest.nodes
         self._followed_up = np.flatnonzero((nodes["level"] > 1) & (nodes["size"] > 0)).tolist()
         self._known: dict[tuple[Contents, Order], Update] = {}
@@ -119,6 +119,7 @@ class Updates:
         had = np.frombuffer(contents.nodes.ljust(len(nodes), b"\0"), np.uint8)
         roots = np.frombuffer(contents.roots.ljust(8 * len(slots), b"\0"), np.int64) - 1
         price = order.price if len(self._worth) == len(nodes) else 0.0
+        retagged = [slot for slot in self._retagged if roots[slot] != NONE]
         edits, has, opened = _update(nodes, slots, editor.journal, had, roots, roles, self._worth, price)
         follow_ups = [
             FollowUp(node, int(nodes[node]["level"]), forest.named(node))
@@ -126,9 +127,9 @@ class Updates:
             if has[node] and (node in editor.followed_up or not had[node])
         ]
         opens = [self._opening(slot) for slot in opened.tolist()]
-        work = Work(
-            editor.serial, None, len(nodes), len(slots), opens, varint.pack(edits), follow_ups, order.roles
-        )
+        tags = [self._tags[slot] for slot in (*retagged, *opened.tolist()) if slot in self._tags]
+        changes = opens, varint.pack(edits), follow_ups, order.roles
+        work = Work(editor.serial, None, len(nodes), len(slots), *changes, tags=tags)
         return Update(Contents(has.tobytes(), (roots + 1).tobytes()), work)
 
     def _opening(self, slot: int) -> Open:

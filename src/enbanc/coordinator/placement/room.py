@@ -52,6 +52,11 @@ def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8)
                     places[slot, firm]["copy"], roles[firm, copy, slot] = NONE, ABSENT
 
 
+def spare_room(slots: Records, places: Records, servers: Records) -> F64:
+    """The part of each server's budget that its homes leave."""
+    return np.asarray(servers["budget"] - _used(_takes(slots), places, servers))
+
+
 def trim_copies(slots: Records, places: Records, former: I64, servers: Records, roles: U8) -> None:
     """Drop the copies that do not fit. Those that were among the `former` ones have the first claim."""
     _trim(_takes(slots), places, former, servers, roles)
@@ -61,7 +66,7 @@ class Room:
     """What the homes take at each server, at one moment. A size is a prompt plus the output so far."""
 
     def __init__(self, slots: Records, places: Records, servers: Records, loads: Loads) -> None:
-        self.is_limited = is_limited(servers)
+        self.is_limited, self.ours = is_limited(servers), loads.ours
         self._slots, self._places, self._loads = slots, places, loads
         self._used = _used(_takes(slots), places, servers) if self.is_limited else np.zeros(servers.shape)
         self._willing = costs(servers) < np.inf
@@ -83,9 +88,9 @@ class Room:
         full = self._willing.any(axis=1) & ~self.takers(size).any(axis=1)
         return int(np.where(full, self._offered.sum(axis=1), np.inf).argmin()) if full.any() else None
 
-    def choose(self, size: int, position: float, loyalty: float) -> I64:
+    def choose(self, size: int, position: float, loyalty: float, *, roams: bool) -> I64:
         """As `Loads.choose`, among the takers. The room is then taken."""
-        homes = self._loads.choose(position, loyalty, self.takers(size))
+        homes = self._loads.choose(position, loyalty, self.takers(size), roams=roams)
         if self.is_limited:
             self._used[_at(homes)] += size + DRAFTS
         return homes

@@ -17,9 +17,11 @@ class Source:
     lag: Lag = field(default_factory=Lag)
 
     # The policy sets the rest.
+    token_s: float = 0.0
+    """How much longer one more token makes its pass, when it last knew. 0 until then."""
+    elsewhere: int = 0
+    """How many of other coordinators' sessions it scores."""
     late: bool = False
     """Whether the copies of its sessions should stand in for it."""
-    excess_s: float = 0.0
-    """How much longer than the median server's its work has lately taken."""
     price: float = 0.0
     """The least worth of a draft that it is sent. Above 0 only while it is slower than most."""

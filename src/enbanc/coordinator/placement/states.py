@@ -21,6 +21,7 @@ from enum import Enum, auto
 
 from enbanc.coordinator.verify.terms import Arrival
 from enbanc.domain.settings import Settings
+from enbanc.wire.work import Tagged
 
 RETRY_S = 5.0
 """How long a session rests after a firm contradicted itself, or left out one of its lists."""
@@ -97,8 +98,7 @@ class Entry:
     started: float
     audit: bool
     user: int
-    tag: int | None
-    """The prefix cache's."""
+    tagged: Tagged | None = None
     arrival: Arrival = field(init=False)
     """What it was last queued with. So its prefix is the text that its turn began with."""
     state: State = State.CLOSED
@@ -107,6 +107,10 @@ class Entry:
     """Its place in the queue while it waits, and among the admissions while it runs."""
     until: float = math.inf
     has_waited: bool = False
+    servers: bytes = b""
+    """Until it is first seated: those that gave its last token under another owner, one of each firm."""
+    moved_at: float = 0.0
+    """When it was last seated, or had a token decided."""
     needs_proofs: bool = False
     """Whether its plain `k` has proved to be above a firm's cap."""
 
@@ -115,6 +119,7 @@ class States:
     def __init__(self) -> None:
         self.entries: dict[str, Entry] = {}
         self._by_state: dict[State, dict[str, Entry]] = {state: {} for state in State}
+        self._waiting, self._timed = ([self[state] for state in states] for states in (WAITING, LASTS_S))
         self._orders = itertools.count()
 
     def __getitem__(self, state: State) -> dict[str, Entry]:
@@ -123,15 +128,14 @@ class States:
 
     @property
     def waiting(self) -> bool:
-        return any(self._by_state[state] for state in WAITING)
+        return any(self._waiting)
 
     @property
     def next_timeout(self) -> float:
-        firsts = (next(iter(self._by_state[state].values()), None) for state in LASTS_S)
-        return min((entry.until for entry in firsts if entry), default=math.inf)
+        return min([next(iter(timed.values())).until for timed in self._timed if timed], default=math.inf)
 
     def timed_out(self, now: float) -> list[Entry]:
-        return [entry for state in LASTS_S for entry in self._by_state[state].values() if now >= entry.until]
+        return [entry for timed in self._timed for entry in timed.values() if now >= entry.until]
 
     def add(self, entry: Entry, now: float) -> None:
         self.entries[entry.session] = entry

@@ -17,6 +17,8 @@ from enbanc.tuning import Tuning
 _SMOOTHING = 0.25
 _LONGEST_S = 10.0
 _WHOLE = 1 - 1e-9
+_FIRST_NODES = 8
+"""Until a batch has been timed, this many nodes are taken to double a round, as on the slowest firms."""
 
 
 @dataclass(slots=True)
@@ -24,6 +26,7 @@ class _Batch:
     serial: int
     sent_at: float
     settles_at: float
+    nodes: int
     heard: list[float]
     """For each firm, the part of the sessions that its servers have answered for."""
     firms: float = 0.0
@@ -40,6 +43,8 @@ class Clock:
         """Of the last batch."""
         self.latency_s = 0.0
         """How long batches have lately taken to settle."""
+        self._largest = 1, 0.0
+        """The nodes of the largest batch that has settled, and its latency."""
 
     @property
     def timeout_s(self) -> float:
@@ -49,8 +54,13 @@ class Clock:
     def is_late(self, source: Source) -> bool:
         return source.lag.oldest[0] <= self._settled
 
-    def start(self, serial: int, now: float) -> None:
-        self._in_flight.append(_Batch(serial, now, now + self.timeout_s, [0.0] * len(self._shares)))
+    def node_s(self, fixed_s: float) -> float:
+        """A rough time for one node, which puts all the load of the largest batch to its nodes."""
+        nodes, latency_s = self._largest
+        return max(latency_s - fixed_s, 0) / nodes if latency_s else fixed_s / _FIRST_NODES
+
+    def start(self, serial: int, now: float, nodes: int = 0) -> None:
+        self._in_flight.append(_Batch(serial, now, now + self.timeout_s, nodes, [0.0] * len(self._shares)))
         self.sent_at = now
 
     def hear(self, source: Source, serial: int, speed: float, now: float) -> bool:
@@ -76,7 +86,9 @@ class Clock:
         while self._in_flight and now >= self._in_flight[0].settles_at:
             batch = self._in_flight.popleft()
             latency_s, self._settled = batch.settles_at - batch.sent_at, batch.serial
-            self.latency_s += _SMOOTHING * (latency_s - self.latency_s)
+            # The first counts whole. A part could be less than an empty round, and make drafts look free.
+            self.latency_s += (_SMOOTHING if self.latency_s else 1) * (latency_s - self.latency_s)
+            self._largest = max(self._largest, (batch.nodes, latency_s))
         return self._settled != before
 
     def next_at(self, wanted: bool) -> float:

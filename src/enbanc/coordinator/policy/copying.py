@@ -9,6 +9,7 @@ import numpy as np
 from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.coordinator.policy.evidence import UNSEEN
 from enbanc.decoding.arrays import I32, Records
+from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
 from enbanc.decoding.noise import boost
 from enbanc.drafter.messages import GUESSES
 from enbanc.jit import inline_kernel, lean_kernel
@@ -43,12 +44,25 @@ def _match_length(text: I32, end: int, recent: I32, most: int) -> int:
     return length
 
 
+@inline_kernel
+def _places(text: I32, first: int, token: int) -> int:
+    """A bit for each of the `LANES` places from `first` on, set where the text has that token."""
+    if first + LANES <= len(text):
+        return int(lanes_between(text, first, token, token + 1))
+    lanes = 0
+    for at in range(first, len(text)):
+        lanes |= int(text[at] == token) << at - first
+    return lanes
+
+
 @lean_kernel
 def _best_match(text: I32, recent: I32, known: int, belief: np.void) -> None:
     best, best_length, best_boost, best_score = NONE, 0, 0.0, 0.0
     longest, longest_other, longest_token, last = 0, 0, NONE, recent[0]
-    for end in range(len(text) - 1):
-        if text[end] == last:
+    for first in range(0, len(text) - 1, LANES):
+        lanes = _places(text[:-1], first, last)
+        while lanes:
+            end, lanes = first + lowest_bit(lanes), lanes & lanes - 1
             length, token = _match_length(text, end, recent, known), text[end + 1]
             if token != longest_token:
                 longest_other = max(longest_other, min(length, longest))

@@ -7,15 +7,16 @@ import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.policy.briefing import changed_sessions, fold_late_guesses, new_hints, unguessed
-from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses
-from enbanc.coordinator.policy.growth import SHAPE, Shoots, adopt, extend, questions, survey
+from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses, widened
+from enbanc.coordinator.policy.growth import SHAPE, adopt, extend, questions, survey
 from enbanc.coordinator.policy.odds import curves, learn, new_odds
 from enbanc.coordinator.verify.answers import Taken
-from enbanc.decoding.arrays import F32, I64, Lists, Records
+from enbanc.decoding.arrays import F32, I64, Batch, Lists, Records
 from enbanc.drafter.guard import Guarded, no_guesses
 from enbanc.drafter.messages import GUESSES, SESSION, Brief
 from enbanc.drafter.remote import Remote
 from enbanc.models.base import Model
+from enbanc.pinning import pinned
 from enbanc.tuning import Tuning
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
@@ -39,7 +40,7 @@ class Drafts:
         self._told_at, self._guessed = -math.inf, 0
         self._has_changed = self._has_grown = False
         """Since the drafter was last told."""
-        self._known, self._odds = Evidence.empty(), new_odds()
+        self._known, self._odds = Evidence.empty(), pinned(new_odds())
         self._recent = np.zeros(int(tuning.longest_match), np.int32)
         self.shapes: Records = np.zeros(0, SHAPE)
         """A row for each slot."""
@@ -52,7 +53,8 @@ class Drafts:
     def use(self, drafter: Drafter | None) -> None:
         for slot in np.flatnonzero(self._trees.trunks.size).tolist():
             self.release(slot)
-        self._drafter, self._odds = Guarded(drafter) if isinstance(drafter, Model) else drafter, new_odds()
+        self._drafter = Guarded(drafter) if isinstance(drafter, Model) else drafter
+        self._odds = pinned(new_odds())
         self._known.beliefs["untold"] = self._known.beliefs["missing"] < 1
         self._has_changed = self._has_grown = True
 
@@ -69,9 +71,9 @@ class Drafts:
         """Take in an answer from a firm with that share of the weight."""
         trees, scores = self._trees, taken.scores
         if len(scores.nodes):
-            answer = scores.nodes, scores.lists, taken.first, share, trees.firms
-            spare = np.empty(len(scores.lists.entries), CREDIT)
-            fold_answer(trees.nodes, trees.trunks, self._evidence, *answer, spare)
+            ends, entries, _ = scores.lists
+            answer = scores.nodes, ends, entries, taken.first, share, trees.firms
+            fold_answer(trees.nodes, trees.trunks, self._evidence, *answer, np.empty(len(entries), CREDIT))
             self._has_changed = True
 
     def learn(self, decided: I64) -> None:
@@ -90,13 +92,18 @@ class Drafts:
         self._has_changed |= found
         return found
 
-    def report(self, now: float) -> float:
-        """Tell a drafter that works by itself what has changed. Returns when to call again, or infinity."""
+    @property
+    def report_at(self) -> float:
+        """When `report` may next have something to tell."""
         remote = self._drafter
-        if not (isinstance(remote, Remote) and self._has_changed and remote.listens and len(self._told)):
-            return math.inf
-        if now < self._told_at + _BRIEF_EVERY_S:
-            return self._told_at + _BRIEF_EVERY_S
+        has_news = isinstance(remote, Remote) and self._has_changed and remote.listens and len(self._told)
+        return self._told_at + _BRIEF_EVERY_S if has_news else math.inf
+
+    def report(self, now: float) -> None:
+        """Tell a drafter that works by itself what has changed."""
+        remote = self._drafter
+        if now < self.report_at or not isinstance(remote, Remote):
+            return
         nodes, trunks = self._trees.nodes, self._trees.trunks
         sessions, tokens = changed_sessions(nodes, trunks, self.shapes, self._told, remote.context)
         hints = new_hints(nodes, self._evidence, self._odds, self._told)
@@ -105,7 +112,6 @@ class Drafts:
             remote.tell(Brief([], sessions.tobytes(), tokens.tobytes(), hints.tobytes(), drawn))
             self._told_at, self._has_grown = now, False
         self._has_changed = False
-        return math.inf
 
     def grow(self) -> None:
         """Drop the drafts that have become unlikely, and add all that reach their bars."""
@@ -115,13 +121,14 @@ class Drafts:
             trees.nodes, trees.trunks, self._evidence, odds, shapes, self._tuning.keep
         )
         trees.drop(drops)
-        tips = np.concatenate((tips, self._add(shoots)))
+        tips = np.concatenate((tips, self._add(*shoots)))
         tips = tips[np.argsort(trees.nodes.slot[tips], kind="stable")]
         while len(tips):
             lists = self._guesses(tips, GUESSES)
-            tips = self._add(
-                extend(trees.nodes, trees.trunks, self._evidence, odds, shapes, tips, lists, self._recent)
+            shoots = extend(
+                trees.nodes, trees.trunks, self._evidence, odds, shapes, tips, lists, self._recent
             )
+            tips = self._add(*shoots)
 
     def lengthen(self, tips: I64) -> None:
         """Give each tip one chain of the drafter's first guesses, however unlikely, up to its horizon."""
@@ -140,17 +147,18 @@ class Drafts:
 
     @property
     def _evidence(self) -> Evidence:
-        self._known = self._known.widened(len(self._trees.nodes.size))
+        if len(self._known.beliefs) < (nodes := len(self._trees.nodes.size)):
+            self._known = widened(self._known, nodes)
         return self._known
 
     def _limit_runs(self) -> None:
         self.shapes["longest_run"] = self._draft_tokens * (self._trees.slots["audit"] == 0)
         self._has_changed = self._has_grown = True
 
-    def _add(self, shoots: Shoots) -> I64:
+    def _add(self, parents: I64, tokens: I64, likely: F32) -> I64:
         """Returns the new nodes to guess at."""
-        trees, new = self._trees, self._trees.add(shoots.parents, shoots.tokens)
-        return adopt(trees.nodes, trees.trunks, self._evidence, self.shapes, new, shoots.likely)
+        trees, new = self._trees, self._trees.add(parents, tokens)
+        return adopt(trees.nodes, trees.trunks, self._evidence, self.shapes, new, likely)
 
     def _guesses(self, tips: I64, guesses: int) -> Lists:
         if self._drafter is None:
@@ -158,9 +166,10 @@ class Drafts:
         nodes, trunks = self._trees.nodes, self._trees.trunks
         if isinstance(self._drafter, Remote):
             return self._drafter.lists(nodes.digest[tips])
+        batch = Batch(*questions(nodes, trunks, tips, guesses, self._drafter.context))
+        self._counters["drafter_positions"] += len(batch.asks)
+        lists = self._drafter.score(batch) if len(batch.asks) else no_guesses(0)
+        if len(batch.asks) == len(tips):
+            return lists
         fitting = nodes.size[tips] <= self._drafter.context
-        if not fitting.all():
-            lists = self._guesses(tips[fitting], guesses) if fitting.any() else no_guesses(0)
-            return lists._replace(ends=lists.ends[np.append(0, np.cumsum(fitting))])
-        self._counters["drafter_positions"] += len(tips)
-        return self._drafter.score(questions(nodes, trunks, tips, guesses))
+        return lists._replace(ends=lists.ends[np.append(0, np.cumsum(fitting))])

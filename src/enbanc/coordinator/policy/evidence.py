@@ -15,7 +15,8 @@ from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
 from enbanc.decoding.penalties import drop, penalised_entry, times_in
 from enbanc.drafter.messages import GUESSES
-from enbanc.jit import inline_kernel, kernel, lean_kernel
+from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
+from enbanc.pinning import pinned
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
 
@@ -25,6 +26,8 @@ _SHORT_LIST = 16
 
 _STREAMS = 4
 """An entry must wait for the one before it in its list, so this many lists are credited in turn."""
+_AHEAD = 4
+"""Beliefs are prefetched this many lists before they are read."""
 
 BELIEF = np.dtype(
     [
@@ -62,10 +65,11 @@ class Evidence(NamedTuple):
     @staticmethod
     def empty() -> "Evidence":
         tokens, scores = np.zeros((0, CANDIDATES), np.int32), np.zeros((0, ROWS, CANDIDATES), np.float32)
-        return Evidence(np.zeros(0, BELIEF), tokens, scores)
+        return pinned(Evidence(np.zeros(0, BELIEF), tokens, scores))
 
-    def widened(self, nodes: int) -> "Evidence":
-        return self if nodes <= len(self.beliefs) else Evidence(*(grown(column, nodes) for column in self))
+
+def widened(evidence: Evidence, nodes: int) -> Evidence:
+    return pinned(Evidence(*(grown(column, nodes) for column in evidence)))
 
 
 @inline_kernel
@@ -138,13 +142,23 @@ def _penalise(nodes: Nodes, trunks: Trunks, node: int, entries: I64) -> None:
         entries[at] = penalised_entry(entries[at], drop(times, trunks.frequency[slot], trunks.presence[slot]))
 
 
+@inline_kernel
+def _prefetch_candidates(evidence: Evidence, node: int) -> None:
+    """A row is as long as a cache line, but may straddle two."""
+    for row in range(ROWS + 1):
+        prefetch(evidence.scores, (node * ROWS + row) * CANDIDATES)
+    for row in range(2):
+        prefetch(evidence.tokens, (node + row) * CANDIDATES)
+
+
 @lean_kernel
 def fold_answer(
     nodes: Nodes,
     trunks: Trunks,
     evidence: Evidence,
     scored: I64,
-    lists: Lists,
+    ends: I64,
+    entries: I64,
     first: Flags,
     share: float,
     firms: int,
@@ -153,18 +167,18 @@ def fold_answer(
     """Take in the lists that are their firm's first for their node. `spare` has a `CREDIT` for each entry."""
     count = 0
     for index in range(len(scored)):
+        prefetch(evidence.beliefs, scored[min(index + _AHEAD, len(scored) - 1)])
         if first[index]:
+            _prefetch_candidates(evidence, scored[index])
             belief = belief_of(nodes, trunks, evidence, scored[index])
             complete = nodes.heard[scored[index]] == firms
             belief["missing"], belief["stale"] = 0 if complete else max(belief["missing"] - share, 1e-6), 1
             belief["untold"] = 1
             slot = nodes.slot[scored[index]]
             if trunks.frequency[slot] | trunks.presence[slot]:
-                _penalise(
-                    nodes, trunks, scored[index], lists.entries[lists.ends[index] : lists.ends[index + 1]]
-                )
-            for at in range(np.uint64(lists.ends[index]), np.uint64(lists.ends[index + 1])):
-                due, entry = spare[np.uint64(count)], lists.entries[at]
+                _penalise(nodes, trunks, scored[index], entries[ends[index] : ends[index + 1]])
+            for at in range(np.uint64(ends[index]), np.uint64(ends[index + 1])):
+                due, entry = spare[np.uint64(count)], entries[at]
                 due["node"], due["token"] = scored[index], entry_token(entry)
                 due["score"], count = share * _score(belief, entry), count + 1
     stride = (count + _STREAMS - 1) // _STREAMS

@@ -9,6 +9,9 @@ holds the earnings, so a user's account is only the level at which she will owe 
 | For lists, from 1 to 2 | Her trees shrink, in the end to their roots |
 | In all, above 1.5 | Her new sessions wait |
 | For lists, above 2, and still growing | Some of her sessions go back to the queue |
+
+One ordinary session runs up no debt for lists. Its tree is as wide as the firms have time for, which is the
+planner's choice and not her demand.
 """
 
 import itertools
@@ -45,8 +48,16 @@ _ENTRIES_A_TOKEN = 16
 _MOST_EFFORT = 16
 _OPENING = 150
 """What a session costs the coordinator and the store, however short it is."""
-_EQUAL_SHARES = 1.5
-"""However few the users are, each may spend this multiple of an equal share."""
+_LEAST_SHARE = 0.16
+"""However full the firms are, since the busiest ordinary user spends 12%."""
+_FOR_LISTS = 0.8
+"""The part of her share that a user's lists alone may take. They lengthen every round, and prompts only
+some. A smaller share for both would make the busiest ordinary user's long prompts wait."""
+_FORGIVING_S = 1.0
+"""While there are other users, forgiving a burst takes this long, since a hog shows only after seconds."""
+_ALL_HERE = 0.85
+"""With this part of a user's spending, a coordinator takes it that it has all. A gateway's word is late."""
+_NOBODY = Spenders(0, {})
 
 _SEAT = np.dtype(
     [
@@ -55,6 +66,7 @@ _SEAT = np.dtype(
         ("began_with", np.int64),  # the size of the trunk when the session got its slot
         ("effort", np.float64),  # the least that one of its nodes costs
         ("spent", np.float64),  # on lists, since the last review
+        ("nodes", np.float64),  # the number of those lists
     ]
 )
 
@@ -80,6 +92,7 @@ def _charge(nodes: Nodes, seats: Records, numbers: I64, ends: I64, serial: int) 
         if nodes.born[number] <= serial and 0 <= nodes.slot[number] < len(seats):
             seat, entries = seats[nodes.slot[number]], ends[index + 1] - ends[index]
             seat["spent"] += max(entries / _ENTRIES_A_TOKEN, seat["effort"])
+            seat["nodes"] += 1
 
 
 def _effort(top_p: int) -> float:
@@ -96,8 +109,14 @@ class Fairness:
         """Each user's sessions, running or waiting."""
         self._answers = itertools.count()
         self._level, self._share = 0.0, 1.0
+        self._bonus, self._unreviewed = 0.0, 0.0
+        """What idle firms add to a share above a half, and the spending on which it has yet to be earned."""
+        self._markup = 1.0
+        """On lists, in the debt for lists: her share of all over her share for them."""
         self._reviewed_at, self._reviewed_level, self._recent = -math.inf, 0.0, 0.0
-        self._spenders, self._overheard_at = Spenders(0, {}), -math.inf
+        self._spenders, self._overheard_at = _NOBODY, -math.inf
+        self._load, self._forgivable = 1.0, 0.0
+        """As of the last review, and how much may still be forgiven before the next."""
         self._hogs: set[int] = set()
         """The users who are over their share of the whole cluster."""
         self.standing: Records = np.zeros(0, STANDING)
@@ -105,15 +124,18 @@ class Fairness:
 
     def enter(self, user: int) -> None:
         self._present[user] += 1
+        if self._present[user] == 1:  # or all that she sends before the next review would be free
+            self._set_share()
 
     def leave(self, user: int, slot: int | None) -> None:
         """Her debt stays, so cancelling saves nothing that was already asked of the firms."""
+        if slot is not None:
+            seat = self._seats[slot]
+            self._pay_for_lists(user, float(seat["spent"]), float(seat["nodes"]))
+            seat["spent"] = seat["nodes"] = 0
         self._present[user] -= 1
         if not self._present[user]:
             del self._present[user]
-        if slot is not None:
-            self._pay_for_lists(user, float(self._seats[slot]["spent"]))
-            self._seats[slot]["spent"] = 0
 
     def must_wait(self, user: int) -> bool:
         """A prompt cannot be taken back, so even a user who is alone has only so much waiting to be read."""
@@ -129,14 +151,16 @@ class Fairness:
     def seat(self, slot: int, user: int, arrival: Arrival) -> None:
         """Charge for reading the session's text. `k` is a deposit, so few long lists start at once."""
         self._seats, self.standing = (grown(each, slot + 1) for each in (self._seats, self.standing))
-        self._seats[slot] = user, arrival.plan["prompt"], len(arrival.prefix), _effort(arrival.terms.top_p), 0
+        effort = _effort(arrival.terms.top_p)
+        self._seats[slot] = user, arrival.plan["prompt"], len(arrival.prefix), effort, 0, 0
         self.standing[slot] = self._standing(user)
         self._spend(user, len(arrival.prefix) + arrival.terms.k + _OPENING)
 
     def refund(self, user: int, tokens: int) -> None:
-        """The firms had that much of one of her prompts in their caches."""
+        """The firms had that much of one of her prompts in their caches. Her share of it is hers already."""
         account = self._accounts[user]
-        account.clear_at, account.recent = account.clear_at - tokens, max(account.recent - tokens, 0)
+        account.clear_at -= (1 - self._share) * tokens
+        account.recent = max(account.recent - tokens, 0)
 
     def spending(self, now: float) -> Counter[int]:
         """What each user who is present has lately spent. Nobody counts while the sessions are stuck."""
@@ -144,7 +168,9 @@ class Fairness:
         return Counter({user: round(self._accounts[user].recent) for user in users})
 
     def overhear(self, spenders: Spenders, now: float) -> None:
-        self._spenders, self._overheard_at = spenders, now
+        """Word of other users stands until it is stale, so the gap between two sessions frees nobody."""
+        if self._names_others(spenders):
+            self._spenders, self._overheard_at = spenders, now
 
     @property
     def review_at(self) -> float:
@@ -165,13 +191,19 @@ class Fairness:
         if now < self.review_at:
             return []
         seats, passed_s = self._seats, now - self._reviewed_at
-        self._set_share(load, self._spenders if now < self._overheard_at + _STALE_S else Spenders(0, {}))
+        if now >= self._overheard_at + _STALE_S:
+            self._spenders = _NOBODY
+        self._load, self._forgivable = load, self._burst * min(passed_s / _FORGIVING_S, 1)
+        self._set_share()
         live = np.flatnonzero(self._trees.trunks.size)
         users, places = np.unique(seats["user"][live], return_inverse=True)
-        spent = dict(zip(users.tolist(), np.bincount(places, seats["spent"][live]).tolist(), strict=True))
-        seats["spent"] = 0
-        self._settle(spent, passed_s)
-        earned = self._level - self._reviewed_level
+        spent, nodes = (
+            dict(zip(users.tolist(), np.bincount(places, seats[name][live]).tolist(), strict=True))
+            for name in ("spent", "nodes")
+        )
+        seats["spent"] = seats["nodes"] = 0
+        self._settle(spent, nodes, passed_s)
+        earned = (self._level - self._reviewed_level) / self._markup
         self._reviewed_at, self._reviewed_level = now, self._level
         self.standing[live] = np.array([self._standing(user) for user in spent], STANDING)[places]
         return [
@@ -185,17 +217,31 @@ class Fairness:
     def _burst(self) -> float:
         return max(self._tuning.burst_s * self._recent / _MEMORY_S, self._tuning.least_burst)
 
-    def _set_share(self, load: float, everywhere: Spenders) -> None:
-        def among(users: int) -> float:
-            return max(usual / max(load, usual), _EQUAL_SHARES / max(users, _EQUAL_SHARES))
+    def _names_others(self, spenders: Spenders) -> bool:
+        """Whether a user here has company in the cluster."""
+        return spenders.users > 1 or not spenders.shares.keys() <= self._present.keys()
 
-        usual = self._tuning.round_share
+    def _set_share(self) -> None:
+        def among(users: int, part: float = 1) -> float:
+            """However few the users are, each may spend an equal share."""
+            usual = part * self._tuning.round_share
+            return max(usual / max(self._load, usual), part * _LEAST_SHARE, 1 / max(users, 1))
+
+        everywhere = self._spenders
         self._hogs = {user for user, share in everywhere.shares.items() if share > among(everywhere.users)}
-        self._share = among(max(len(self._present), everywhere.users if self._hogs else 0))
+        users = max(
+            len(self._present), everywhere.users if self._hogs else 0, 1 + self._names_others(everywhere)
+        )
+        self._share = min(among(users), 1 / 2) if users > 1 else 1
+        self._bonus, self._markup = among(users) - self._share, among(users) / among(users, _FOR_LISTS)
 
     def _forgive(self) -> None:
         """Whoever owes least here owes nothing, unless she is in the way of other coordinators' users."""
-        self._level += min(map(self._debt, self._present.keys() - self._hogs), default=0)
+        least = min(map(self._debt, self._present.keys() - self._hogs), default=0)
+        if self._share < 1:
+            least = min(least, self._forgivable)
+            self._forgivable -= least
+        self._level += least
 
     def _spend(self, user: int, tokens: float) -> None:
         account = self._accounts[user]
@@ -203,6 +249,7 @@ class Fairness:
         account.recent += tokens
         self._level += self._share * tokens
         self._recent += tokens
+        self._unreviewed += tokens
 
     def _debt(self, user: int) -> float:
         return max(self._accounts[user].clear_at - self._level, 0)
@@ -217,18 +264,26 @@ class Fairness:
         voices = self._share * len(self._present) if self._share < 1 else math.inf
         return need, urgency, need * min(voices / self._present[user], 1)
 
-    def _pay_for_lists(self, user: int, tokens: float) -> None:
-        account = self._accounts[user]
-        account.lists_clear_at = max(account.lists_clear_at, self._level) + tokens
+    def _pay_for_lists(self, user: int, tokens: float, nodes: float) -> None:
+        account, free = self._accounts[user], nodes * self._has_one_session(user)
+        account.lists_clear_at = max(account.lists_clear_at, self._level) + self._markup * (tokens - free)
         self._spend(user, tokens)
+        account.clear_at -= free
 
-    def _settle(self, spent: Mapping[int, float], passed_s: float) -> None:
+    def _has_one_session(self, user: int) -> bool:
+        """In the whole cluster, going by where she spends."""
+        everywhere = self._spenders.shares.get(user, 0) * self._spenders.total
+        return self._present[user] == 1 and self._accounts[user].recent >= _ALL_HERE * everywhere
+
+    def _settle(self, spent: Mapping[int, float], nodes: Mapping[int, float], passed_s: float) -> None:
         fading = math.exp(-passed_s / _MEMORY_S)
         self._recent *= fading
         for account in self._accounts.values():
             account.recent *= fading
         for user, tokens in spent.items():
-            self._pay_for_lists(user, tokens)
+            self._pay_for_lists(user, tokens, nodes[user])
+        self._level += self._bonus * self._unreviewed  # only if the firms have stayed idle
+        self._unreviewed = 0
         self._forgive()
         least = self._tuning.least_earnings * min(passed_s, _MEMORY_S)
         self._level = max(self._level, self._reviewed_level + least)

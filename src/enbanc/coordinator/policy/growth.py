@@ -5,15 +5,13 @@ once that reaches its session's bar, and is withdrawn when it falls well below. 
 ahead of a stalled firm and rolling back are all this one rule.
 """
 
-from typing import NamedTuple
-
 import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks, child_with
 from enbanc.coordinator.policy.copying import find_copy
 from enbanc.coordinator.policy.evidence import Evidence, belief_of, fold_guesses
 from enbanc.coordinator.policy.odds import Odds, weigh
-from enbanc.decoding.arrays import ASK, F32, I32, I64, Batch, Lists, Records
+from enbanc.decoding.arrays import ASK, F32, I32, I64, Lists, Records
 from enbanc.drafter.messages import GUESSES
 from enbanc.jit import inline_kernel, kernel
 from enbanc.wire.forest import NONE
@@ -31,17 +29,18 @@ SHAPE = np.dtype(
 """A slot's limits, which the policy sets, and the state of its tree, which it reads."""
 
 
-class Shoots(NamedTuple):
-    """Children to add, and the chance of each."""
-
-    parents: I64
-    tokens: I64
-    likely: F32
+Shoots = tuple[I64, I64, F32]
+"""Children to add: each one's parent, token and chance. A kernel returns a plain tuple sooner."""
 
 
 @kernel
 def _room_for(count: int) -> Shoots:
-    return Shoots(np.empty(count, np.int64), np.empty(count, np.int64), np.empty(count, np.float32))
+    return np.empty(count, np.int64), np.empty(count, np.int64), np.empty(count, np.float32)
+
+
+@kernel
+def _first(shoots: Shoots, count: int) -> Shoots:
+    return shoots[0][:count], shoots[1][:count], shoots[2][:count]
 
 
 @inline_kernel
@@ -67,7 +66,7 @@ def _branch(nodes: Nodes, belief: np.void, shape: np.void, node: int, shoots: Sh
         if likely < shape["bar"] or shape["nodes"] >= shape["quota"]:
             break
         if child_with(nodes, node, token) == NONE:
-            shoots.parents[count], shoots.tokens[count], shoots.likely[count] = node, token, likely
+            shoots[0][count], shoots[1][count], shoots[2][count] = node, token, likely
             count, shape["nodes"] = count + 1, shape["nodes"] + 1
     return count
 
@@ -112,8 +111,7 @@ def survey(
             added = _branch(nodes, belief, shape, node, shoots, added)
             shape["ahead"] += belief["likely"]
         shape["nodes"] = kept + added
-    shoots = Shoots(shoots.parents[:added], shoots.tokens[:added], shoots.likely[:added])
-    return drops[:dropped], shoots, tips[:wanting]
+    return drops[:dropped], _first(shoots, added), tips[:wanting]
 
 
 @kernel
@@ -148,13 +146,16 @@ def extend(
         if fold_guesses(evidence, node, lists, index) or evidence.beliefs[node]["stale"]:
             weigh(evidence, odds, node, True)
             count = _branch(nodes, evidence.beliefs[node], shapes[nodes.slot[node]], node, shoots, count)
-    return Shoots(shoots.parents[:count], shoots.tokens[:count], shoots.likely[:count])
+    return _first(shoots, count)
 
 
 @kernel
-def questions(nodes: Nodes, trunks: Trunks, tips: I64, guesses: int) -> Batch:
-    """Asks for the best few tokens after each node, under the session's noise. The text is a copy."""
-    size, slot = 0, NONE
+def questions(nodes: Nodes, trunks: Trunks, tips: I64, guesses: int, context: int) -> tuple[I32, Records]:
+    """A `Batch` that asks for the best few tokens after each node, under the session's noise.
+
+    Nodes that are longer than `context` are left out. The text is a copy.
+    """
+    tips, size, slot = tips[nodes.size[tips] <= context], 0, NONE
     for node in tips:
         size += nodes.size[node] - (trunks.size[slot] if nodes.slot[node] == slot else 0)
         slot = nodes.slot[node]
@@ -175,4 +176,4 @@ def questions(nodes: Nodes, trunks: Trunks, tips: I64, guesses: int) -> Batch:
         for at in range(end + depth - 1, end - 1, -1):
             tokens[at], node = nodes.token[node], nodes.parent[node]
         end += depth
-    return Batch(tokens, asks)
+    return tokens, asks

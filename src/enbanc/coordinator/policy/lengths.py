@@ -11,8 +11,9 @@ from enbanc.decoding.arrays import F64, I64
 
 _EDGES = 8 * 1.135 ** np.arange(66)
 _MIDDLES = _EDGES / 1.135**0.5
-_PRIOR = 0.02
-"""The chance of stopping in a band that no session has reached yet."""
+_PRIOR = 0.002
+"""The chance of stopping in a band that no session has reached yet. Much more would make every
+session look short, and so none."""
 _MEMORY = 500
 """About how many sessions each band remembers."""
 

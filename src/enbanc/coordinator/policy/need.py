@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64
+from enbanc.decoding.arrays import F32, F64, I64
 from enbanc.tuning import Tuning
 
 
@@ -26,23 +26,38 @@ class Progress(NamedTuple):
     """Its weight in every mean, so that one user's many sessions do not set the standard for the rest."""
 
 
-def needs(progress: Progress, lengths: F64, chances: F64, speed: float, tuning: Tuning) -> F64:
+def needs(
+    progress: Progress, lengths: F64, chances: F64, speed: float, slowdown: float, tuning: Tuning
+) -> F64:
     """Each session's need, with a mean of 1.
 
-    `speed` is the tokens a second that a session usually gets, and `lengths` and `chances` are the forecast.
+    `lengths` and `chances` are the forecast. `speed` is the tokens a second that a session usually gets,
+    which is `slowdown` times what it gets now.
     """
     weights = progress.voice / progress.voice.sum()
-    queued = ((progress.written == 0) & (progress.waited_s > tuning.overdue_s)) @ weights
-    speed *= 1 + tuning.rush * queued
     left_s = np.maximum(lengths - progress.front[:, None], 0) / speed + tuning.margin_s
     total_s = progress.age_s[:, None] + left_s
     logs = np.log(lengths / total_s)
     means = (chances * logs).sum(axis=1)
     spreads = np.sqrt((chances * (logs - means[:, None]) ** 2).sum(axis=1))
-    aim = tuning.aim * np.exp((means - tuning.caution * spreads) @ weights)
+    aim = tuning.aim * slowdown**tuning.rush * np.exp((means - tuning.caution * spreads) @ weights)
     lateness = np.clip((total_s - lengths / aim) / left_s, -tuning.most_early, tuning.most_late)
     need = (chances * np.exp(tuning.steepness * lateness)).sum(axis=1)
     return np.asarray(need / (need @ weights))
+
+
+def bars_at(price: float, need: F64, tuning: Tuning) -> F64:
+    """The least chance of a node of each session.
+
+    Need divides the price. Below 1 it shortens the tree's depth, -log(bar), so that no bar reaches 1.
+    """
+    return np.where(need > 1, price / need**tuning.favour, price ** (need**tuning.depth))
+
+
+def worth_of(chances: F32, need: F64, tuning: Tuning) -> F32:
+    """For each node, the price at which its session's bar would be its chance."""
+    worth = np.where(need > 1, chances * need**tuning.favour, chances ** (need**-tuning.depth))
+    return worth.astype(np.float32)
 
 
 def urgencies(progress: Progress, need: F64, tuning: Tuning) -> F64:

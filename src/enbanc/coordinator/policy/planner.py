@@ -9,9 +9,9 @@ from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.base import Plan, Policy, Setting
 from enbanc.coordinator.policy.clock import Clock
 from enbanc.coordinator.policy.lengths import Lengths
-from enbanc.coordinator.policy.need import Progress, needs, urgencies
-from enbanc.coordinator.policy.price import Market, load_of
-from enbanc.coordinator.policy.slowness import price_slow_servers
+from enbanc.coordinator.policy.need import Progress, bars_at, needs, urgencies, worth_of
+from enbanc.coordinator.policy.price import Market, load_of, roots_s
+from enbanc.coordinator.policy.slowness import Slowness
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.decoding.arrays import F32, F64, I64
 from enbanc.wire.arena import grown
@@ -28,6 +28,8 @@ STUCK_S = 1.5
 """With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
 ORDINARY_K = 32
 """A node that asks for longer lists than this costs more, in proportion."""
+_MOST_READING = 10
+"""Of prompt tokens for each one written. A few odd sessions must not decide what is usual."""
 
 _SESSION = np.dtype(
     [
@@ -50,8 +52,11 @@ class Planner(Policy):
         super().__init__(setting)
         self._clock, self._market = Clock(setting.shares, setting.tuning), Market(setting.tuning)
         self._sessions, self._lengths = np.zeros(0, _SESSION), Lengths()
+        self._slowness = Slowness(len(setting.shares), setting.tuning)
         self._planned_at = self._decided_at = -math.inf
-        self._asked, self._price = 0, 0.0
+        self._asked, self._read = 0, 0.0
+        """Since the market was last told: the nodes sent, and the prompts whose first tokens came."""
+        self._price = 0.0
         self._gains = self._voices = np.zeros(0)
 
     def admit(self, slot: int, started: float, now: float) -> None:
@@ -73,11 +78,14 @@ class Planner(Policy):
             self._lengths.stopped((session["wanted"] + session["written"]) / 2)
 
     def hear(self, source: Source, taken: Taken, now: float) -> None:
+        source.token_s, source.elsewhere = taken.head.token_s or source.token_s, taken.head.elsewhere
         self.wanted |= self._clock.hear(source, taken.head.serial, self._market.speed, now)
 
     def learn(self, decided: I64, now: float) -> None:
         slots, runs = np.unique(self.setting.trees.nodes.slot[decided], return_counts=True)
         moved = self._sessions[slots]
+        begun, setting = slots[moved["written"] == 0], self.setting
+        self._read += float(setting.trees.plans["prompt"][begun] @ setting.fairness.standing["voice"][begun])
         self._lengths.wrote_past(moved["wanted"], moved["written"])
         moved["wanted"], moved["written"], moved["moved_at"] = moved["written"], moved["written"] + runs, now
         self._sessions[slots], self._decided_at = moved, now
@@ -94,21 +102,17 @@ class Planner(Policy):
         passed_s, self._planned_at = now - self._planned_at, now
         if not len(live):
             return Plan()
-        limits = slots["room"][live] - self.setting.trees.plans["prompt"][live]
-        progress = self._progress(live, now)
-        lengths, chances = self._lengths.forecast(progress.written, limits)
-        need = needs(progress, lengths, chances, self._market.speed, tuning)
-        standing = self.setting.fairness.standing[live]
-        need *= standing["need"]
-        price_slow_servers(self.setting.sources, self._price, passed_s, tuning)
+        progress, standing = self._progress(live, now), self.setting.fairness.standing[live]
+        need = self._needs(live, progress) * standing["need"]
+        self._slowness.review(self.setting.sources, self._price, passed_s)
         if now < self._decided_at + STUCK_S:
             sizes = self.setting.drafts.shapes["nodes"][live].clip(1)
             asked = self._asked * float(np.average(progress.voice, weights=sizes))
-            self._market.note(self._gains, self._voices, asked, min(passed_s, STUCK_S))
+            self._market.note(self._gains, self._voices, asked, self._read, min(passed_s, STUCK_S))
             self._set_bars(live, need)
             self.setting.drafts.grow()
             front = progress.written + self.setting.drafts.shapes["ahead"][live]
-            self._gains, self._voices, self._asked = front - progress.front, progress.voice, 0
+            self._gains, self._voices, self._asked, self._read = front - progress.front, progress.voice, 0, 0
             self._sessions["front"][live] = front
         urgency, by_slot = np.zeros(len(slots)), np.ones(len(slots))
         urgency[live], by_slot[live] = urgencies(progress, need, tuning) * standing["urgency"], need
@@ -116,7 +120,7 @@ class Planner(Policy):
 
     def sent(self, serial: int, nodes: int, now: float) -> None:
         self._asked += nodes
-        self._clock.start(serial, now)
+        self._clock.start(serial, now, nodes)
 
     def _progress(self, live: I64, now: float) -> Progress:
         sessions = self._sessions[live]
@@ -124,22 +128,29 @@ class Planner(Policy):
         voices = self.setting.fairness.standing["voice"][live]
         return Progress(ages, waits, sessions["written"], sessions["front"], voices)
 
+    def _needs(self, live: I64, progress: Progress) -> F64:
+        trees, market = self.setting.trees, self._market
+        prompts = trees.plans["prompt"][live]
+        lengths, chances = self._lengths.forecast(progress.written, trees.slots["room"][live] - prompts)
+        readings = np.minimum(prompts * (chances / lengths).sum(axis=1), _MOST_READING)
+        speed = market.lasting_speed(float(np.average(readings, weights=progress.voice)))
+        return needs(progress, lengths, chances, speed, speed / market.speed, self.setting.tuning)
+
     def _set_bars(self, live: I64, need: F64) -> None:
         setting, shapes, slots = self.setting, self.setting.drafts.shapes, self.setting.trees.slots[live]
         known = [source.quickest_s for source in setting.sources if source.quickest_s is not None]
-        latencies = self._clock.latency_s, statistics.median(known or [0.0])
-        self._price, self.load = self._market.price(len(live), *latencies), load_of(*latencies)
-        slowest = max((source.price for source in setting.sources), default=0)
-        bars = max(self._price, slowest**setting.tuning.lead) ** (need**setting.tuning.depth)
+        latencies = self._clock.latency_s, (fixed_s := statistics.median(known or [0.0]))
+        bare_s = roots_s(len(live), setting.sources, self._clock.node_s(fixed_s))
+        self._price, self.load = self._market.price(len(live), *latencies, bare_s), load_of(*latencies)
+        price = max(self._price, self._slowness.prices.max() ** setting.tuning.lead)
+        bars = bars_at(price, need, setting.tuning)
         shapes["bar"][live] = np.clip(bars * np.maximum(slots["k"] / ORDINARY_K, 1), LEAST_BAR, 1)
         quotas = np.minimum(window(len(setting.shares)) // (len(live) * slots["k"]), MAX_NODES)
         shapes["quota"][live] = quotas * (1 - slots["audit"])
         shapes["horizon"][live] = np.minimum(slots["room"] - 1, slots["size"] + MAX_AHEAD - 1)
 
     def _worth(self, need: F64) -> F32:
-        """A node's worth is the price at which its session's bar would be its chance."""
         setting = self.setting
-        if not any(source.price for source in setting.sources):
+        if not self._slowness.prices.any():
             return Plan().worth
-        exponents = need**-setting.tuning.depth
-        return np.asarray(setting.drafts.chances ** exponents[setting.trees.nodes.slot], np.float32)
+        return worth_of(setting.drafts.chances, need[setting.trees.nodes.slot], setting.tuning)

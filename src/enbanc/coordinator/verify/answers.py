@@ -9,13 +9,12 @@ from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
-from enbanc.decoding.arrays import I32, I64, Flags
+from enbanc.decoding.arrays import I32, I64, Flags, Records
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import well_formed, within
 from enbanc.domain.roster import Roster
-from enbanc.jit import inline_kernel, lean_kernel, prefetch
-from enbanc.wire.arena import Arena
+from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import asked
 from enbanc.wire.scores import CAPPED, DIGEST_MASK, SCORED, Columns, Head, decode, model_tag
@@ -29,6 +28,8 @@ a list, and that is not the firm's last word.
 """
 _FAULTS = {1: "a list is not part of a distribution", 2: "a list does not answer what was asked"}
 _AHEAD = 8
+_SPARE, _LEAST_ENTRIES = 4, 1 << 16
+"""After a compaction there is room for this multiple of the entries that were kept, and this many more."""
 _NO_SLOTS = np.zeros(0, np.int64)
 
 
@@ -126,7 +127,11 @@ def _classify(
 def _file(
     trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, server: int, first: Flags
 ) -> bool:
-    """Make the transitions, and return `Taken.decisive`. A cell keeps its longest list of the top level."""
+    """Make the transitions, and return `Taken.decisive`.
+
+    A cell keeps the list that proves most: of the top level, then with the lowest cut-off, then the longest.
+    Length alone would not do, since named tokens can make a capped server's list as long as a whole row.
+    """
     ends, decisive = scores.lists.ends, False
     for index in range(len(kinds)):
         cell, mark, kind = (
@@ -140,7 +145,9 @@ def _file(
             mark["news"] |= cell["state"] != LISTED
             move(cell, mark, kind)
         level, count = scores.levels[index], ends[index + 1] - ends[index]
-        if kind in (LIST, _INTERIM) and (level, count) > (cell["level"], cell["count"]):
+        offered = level, -scores.lists.cutoffs[index], count
+        better = cell["count"] < 0 or offered > (cell["level"], -cell["cutoff"], cell["count"])
+        if kind in (LIST, _INTERIM) and better:
             first[index] = cell["count"] < 0
             mark["heard"] += first[index]
             mark["news"], cell["level"], cell["server"] = 1, level, server
@@ -180,6 +187,24 @@ def _take(
     return 0, _file(trees, scores, kinds, start, firm, server, first), stale, contradictions
 
 
+@kernel
+def _compact(nodes: Records, cells: Records, old: I64, wanted: int) -> tuple[I64, int]:
+    """Move the lists of the live nodes to the start of a new array. Returns it, and where they end."""
+    live, kept, end = np.flatnonzero(nodes["size"]), 0, 0
+    for node in live:
+        for cell in cells[node]:
+            kept += max(cell["count"], 0)
+    new = np.empty(_SPARE * (kept + wanted) + _LEAST_ENTRIES, np.int64)
+    for node in live:
+        for cell in cells[node]:
+            if cell["count"] > 0:
+                start, cell["start"] = np.uint64(cell["start"]), end
+                for at in range(np.uint64(cell["count"])):
+                    new[np.uint64(end) + at] = old[start + at]
+                end += cell["count"]
+    return new, end
+
+
 class Answers:
     def __init__(self, roster: Roster, editor: Editor, counters: dict[str, int]) -> None:
         self._editor = editor
@@ -187,11 +212,9 @@ class Answers:
         self._size = roster.vocabulary.size
         self._banned = np.array(roster.vocabulary.banned, np.int32)
         self._models = [model_tag(member.model) for member in roster.members]
-        self._arena = Arena(np.int64)
-
-    @property
-    def entries(self) -> I64:
-        return self._arena.data
+        self.entries: I64 = np.empty(0, np.int64)
+        """Of every list. A cell says where its own lie."""
+        self._end = 0
 
     def take(self, server: Server, payload: bytes, servers: Iterable[Server]) -> Taken | None:
         """File a server's answer, or none of it if any part is wrong.
@@ -207,7 +230,9 @@ class Answers:
         if (head.mirror, head.number) != (server.mirror, server.answers + 1) or head.serial >= editor.serial:
             raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
         total, first = len(scores.lists.entries), np.zeros(len(kinds), np.bool_)
-        start = self._arena.take(total, self._runs)
+        if self._end + total >= len(self.entries):
+            self.entries, self._end = _compact(editor.forest.nodes, editor.cells, self.entries, total)
+        start, self._end = self._end, self._end + total
         sender, limits = (firm, server.server, head.serial), (server.caps, server.outranked(servers))
         fault, decisive, stale, contradictions = _take(
             editor.trees(),
@@ -227,11 +252,8 @@ class Answers:
         self._counters["lists"] += len(kinds)
         self._counters["entries"] += total
         self._counters["stale"] += stale
-        slots = editor.forest.nodes["slot"]
-        contradicted = slots[scores.nodes[kinds == _CONTRADICTS]] if contradictions else _NO_SLOTS
-        unsettled = scores.nodes[(kinds == _INTERIM) | (kinds == _DECLINED)] if any(limits[1]) else _NO_SLOTS
-        return Taken(head, scores, first, decisive, contradicted, list(set(slots[unsettled].tolist())))
-
-    def _runs(self) -> tuple[I64, I64]:
-        cells, live = self._editor.cells, self._editor.forest.nodes["size"] > 0
-        return cells.reshape(-1)["start"], (cells["count"] * live[:, None]).ravel()
+        if not (contradictions or any(limits[1])):
+            return Taken(head, scores, first, decisive, _NO_SLOTS, [])
+        slots = editor.forest.nodes["slot"][scores.nodes]
+        referred = slots[(kinds == _INTERIM) | (kinds == _DECLINED)].tolist() if any(limits[1]) else []
+        return Taken(head, scores, first, decisive, slots[kinds == _CONTRADICTS], list(set(referred)))

@@ -31,5 +31,3 @@ class Step(NamedTuple):
     decided: list[Decided]
     halted: list[Halted]
     wake_at: float | None
-    resumed: list[str]
-    """The sessions that `sends` open after a wait, in which the servers may have forgotten their tags."""

@@ -27,5 +27,9 @@ class Server:
         If so, this one cannot withhold or end a follow-up for the firm. So when the other one goes, this
         one must get a new mirror, and with it every open question again.
         """
-        twins = [twin.caps for twin in servers if twin.firm == self.firm]
-        return any(caps[0] > self.caps[0] for caps in twins), any(caps[1] > self.caps[1] for caps in twins)
+        to_session = to_audit = False
+        for twin in servers:
+            if twin.firm == self.firm and twin.caps != self.caps:
+                to_session |= twin.caps[0] > self.caps[0]
+                to_audit |= twin.caps[1] > self.caps[1]
+        return to_session, to_audit

@@ -15,6 +15,7 @@ from enbanc.decoding.penalties import Penalty
 from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.domain.roster import Roster
 from enbanc.jit import lean_kernel
+from enbanc.pinning import pinned
 from enbanc.wire.forest import NONE, child_of, following
 from enbanc.wire.work import ADVANCE, CLOSE, LEVELS
 
@@ -105,7 +106,8 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
 class Verdicts:
     def __init__(self, roster: Roster, editor: Editor, answers: Answers, counters: dict[str, int]) -> None:
         self._editor, self._answers, self._counters = editor, answers, counters
-        self.blend, self.sweep = new_blend(roster)
+        blend, sweep = new_blend(roster)
+        self.blend, self.sweep = pinned(blend), pinned(sweep)
 
     @property
     def entries(self) -> I64:

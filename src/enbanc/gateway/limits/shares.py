@@ -17,6 +17,9 @@ from enbanc.store import lanes
 
 TURNS = 8
 """One user's requests that may be worked on at once. Streaming and queueing for a place need no turn."""
+LIGHT_TURNS = 64
+"""The same for light requests, which start or follow a session and mostly wait for the store. With 8, a store
+that answers in 0.1 s would hold up the busiest ordinary user."""
 MOST_WAITING_PER_USER, MOST_WAITING = 2048, 4096
 """Requests that wait for a turn. Each holds its connection's buffer, of up to 64 KB."""
 MOST_BYTES_PER_USER, MOST_BYTES = 32 << 20, 96 << 20
@@ -40,7 +43,7 @@ class _Share:
         """When her debt will have been paid off, on the monotonic clock."""
         self.waiting = 0
         self.held_bytes = 0
-        self.turns = asyncio.Semaphore(TURNS)
+        self.turns, self.light_turns = asyncio.Semaphore(TURNS), asyncio.Semaphore(LIGHT_TURNS)
         self.only_turn = asyncio.Lock()
         """In debt she gets one turn at a time, so that each is charged before the next begins."""
         self.paying = asyncio.Lock()
@@ -106,23 +109,25 @@ class Visit:
     def __init__(self, shares: Shares) -> None:
         self._shares = shares
         self._share: _Share | None = None
-        self._has_turn = self._has_only_turn = self._in_flood = False
+        self._turn_of: asyncio.Semaphore | None = None
+        self._has_only_turn = self._in_flood = False
         self._held_bytes = 0
 
-    async def begin(self, user: str) -> None:
+    async def begin(self, user: str, *, light: bool = False) -> None:
         """Waits for a turn, which lasts until `step_aside` or the end of the request."""
-        if self._has_turn:
+        if self._turn_of:
             return
         shares, share = self._shares, self._shares.of(user)
-        self._share = share
+        self._share, turns = share, share.light_turns if light else share.turns
         full = share.waiting >= MOST_WAITING_PER_USER
-        if full or (shares.waiting >= MOST_WAITING and share.turns.locked()):
+        if full or (shares.waiting >= MOST_WAITING and turns.locked()):
             raise self._refusal(share, "requests", own=full)
         share.waiting += 1
         shares.waiting += 1
         try:
             async with asyncio.timeout(shares.patience_s):
-                self._has_turn = await share.turns.acquire()
+                await turns.acquire()
+                self._turn_of = turns
                 await self.pace()
         except TimeoutError:
             raise self._refusal(share, "requests", own=True) from None
@@ -135,15 +140,15 @@ class Visit:
             return
         self._yield_only_turn(share)
         if share.behind:
-            if self._has_turn:
+            if self._turn_of:
                 self._has_only_turn = await share.only_turn.acquire()
             await self._shares.pay(share)
 
     def step_aside(self) -> None:
-        if self._share and self._has_turn:
-            self._has_turn = False
+        if self._share and self._turn_of:
             self._yield_only_turn(self._share)
-            self._share.turns.release()
+            self._turn_of.release()
+            self._turn_of = None
 
     def charge(self, seconds: float) -> None:
         if self._share:

@@ -35,14 +35,14 @@ async def model(request: web.Request) -> web.Response:
 
 @routes.post("/v1/completions")
 async def complete(request: web.Request) -> web.StreamResponse:
-    user, body = await caller(request), await _body(request)
+    user, body = await caller(request, light=True), await _body(request)
     with requests.explained(body):
         return await _answer(request, user, Answer, *requests.completion(body))
 
 
 @routes.post("/v1/chat/completions")
 async def chat(request: web.Request) -> web.StreamResponse:
-    user, body = await caller(request), await _body(request)
+    user, body = await caller(request, light=True), await _body(request)
     with requests.explained(body, "messages", "max_completion_tokens"):
         asked, delivery = requests.chat(body, templated=await _templated(request))
         return await _answer(request, user, ChatAnswer, asked, delivery)

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import psutil
 
+from enbanc.lab import processes
 from enbanc.lab.chaos.network import run
 from enbanc.lab.chaos.record import ChaosError
 
@@ -85,50 +85,32 @@ class Machine:
                 start_new_session=True,
             )
 
-    def processes(self) -> list[psutil.Process]:
-        return _family(psutil.Process(self._up.pid)) if self._up and self.running else []
+    @property
+    def supervisor(self) -> int:
+        """The process of `enbanc up`, from which all the others descend."""
+        if self._up is None or not self.running:
+            raise ChaosError(f"machine {self.name} is not running; see {self.log}")
+        return self._up.pid
 
     @contextlib.contextmanager
     def frozen(self, node: str) -> Iterator[None]:
-        with _stopped(self._node(node)):
+        stopped = processes.freeze([self._node(node)])
+        try:
             yield
+        finally:
+            processes.wake(stopped)
 
     @contextlib.contextmanager
     def without(self, node: str) -> Iterator[None]:
         """Kill a node, and hold back its restart until the end of the block."""
-        with _stopped(self.processes()[:1]):
-            slay(self._node(node))
+        with processes.held(self.supervisor):
+            processes.kill([self._node(node)])
             yield
 
-    def _node(self, node: str) -> list[psutil.Process]:
+    def _node(self, node: str) -> int:
         config = f"{node.replace('/', '-')}.toml"
-        for process in self.processes():
+        for process in processes.family(self.supervisor):
             with contextlib.suppress(psutil.NoSuchProcess):
                 if any(Path(word).name == config for word in process.cmdline()):
-                    return _family(process)
+                    return int(process.pid)
         raise ChaosError(f"{node} is not running; see {self.log}")
-
-
-def slay(processes: list[psutil.Process]) -> None:
-    """All stand still before any dies, so that none can react to the death of another."""
-    _send(processes, signal.SIGSTOP)
-    _send(processes, signal.SIGKILL)
-
-
-@contextlib.contextmanager
-def _stopped(processes: list[psutil.Process]) -> Iterator[None]:
-    _send(processes, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        _send(processes[::-1], signal.SIGCONT)
-
-
-def _send(processes: list[psutil.Process], number: int) -> None:
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
-
-
-def _family(process: psutil.Process) -> list[psutil.Process]:
-    return [process, *process.children(recursive=True)]

@@ -11,10 +11,11 @@ from typing import Self
 
 import aiohttp
 
+from enbanc.lab import processes
 from enbanc.lab.bench.client import bearer, connect
 from enbanc.lab.chaos.clients import PATIENCE_S, now
 from enbanc.lab.chaos.disks import Disk, mount_disk
-from enbanc.lab.chaos.machine import Machine, slay
+from enbanc.lab.chaos.machine import Machine
 from enbanc.lab.chaos.network import Network
 from enbanc.lab.chaos.record import ChaosError, Diagnosis
 from enbanc.lab.conditions import Conditions, firm_name
@@ -107,7 +108,7 @@ class Site:
             machine.power_on()
 
     def power_off(self) -> None:
-        slay([process for machine in self._machines.values() for process in machine.processes()])
+        processes.kill(machine.supervisor for machine in self._machines.values() if machine.running)
 
     def lose_unflushed_writes(self) -> None:
         for disk in self._disks.values():

@@ -14,8 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.coordinator.engine import Decided, Engine
-from enbanc.coordinator.kinship import LONG_RUN
-from enbanc.decoding.arrays import U16
+from enbanc.decoding.arrays import I64, U16
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
@@ -29,11 +28,14 @@ from enbanc.lab.sim.drafter import Timed
 from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
+from enbanc.tagging.tags import LONG_RUN
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
-from enbanc.wire.reuse import Tagged, handle_of
+from enbanc.wire.reuse import handle_of
+from enbanc.wire.spans import Affinity, Bid, choose, span_of
+from enbanc.wire.work import Tagged
 
-_POLL_S = 0.5
+_POLL_S = _REPORT_S = 0.5
 _STATUS_S = 0.25
 
 
@@ -107,6 +109,8 @@ class World:
         self._prompt_tokens = 0
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
         self._tell_spenders()
+        self._report()
+        self._divide()
 
     def play(self, workload: Workload) -> tuple[list[Record], defaultdict[str, float]]:
         """Returns the sessions that count, and what was used inside the window."""
@@ -134,6 +138,23 @@ class World:
             self.time.at(now + _STATUS_S, each.overhear, spenders, now + _STATUS_S)
         self.time.at(now + _STATUS_S, self._tell_spenders)
 
+    def _report(self) -> None:
+        for link, server in enumerate(self.servers):
+            load = server.scorer.load
+            for coordinator in self.coordinators:
+                coordinator.engine.overhear(link, load)
+        self.time.at(self.time.now + _REPORT_S, self._report)
+
+    def _held(self) -> dict[str, int]:
+        held = Counter(playing.owner.number for playing in self._playing.values())
+        return {str(each.number): held[each.number] for each in self.coordinators}
+
+    def _divide(self) -> None:
+        held = self._held()
+        for coordinator in self.coordinators:
+            coordinator.engine.keep_to(span_of(str(coordinator.number), held))
+        self.time.at(self.time.now + _STATUS_S, self._divide)
+
     def _totals(self) -> defaultdict[str, float]:
         totals = defaultdict[str, float](
             float, link_up=sum(link.carried for link in {s.up for s in self.servers})
@@ -158,26 +179,27 @@ class World:
         record = Record(
             lane=lane, user=request.user, body=request.body, submitted=now, stop_at=request.stop_at
         )
-        held = Counter(playing.owner.number for playing in self._playing.values())
-        owner = min(self.coordinators, key=lambda coordinator: held[coordinator.number])
-        self._playing[name] = _Playing(record, owner, rest, output)
-        self._records.append(record)
-        self.time.at(now + self._scenario.costs.submit, self._open, name)
-
-    def _open(self, name: str) -> None:
-        record, owner = self._playing[name].record, self._playing[name].owner
         tokens, user = (
-            np.array(self._tokenizer.encode(record.body["prompt"])),
-            zlib.crc32(record.user.encode()),
+            np.array(self._tokenizer.encode(request.body["prompt"])),
+            zlib.crc32(request.user.encode()),
         )
-        tag, self._prompt_tokens = None, self._prompt_tokens + len(tokens)
+        tag = affinity = None
         if self._scenario.cache and len(tokens) >= LONG_RUN:
             tag = handle_of(f"{user} {tokens[:LONG_RUN]}")
-            for server in self.servers:
-                server.scorer.caches.hear(Tagged(handle_of(name), [tag]))
+            affinity = Affinity.of(tag, len(tokens), self._scenario.tuning)
+        held = self._held()
+        bids = [Bid(held[str(each.number)], 0, each.engine.span) for each in self.coordinators]
+        self._playing[name] = _Playing(record, self.coordinators[choose(bids, affinity)], rest, output)
+        self._records.append(record)
+        self.time.at(now + self._scenario.costs.submit, self._open, name, tokens, user, tag)
+
+    def _open(self, name: str, tokens: I64, user: int, tag: int | None) -> None:
+        record, owner = self._playing[name].record, self._playing[name].owner
+        self._prompt_tokens += len(tokens)
         settings = Settings(seed=0, max_tokens=record.body["max_tokens"], temperature=0)
-        prefix = (tokens % CANDIDATES).tolist()
-        owner.engine.open(name, prefix, 0, settings, record.submitted, user=user, tag=tag)
+        owner.engine.open(name, (tokens % CANDIDATES).tolist(), 0, settings, record.submitted, user=user)
+        if tag is not None:
+            owner.engine.tag(name, Tagged(handle_of(name), [tag]))
         owner.wake(self.time.now)
 
     def _commit(self, decided: Decided) -> None:

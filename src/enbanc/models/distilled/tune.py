@@ -79,6 +79,8 @@ def tune(
         optimizer.zero_grad()
         progress("Tuning the drafter", step + 1, steps)
     network.merge_and_unload().to(stored).save_pretrained(out)
+    for path in out.glob("*.safetensors"):  # They are saved for their owner alone, unlike the rest.
+        shutil.copymode(out / "config.json", path)
     for pattern in _TOKENIZER_FILES:  # saving them again could change how text is split
         for path in filter(Path.is_file, base.glob(pattern)):
             shutil.copyfile(path, out / path.name)

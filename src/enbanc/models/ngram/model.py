@@ -38,6 +38,7 @@ from enbanc.models.ngram.mixture import (
 from enbanc.models.ngram.nucleus import Ranking, rank, sparse_nucleus
 from enbanc.models.ngram.prefix import Counts, add_counts, change_branch, clear_counts, new_counts
 from enbanc.models.ngram.table import MAX_VOCABULARY
+from enbanc.pinning import pinned
 
 _LONGEST_SPARSE = 64
 """A longer list is found sooner in the whole row."""
@@ -99,7 +100,8 @@ def _write_list(
 
 
 @lean_kernel
-def _score(tables: _Tables, batch: Batch, terms: Records, space: _Workspace, lists: Lists) -> None:
+def _score(tables: _Tables, eos: int, batch: Batch, terms: Records, space: _Workspace, lists: Lists) -> None:
+    find_terms(tables.arrays, batch, tables.banned, eos, terms)
     counted, last_branch = (-1, -1), batch.tokens[:0]
     for index in range(len(terms)):
         for row in range(ROWS if index + 1 < len(terms) else 0):
@@ -134,7 +136,7 @@ def _whole_row(
 class _PerThread(threading.local):
     def __init__(self, size: int) -> None:
         row, guesses = aligned(size).view(np.float32), np.full(2 * UNIT // _HEAT_STEP + 1, WHOLE / 256)
-        self.space = _Workspace(new_mixture(size), new_counts(size), new_scratch(size), row, guesses)
+        self.space = pinned(_Workspace(new_mixture(size), new_counts(size), new_scratch(size), row, guesses))
 
 
 class NgramModel(Model):
@@ -148,7 +150,7 @@ class NgramModel(Model):
         card, self._arrays, self.fingerprint = read_model(folder)
         self.vocabulary, self.context = card.vocabulary, card.context
         unigram, banned = self._arrays.unigram, np.array(card.vocabulary.banned, np.int32)
-        self._tables = _Tables(self._arrays, new_tiers(unigram), rank(unigram), banned)
+        self._tables = pinned(_Tables(self._arrays, new_tiers(unigram), rank(unigram), banned))
         self._thread = _PerThread(len(unigram))
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
@@ -174,8 +176,8 @@ class NgramModel(Model):
             raise ValueError("these are the states of another prefix")
 
     def score(self, batch: Batch) -> Lists:
-        lists = new_lists(batch.asks, self.vocabulary.size)
-        _score(self._tables, batch, self._terms(batch), self._thread.space, lists)
+        lists, terms = new_lists(batch.asks, self.vocabulary.size), np.empty(len(batch.asks), TERMS)
+        _score(self._tables, self.vocabulary.eos, batch, terms, self._thread.space, lists)
         return lists
 
     def _terms(self, batch: Batch) -> Records:

@@ -15,8 +15,9 @@ from enbanc.store.postgres.servers import LOST, Connection, Nodes, fetch
 
 PATIENCE_S = 15.0
 
-_READERS = 6
-_WRITERS = 10
+_READERS, _WRITERS = 6, 10
+_FEW = 3
+"""Readers, and writers, for a node that has only a few statements under way. A pool never shrinks."""
 _RETRY_S = 0.05
 _SLOW_BARRIER_S = 0.1
 """Beyond this, statements share connections, or the pool could not carry 400 sessions."""
@@ -48,14 +49,14 @@ class PostgresDatabase:
     server has not been deposed.
     """
 
-    def __init__(self, servers: Nodes, patience_s: float = PATIENCE_S) -> None:
+    def __init__(self, servers: Nodes, patience_s: float = PATIENCE_S, *, few: bool = False) -> None:
         self.answers = 0
         """Counts the primary's answers to statements. They go on, however slow, unless it is out of reach."""
         self._servers = servers
         self._patience_s = patience_s
         self._pool = Pool(servers)
-        self._readers = asyncio.Semaphore(_READERS)
-        self._writers = asyncio.Semaphore(_WRITERS)
+        self._readers = asyncio.Semaphore(_FEW if few else _READERS)
+        self._writers = asyncio.Semaphore(_FEW if few else _WRITERS)
         self._running: set[asyncio.Task[object]] = set()
         self._closed = False
         self._crowds = {

@@ -17,7 +17,8 @@ from enbanc.decoding.arrays import I32, Flags
 from enbanc.models.base import Model
 from enbanc.wire.arena import grown
 from enbanc.wire.prefixes import shared_length
-from enbanc.wire.reuse import CacheUse, Erased, Published, Tagged
+from enbanc.wire.reuse import CacheUse, Erased, Published
+from enbanc.wire.work import Tagged
 from enbanc.worker.cache.chores import Chore, restore, save
 from enbanc.worker.cache.library import Library
 from enbanc.worker.cache.shelf import Bounds, Entry, Shelf
@@ -80,7 +81,7 @@ class Caches:
 
     def hear(self, news: Tagged | Erased) -> None:
         if isinstance(news, Tagged):
-            self._tags.assign(news.handle, news.tags, self._now, news.expendable)
+            self._tags.assign(news.handle, news.tags, news.expendable)
             return
         for handle in news.handles:
             self._tags.erase(handle, self._now)

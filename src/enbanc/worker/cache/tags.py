@@ -1,17 +1,19 @@
 """Which sessions may reuse each other, as the coordinators have said."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 
-_SPARE_S = 60.0
-"""How long tags are kept while their session is not open. They may come ahead of it."""
+_ERASED_S = 60.0
+"""How long a deletion is remembered while its session is not open. It may come ahead of the session."""
 
 
 class Tags:
+    """A session's tags come with its opening, and go soon after its end."""
+
     def __init__(self) -> None:
         self._tags: dict[int, frozenset[int]] = {}
-        """By handle. A deleted session has the empty set, and keeps it."""
-        self._needed_at: dict[int, float] = {}
+        """By handle."""
+        self._erased_at: dict[int, float] = {}
         self._handles: defaultdict[int, set[int]] = defaultdict(set)
         self.expendable: set[int] = set()
 
@@ -21,11 +23,11 @@ class Tags:
     def kin(self, handle: int) -> set[int]:
         return {other for tag in self.of(handle) for other in self._handles[tag]} - {handle}
 
-    def assign(self, handle: int, tags: Iterable[int], now: float, expendable: bool = False) -> None:
-        if self._tags.get(handle) == frozenset():
+    def assign(self, handle: int, tags: Iterable[int], expendable: bool = False) -> None:
+        if handle in self._erased_at:
             return
         self._remove(handle)
-        self._tags[handle], self._needed_at[handle] = frozenset(tags), now
+        self._tags[handle] = frozenset(tags)
         for tag in self._tags[handle]:
             self._handles[tag].add(handle)
         if expendable:
@@ -33,17 +35,16 @@ class Tags:
 
     def erase(self, handle: int, now: float) -> None:
         """The news of a deletion can overtake the session's tags and its end."""
-        self.assign(handle, (), now)
+        self._remove(handle)
+        self._erased_at[handle] = now
 
-    def expire(self, now: float, open_handles: Container[int]) -> None:
-        for handle, needed_at in list(self._needed_at.items()):
-            if handle in open_handles:
-                self._needed_at[handle] = now
-            elif now - needed_at >= _SPARE_S:
-                self._remove(handle)
+    def expire(self, now: float, open_handles: set[int]) -> None:
+        for handle in self._tags.keys() - open_handles:
+            self._remove(handle)
+        self._erased_at |= dict.fromkeys(self._erased_at.keys() & open_handles, now)
+        self._erased_at = {handle: at for handle, at in self._erased_at.items() if now - at < _ERASED_S}
 
     def _remove(self, handle: int) -> None:
-        self._needed_at.pop(handle, None)
         self.expendable.discard(handle)
         for tag in self._tags.pop(handle, ()):
             self._handles[tag].remove(handle)

@@ -1,0 +1,1 @@
+"""The prefix cache's tags, which gateways and coordinators work out alike."""

@@ -1,0 +1,64 @@
+"""A gateway sends a session to a coordinator of the servers that its tag will choose."""
+
+import asyncio
+import time
+
+import pytest
+
+from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.kinship import Kinship
+from enbanc.coordinator.panel import Panel
+from enbanc.domain.session import NewSession, Session
+from enbanc.domain.settings import Settings
+from enbanc.gateway.affinities import Affinities
+from enbanc.gateway.catalog import Catalog
+from enbanc.tagging.catalogue import Catalogue
+from enbanc.tagging.tags import LONG_RUN, shared_secret
+from enbanc.tuning import Tuning
+from enbanc.wire.feed import Status
+from enbanc.wire.feeds import Feeds
+from enbanc.wire.spans import Affinity, Span
+from tests.gateway.rig import Rig, until
+from tests.wire.test_feeds import Feed
+
+FORM = "The Tenant shall keep the Premises in good repair. " * 30
+
+
+async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_user_alone_does_not_give(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store, catalog, feeds = rig.store, Catalog(rig.store), Feeds(lambda _: None, lambda: None, lambda: None)
+    entry, name = await catalog.current(), (await store.precedents.publish("Lease", FORM.strip())).id
+    spans = {str(n): Span(n / 4, (n + 1) / 4) for n in range(4)}
+    for owner, span in spans.items():
+        feeds.live[Feed()] = Status(owner, 1000, {entry.id: []}, {}, {}, [], {}, spans={entry.id: span})
+    affinities, catalogue = (
+        Affinities(store, catalog, feeds),
+        Catalogue(entry.tokenizer, entry.roster.context),
+    )
+    await catalogue.update(store.precedents, [name])
+    kinship, panel = Kinship(), Panel(entry.roster, entry.tokenizer, Engine(entry.roster, None), 0)
+    kinship.secret = await shared_secret(store)
+    kinship.set_common({entry.id: catalogue.common})
+
+    def new(word: int, length: int = LONG_RUN) -> NewSession:
+        prompt = catalogue.texts[name].tolist() + [100 + word] * length
+        return NewSession(user="ada", roster=entry.id, prompt=prompt, settings=Settings(seed=1))
+
+    following = asyncio.create_task(affinities.follow())
+    await until(lambda: affinities.of(new(0)))
+    following.cancel()
+    monkeypatch.setattr(time, "time", lambda: 1e9)
+    assert affinities.of(new(0, LONG_RUN - 1)) is None
+    owners = set()
+    for word in range(60):
+        prompt, settings = new(word).prompt, Settings(seed=1)
+        session = Session(
+            id="s", user="ada", roster=entry.id, prompt=prompt, settings=settings, created_at=time.time()
+        )
+        panel.engine.open("s", prompt, 0, settings, 0)
+        kinship.opened(session, panel, [])
+        position = Affinity.of(panel.engine.states.entries["s"].tagged.tags[0], 0, Tuning()).position
+        owners.add(owner := feeds.choose(entry.id, affinities.of(new(word, 2 * LONG_RUN))))
+        assert spans[owner].start <= position < spans[owner].end
+    assert owners == spans.keys()

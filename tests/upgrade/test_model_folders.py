@@ -1,0 +1,61 @@
+"""Where a Transformers folder's fingerprint has changed, the changelog's second folder has the old one."""
+
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Collection
+from pathlib import Path
+
+import pytest
+
+from enbanc.models.firms import load_model
+from tests.models.tiny import save_adapter, save_tiny
+from tests.upgrade.releases import unpack
+
+pytest.importorskip("peft")
+pytestmark = pytest.mark.heavy
+
+PRINT = """
+import pathlib, sys
+from enbanc.models.firms import load_model
+print(load_model(pathlib.Path(sys.argv[1])).fingerprint)
+"""
+
+
+def fingerprint_under(release: str, folder: Path) -> str:
+    released = os.environ | unpack(release)
+    return subprocess.check_output([sys.executable, "-c", PRINT, folder], env=released, text=True).strip()
+
+
+def links_to(folder: Path, without: Collection[str] = ()) -> Path:
+    (second := folder.with_name("second")).mkdir()
+    for file in folder.iterdir():
+        if file.name not in without:
+            (second / file.name).symlink_to(file)
+    return second
+
+
+def test_whole_weights_beside_an_adapter(tmp_path: Path) -> None:
+    save_adapter(tmp_path)
+    save_tiny(folder := tmp_path / "adapter", seed=1)
+    old = fingerprint_under("5b9b6e0", folder)
+    assert load_model(folder).fingerprint != old
+    assert load_model(links_to(folder, ["model.safetensors"])).fingerprint == old
+
+
+def test_a_special_token_that_tokenizer_json_lacks(tmp_path: Path) -> None:
+    save_tiny(folder := tmp_path / "model")
+    (folder / "tokenizer_config.json").write_text(json.dumps({"additional_special_tokens": ["<turn>"]}))
+    old = fingerprint_under("5b9b6e0", folder)
+    assert load_model(folder).fingerprint != old
+    assert load_model(links_to(folder, ["tokenizer_config.json"])).fingerprint == old
+
+
+def test_rotary_tables_that_pytorch_computed(tmp_path: Path) -> None:
+    """Whether they differ from the correctly rounded ones depends on the processor."""
+    rope = {"rope_type": "default", "rope_theta": 1e6}
+    save_tiny(folder := tmp_path / "model", "qwen3", head_dim=128, rope_parameters=rope)
+    second = links_to(folder)
+    (second / "enbanc.json").write_text('{"backend": "transformers", "native_tables": true}')
+    assert load_model(second).fingerprint == fingerprint_under("34a7c3e", folder)
