@@ -34,6 +34,7 @@ class Options(TypedDict, total=False):
     clause_start: int | None
     roster: str | None
     mask: bool | Mapping[str, Sequence[str]] | None
+    preview: str | None
 
 
 class _Overview(msgspec.Struct, frozen=True, kw_only=True):

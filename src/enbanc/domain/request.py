@@ -90,6 +90,8 @@ class SessionRequest(Sampling, frozen=True, kw_only=True):
     parent: Id | None = None
     clause_start: Annotated[int, Meta(ge=0)] = 0
     """How many characters of the prompt are pasted precedent, and no part of the clause."""
+    preview: Id | None = None
+    """From `POST /v1/masks`. The request is refused if the firms would get anything else."""
 
     @property
     def length(self) -> int:

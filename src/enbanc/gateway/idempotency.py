@@ -13,6 +13,7 @@ _BLANK = msgspec.structs.asdict(SessionRequest())
 
 def digest(request: SessionRequest) -> bytes:
     """Blind to the order of fields and to those at their defaults, so a later version gives the same."""
+    request = msgspec.structs.replace(request, preview=None)  # It is a check, and asks for nothing.
     given = {name: value for name, value in msgspec.structs.asdict(request).items() if value != _BLANK[name]}
     return hashlib.sha256(msgspec.msgpack.encode(given, order="sorted")).digest()[:16]
 

@@ -27,6 +27,7 @@ from enbanc.gateway import idempotency
 from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.limits.admission import Admission
+from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait
@@ -90,7 +91,7 @@ class Intake:
         roster. None if the request would have to wait or be refused, which a repeated one must not be.
         """
         entry = self._catalog.latest
-        if entry is None or request.mask or request.parent or request.length > _SHORT:
+        if entry is None or request.mask or request.parent or request.preview or request.length > _SHORT:
             return None
         with contextlib.suppress(RequestError):
             if self._is_clear(user, entry):
@@ -151,7 +152,8 @@ class Intake:
         request = dated(request)  # Its masked form must have the same date.
         new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
         if request.mask or (parent and parent.masking and request.mask is None):
-            return await self._masker.mask(new, request, parent, tokenize)
+            new = await self._masker.mask(new, request, parent, tokenize)
+        previews.require(request.preview, new)
         return new
 
     def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:

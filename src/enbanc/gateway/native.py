@@ -2,6 +2,7 @@
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from enbanc.domain.events import Commit
 from enbanc.domain.request import RequestError, SessionRequest
@@ -9,6 +10,7 @@ from enbanc.domain.session import Transcript
 from enbanc.gateway import retention, sse, views
 from enbanc.gateway.context import GATEWAY, ID, Gateway, body, caller, query_text, whole_number
 from enbanc.gateway.events import Event, Heartbeat
+from enbanc.gateway.masking import previews
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import reply
 
@@ -38,8 +40,8 @@ async def create(request: web.Request) -> web.Response:
 async def masks(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     asked = await body(request, SessionRequest)
-    new = await gateway.intake.draw_up(user, msgspec.structs.replace(asked, mask=asked.mask or True))
-    return reply(new.masking)
+    new = await gateway.intake.draw_up(user, replace(asked, mask=asked.mask or True, preview=None))
+    return reply(previews.of(new))
 
 
 @routes.get("/v1/sessions")

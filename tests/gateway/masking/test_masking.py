@@ -194,3 +194,20 @@ async def test_matching_stops_when_the_client_goes(rig: Rig, monkeypatch: pytest
     asking.cancel()
     await until(lambda: outcomes)
     assert outcomes == [Abandoned]
+
+
+async def test_a_start_is_held_to_its_preview(rig: Rig) -> None:
+    body = {"prompt": PROMPT, "matter": "m", "mask": True}
+    seen = await rig.user.call("POST", "/v1/masks", json=body)
+    body["preview"], once = seen["preview"], {"Idempotency-Key": "once"}
+    first = await rig.user.call("POST", "/v1/sessions", 201, json=body, headers=once)
+    assert first["masking"]["prompt"] == seen["prompt"] == MASKED
+    await rig.user.create(PROMPT, matter="m", mask={"release": ["Quillon Ltd"]})
+    for changed in (body, body | {"mask": False, "matter": ""}):
+        refusal = await rig.user.call("POST", "/v1/sessions", 409, json=changed)
+        assert refusal["error"]["code"] == "preview_changed"
+    assert len((await rig.user.get("/v1/sessions"))["data"]) == 2
+    fresh = (await rig.user.call("POST", "/v1/masks", json=body))["preview"]
+    for again in (body, body | {"preview": fresh}):
+        replayed = await rig.user.call("POST", "/v1/sessions", 201, json=again, headers=once)
+        assert replayed["id"] == first["id"]

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 
 from enbanc.domain.evaluation import Evaluation
 from enbanc.domain.health import Report
-from enbanc.domain.masks import Masking
 from enbanc.domain.request import SessionRequest
 from enbanc.gateway import admin, keys, precedents, rosters, views
 from enbanc.gateway.evaluations import NewEvaluation
+from enbanc.gateway.masking.previews import Preview
 from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
 from enbanc.gateway.openai.responses import Response
@@ -83,7 +83,7 @@ GROUPS: dict[str, list[Operation]] = {
         ),
         Operation(f"POST {_SESSION}/cancel", "Stop a session. Its committed tokens stay.", views.SessionView),
         Operation(f"DELETE {_SESSION}", "Erase a session for good.", views.Deleted),
-        Operation("POST /v1/masks", "See what the firms would get of a prompt.", Masking, SessionRequest),
+        Operation("POST /v1/masks", "See what the firms would get of a prompt.", Preview, SessionRequest),
         Operation("POST /v1/documents/text", "Read a Word file, sent as the body.", DocumentText),
         Operation("GET /v1/matters", "List the labels that you have used.", views.Matters),
         Operation("GET /v1/me", "See who you are, who receives your prompts, and the limits.", views.Me),

@@ -1,0 +1,30 @@
+"""Holds a request to the preview that its user read."""
+
+import hashlib
+
+import msgspec
+
+from enbanc.domain.masks import Masking
+from enbanc.domain.session import NewSession
+from enbanc.gateway.replies import ApiError
+
+
+class Preview(Masking, frozen=True, kw_only=True):
+    """A masking, and as `preview` a digest of the tokens that the firms would get."""
+
+    preview: str
+
+
+def of(new: NewSession) -> Preview:
+    assert new.masking
+    return Preview(**msgspec.structs.asdict(new.masking), preview=_digest(new))
+
+
+def require(preview: str | None, new: NewSession) -> None:
+    if preview not in (None, _digest(new)):
+        message = "the firms would not get what this preview showed, so nothing was sent; ask for a new one"
+        raise ApiError(409, "preview_changed", message, "preview")
+
+
+def _digest(new: NewSession) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(new.prompt)).hexdigest()
