@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from enbanc.wire.errors import ProtocolError
 
-VERSION = 3
+VERSION = 4
 _MAGIC = b"enbanc\x00"
 PREAMBLE = _MAGIC + bytes([VERSION])
 
