@@ -1,7 +1,7 @@
-"""What the store needs from a database: one SQL statement at a time, atomic and durable.
+"""What the store needs from a database: SQL statements, atomic and durable.
 
-There are no open transactions, so a client that freezes holds no lock. Where one operation
-changes several tables, a trigger in the schema does the rest.
+A caller never holds a transaction open: it hands over one statement, or all of a transaction's at once.
+Where one statement changes several tables, a trigger in the schema does the rest.
 """
 
 from collections.abc import Sequence
@@ -17,6 +17,16 @@ class Batch(NamedTuple):
     columns: str
     """Names and types, as in `id TEXT, epoch INTEGER`."""
     rows: Sequence[Sequence[Value]]
+
+
+class Statement(NamedTuple):
+    """A part of a transaction."""
+
+    sql: str
+    arguments: Sequence[Value] = ()
+    batch: Batch | None = None
+    guard: bool = False
+    """If it returns no row, the whole transaction is undone."""
 
 
 class Trigger(NamedTuple):
@@ -51,5 +61,15 @@ class Database(Protocol):
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:
         """Returns rows only if it changed some. A `repeatable` write may be sent again after a failover."""
+
+    async def transact(
+        self, *statements: Statement, lock: str | None = None, repeatable: bool = True
+    ) -> list[Sequence[Row]] | None:
+        """Runs all or none, and returns each one's rows, or None if a guard found no row.
+
+        Transactions that name the same `lock` run one after another, and each sees all that the earlier
+        ones wrote. On PostgreSQL a plain `write` does not wait for it. A `repeatable` transaction may be
+        sent again after it has committed, so its guards may meet its own work.
+        """
 
     async def close(self) -> None: ...

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 
-from enbanc.store.database import Batch, Database, Definition, Row, Value
+from enbanc.store.database import Batch, Database, Definition, Row, Statement, Value
 
 _AT_ONCE = 2
 _LONGEST_S = 0.05
@@ -43,6 +43,11 @@ class HistoryLane:
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:
         return await self._usual.write(sql, *arguments, batch=batch, repeatable=repeatable)
+
+    async def transact(
+        self, *statements: Statement, lock: str | None = None, repeatable: bool = True
+    ) -> list[Sequence[Row]] | None:
+        return await self._usual.transact(*statements, lock=lock, repeatable=repeatable)
 
     async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         await self._usual.define(statements, patience_s=patience_s)

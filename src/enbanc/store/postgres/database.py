@@ -3,11 +3,12 @@
 import asyncio
 import functools
 import time
+import zlib
 from collections.abc import Awaitable, Callable, Sequence
 
 import asyncpg
 
-from enbanc.store.database import Batch, Definition, DropTrigger, Row, Value
+from enbanc.store.database import Batch, Definition, DropTrigger, Row, Statement, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
@@ -34,6 +35,8 @@ _DIALECT = {
 }
 _BARRIER = "SELECT pg_logical_emit_message(true, 'enbanc', '')"
 """The smallest write. It commits only once a standby holds everything that came before it."""
+_BEGIN = "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s'"
+"""The server undoes the transaction of a node that has frozen, so that its locks hold nobody for longer."""
 _OWN_SCHEMA = "DO $$ BEGIN IF to_regnamespace('enbanc') IS NULL THEN CREATE SCHEMA enbanc; END IF; END $$"
 """IF NOT EXISTS would need the right to create schemas even when an administrator has made this one."""
 
@@ -82,6 +85,35 @@ class PostgresDatabase:
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:
         return await self._ask(_query(sql, arguments, batch), self._writers, repeatable)
+
+    async def transact(
+        self, *statements: Statement, lock: str | None = None, repeatable: bool = True
+    ) -> list[Sequence[Row]] | None:
+        queries = [(_query(sql, arguments, batch), guard) for sql, arguments, batch, guard in statements]
+        # A statement sees what was committed when it began, so the lock needs one of its own.
+        locking = f"; SELECT pg_advisory_xact_lock(1, {zlib.crc32(lock.encode()) >> 1})" if lock else ""
+
+        async def work(connection: Connection) -> Sequence[Row]:
+            # The server's clock for an idle transaction does not run between preparing and running.
+            prepared = [await connection.prepare(sql) for (sql, _), _ in queries]
+            results = []
+            try:
+                await connection.execute(_BEGIN + locking)
+                for statement, ((_, values), guard) in zip(prepared, queries, strict=True):
+                    results.append(await statement.fetch(*values))
+                    self.answers += 1
+                    if guard and not results[-1]:
+                        await connection.execute(f"ROLLBACK; {_BARRIER}")
+                        return []
+                await connection.execute(f"{_BARRIER}; COMMIT")
+            except asyncpg.PostgresError as error:
+                if not _is_loss(error):
+                    await connection.execute("ROLLBACK")
+                raise
+            return [results]
+
+        committed = await self._run(work, self._writers, repeatable)
+        return list(committed[0]) if committed else None
 
     async def close(self) -> None:
         self._closed = True
@@ -206,7 +238,7 @@ async def _heeding_warnings(work: _Work, connection: Connection) -> Sequence[Row
 
 def _is_loss(error: asyncpg.PostgresError) -> bool:
     """Whether the connection or the primary is gone, rather than the statement refused."""
-    return bool(error.sqlstate.startswith(("08", "57", "25006", "55000")))
+    return bool(error.sqlstate.startswith(("08", "57", "25006", "25P03", "55000")))
 
 
 def _judge(error: Exception, repeatable: bool) -> str:

@@ -6,13 +6,14 @@ import socket
 import sys
 import zlib
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
+from typing import Any
 
-from enbanc.store.database import Batch, Definition, DropTrigger, Row, Value
+from enbanc.store.database import Batch, Definition, DropTrigger, Row, Statement, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.sqlite import executor
-from enbanc.store.sqlite.executor import Reply, Statement
+from enbanc.store.sqlite.executor import Reply
 
 _READERS = 2
 _TIMEOUT_S = 30
@@ -25,6 +26,9 @@ _DIALECT = {
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
 }
+
+Request = Sequence[executor.Statement]
+Results = Sequence[Sequence[Any]] | None
 
 
 class SqliteDatabase:
@@ -43,12 +47,18 @@ class SqliteDatabase:
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         reader = min(self._readers, key=lambda child: len(child.waiting))
-        return await reader.ask(_statements(sql, arguments, batch))
+        return _last(await reader.ask(_statements(sql, arguments, batch)))
 
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:
-        return await self._writer.ask(_statements(sql, arguments, batch))
+        return _last(await self._writer.ask(_statements(sql, arguments, batch)))
+
+    async def transact(
+        self, *statements: Statement, lock: str | None = None, repeatable: bool = True
+    ) -> list[Sequence[Row]] | None:
+        """SQLite has one writer at a time, so no lock is needed."""
+        return await transact(self._writer.ask, statements)
 
     async def close(self) -> None:
         for child in (*self._readers, self._writer):
@@ -68,7 +78,7 @@ class _Child(asyncio.Protocol):
         self._process: asyncio.subprocess.Process | None = None
         self._closed = False
 
-    async def ask(self, request: Sequence[Statement], patience_s: float = _TIMEOUT_S) -> Sequence[Row]:
+    async def ask(self, request: Request, patience_s: float = _TIMEOUT_S) -> Results:
         transport = self._transport or await self._start()
         if transport.is_closing():
             raise Unavailable(f"{self._path}: the SQLite process has ended")
@@ -82,8 +92,8 @@ class _Child(asyncio.Protocol):
             raise Unavailable(f"{self._path}: no answer in {patience_s:g} s") from None
         if outcome != "rows":
             raise (Unavailable if outcome == "unavailable" else StoreError)(f"{self._path}: {content}")
-        rows: Sequence[Row] = content
-        return rows
+        results: Results = content
+        return results
 
     async def close(self) -> None:
         async with self._starting:
@@ -131,7 +141,24 @@ class _Child(asyncio.Protocol):
         return transport
 
 
-def _statements(sql: str, arguments: Sequence[Value], batch: Batch | None) -> list[Statement]:
+async def transact(
+    ask: Callable[[Request], Awaitable[Results]], statements: Sequence[Statement]
+) -> list[Sequence[Row]] | None:
+    """Sends the statements as one request."""
+    request: list[executor.Statement] = []
+    places = []
+    for sql, arguments, batch, guard in statements:
+        request += _statements(sql, arguments, batch) + [executor.GUARD] * guard
+        places.append(len(request) - 1)
+    results = await ask(request)
+    return None if results is None else [results[place] for place in places]
+
+
+def _last(results: Results) -> Sequence[Row]:
+    return results[-1] if results else []
+
+
+def _statements(sql: str, arguments: Sequence[Value], batch: Batch | None) -> list[executor.Statement]:
     if batch is None:
         return [(_translate(sql), arguments, False)]
     table = f"batch_{zlib.crc32(batch.columns.encode())}"

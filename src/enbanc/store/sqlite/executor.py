@@ -22,7 +22,9 @@ OLDEST_SQLITE = (3, 35)
 Statement = tuple[str, Sequence[Any], bool]
 """SQL, its arguments, and whether they are many rows of arguments."""
 Reply = tuple[str, Any]
-"""("rows", the last statement's rows), ("refused", why) or ("unavailable", why)."""
+"""("rows", what `perform` returned), ("refused", why) or ("unavailable", why)."""
+GUARD: Statement = ("", (), False)
+"""Undoes its request unless the statement before it returned a row."""
 
 _TRANSIENT = {"BUSY", "LOCKED", "FULL", "IOERR", "NOMEM", "PROTOCOL"}
 
@@ -87,13 +89,12 @@ class Executor:
         connection = self._connection
         connection.execute("SAVEPOINT request")
         try:
-            for sql, arguments, many in request:
-                rows = (connection.executemany if many else connection.execute)(sql, arguments).fetchall()
-            reply: Reply = "rows", rows
+            reply: Reply = "rows", perform(connection, request)
         except (sqlite3.Error, OverflowError, UnicodeError) as error:
             reply = _failure(error)
             if reply[0] == "unavailable" or not connection.in_transaction:
                 raise
+        if reply[0] != "rows" or reply[1] is None:
             connection.execute("ROLLBACK TO request")
         connection.execute("RELEASE request")
         return reply
@@ -110,6 +111,21 @@ class Executor:
             yield
         finally:
             fcntl.flock(self._turns, fcntl.LOCK_UN)
+
+
+def perform(connection: sqlite3.Connection, request: Sequence[Statement]) -> list[list[Any]] | None:
+    """Each statement's rows, or None at a guard that fails. A guard has the rows that it looked at."""
+    results: list[list[Any]] = []
+    for sql, arguments, many in request:
+        if sql:
+            results.append(
+                (connection.executemany if many else connection.execute)(sql, arguments).fetchall()
+            )
+        elif results[-1]:
+            results.append(results[-1])
+        else:
+            return None
+    return results
 
 
 def _failure(error: Exception) -> Reply:
