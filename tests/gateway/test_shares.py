@@ -204,6 +204,32 @@ async def test_hanging_up_gives_her_no_second_thread_for_long_prompts() -> None:
     tokenizing.close()
 
 
+async def test_a_users_waiting_jobs_hold_no_thread_and_go_with_their_requests() -> None:
+    everybody, begun, free = Shares(), [], threading.Event()
+
+    def hold() -> None:
+        begun.append(True)
+        free.wait(DEADLINE_S * 2)
+
+    async def request(user: str, job: Any) -> Any:
+        await (visit := Visit(everybody)).begin(user)
+        with visit.current():
+            return await asyncio.get_running_loop().run_in_executor(threads, job)
+
+    with MeteredThreads(2) as threads:
+        try:
+            hers = [asyncio.create_task(request("Ada", hold)) for _ in range(4)]
+            await until(lambda: begun)
+            for abandoned in hers:
+                abandoned.cancel()
+            assert await asyncio.wait_for(request("Grace", lambda: 7), DEADLINE_S) == 7
+        finally:
+            free.set()
+        assert await request("Ada", lambda: len(begun)) == 1
+        with pytest.raises(ZeroDivisionError):
+            await request("Ada", lambda: 1 / 0)
+
+
 async def test_time_on_the_loop_and_in_threads_is_charged_even_if_the_request_is_cancelled() -> None:
     visit, charges, worked = Visit(Shares()), [], asyncio.Event()
     visit.charge = charges.append
@@ -224,6 +250,7 @@ async def test_time_on_the_loop_and_in_threads_is_charged_even_if_the_request_is
             spin()
 
     async def request() -> None:
+        await visit.begin("Ada")
         with visit.current():
             await metered(work(), visit.charge)
 

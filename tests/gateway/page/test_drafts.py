@@ -2,12 +2,16 @@
 
 import gc
 import io
+import time
 import zipfile
+from types import SimpleNamespace
 
 import docx
 import psutil
 import pytest
 
+from enbanc.domain.turn import Turn
+from enbanc.gateway.page.redline import redline
 from tests.gateway.rig import Rig
 
 
@@ -59,6 +63,23 @@ async def test_the_export_holds_the_clause_and_its_provenance_but_no_precedent(r
     assert rows["Ending"] == ["Incomplete: the length limit cut it off."]
     assert (rows["Session"], rows["Earlier session"], rows["Seed"]) == ([session], [parent], [str(2**53 - 1)])
     assert rows["firm-02"] == ["50.0%", "#0, #3", "model-2"]
+
+
+async def test_the_export_does_not_credit_an_opening_of_unknown_origin_to_the_author(rig: Rig) -> None:
+    paragraphs, _ = await exported(rig, await rig.user.create("Words from a draft that was deleted"))
+    assert "author" not in paragraphs[3]
+    assert "may hold text that was generated earlier" in paragraphs[3]
+
+
+def test_a_redline_takes_bounded_work_and_still_holds_both_texts() -> None:
+    words = [f"w{at % 120}" for at in range(6000)]
+    old, new = "; ".join(words), " ".join(words)
+    turns = (Turn("assistant", old), Turn("user", "Drop the semicolons"))
+    began = time.thread_time()
+    parts = redline(SimpleNamespace(prompt_text="", clause_start=0, messages=turns), new).parts
+    assert time.thread_time() - began < 15  # With no bound it takes over a minute.
+    for without, text in ("inserted", old), ("deleted", new):
+        assert "".join(part.text for part in parts if part.kind != without) == text
 
 
 async def test_each_paragraph_is_exported_in_its_own_direction(rig: Rig) -> None:

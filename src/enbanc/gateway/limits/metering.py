@@ -14,6 +14,8 @@ _LONGEST_STEP_S = 0.2
 """A longer one was a frozen process or a first import, which is not the user's doing."""
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
+_turns: set[asyncio.Task[None]] = set()
+"""The loop keeps no hold on a task."""
 
 
 @types.coroutine
@@ -39,20 +41,37 @@ def metered(work: Awaitable[_Result], charge: Callable[[float], None]) -> Genera
 
 
 class MeteredThreads(ThreadPoolExecutor):
-    """Charges a job's processor time to the request that submitted it from the event loop."""
+    """Charges a job's processor time to the request that submitted it from the event loop.
+
+    A user's other jobs wait on the loop, where they hold no thread and are dropped if she hangs up.
+    """
 
     def submit(
         self, job: Callable[_Arguments, _Result], /, *args: _Arguments.args, **kwargs: _Arguments.kwargs
     ) -> Future[_Result]:
-        loop, payer = asyncio.get_running_loop(), visit()
+        loop, payer, submit = asyncio.get_running_loop(), visit(), super().submit
+        if (only_thread := payer.only_thread) is None:
+            return submit(job, *args, **kwargs)
+        outcome: Future[_Result] = Future()
 
         def timed() -> _Result:
             began = time.thread_time()
             try:
-                with payer.only_thread:
-                    return job(*args, **kwargs)
+                return job(*args, **kwargs)
             finally:
                 with contextlib.suppress(RuntimeError):  # the loop has closed
                     loop.call_soon_threadsafe(payer.charge, time.thread_time() - began)
 
-        return super().submit(timed)
+        async def in_turn() -> None:
+            try:
+                async with only_thread:
+                    if outcome.set_running_or_notify_cancel():
+                        outcome.set_result(await asyncio.wrap_future(submit(timed)))
+            except BaseException as error:
+                if not outcome.done():
+                    outcome.set_exception(error)
+
+        _turns.add(turn := loop.create_task(in_turn()))
+        turn.add_done_callback(_turns.discard)
+        outcome.add_done_callback(lambda done: done.cancelled() and turn.cancel())
+        return outcome

@@ -7,7 +7,6 @@ share falls into debt, and her requests and streams wait until time has paid it 
 
 import asyncio
 import contextlib
-import threading
 import time
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -47,7 +46,7 @@ class _Share:
         self.only_turn = asyncio.Lock()
         """In debt she gets one turn at a time, so that each is charged before the next begins."""
         self.paying = asyncio.Lock()
-        self.only_thread = threading.Lock()
+        self.only_thread = asyncio.Lock()
         """Each busy thread makes the event loop wait for the interpreter, so she gets one."""
         self.refused_at = -_COOL_OFF_S
 
@@ -155,8 +154,8 @@ class Visit:
             self._shares.charge(self._share, seconds)
 
     @property
-    def only_thread(self) -> contextlib.AbstractContextManager[object]:
-        return self._share.only_thread if self._share else contextlib.nullcontext()
+    def only_thread(self) -> asyncio.Lock | None:
+        return self._share.only_thread if self._share else None
 
     async def cool_off(self) -> None:
         """Call before sending the answer."""

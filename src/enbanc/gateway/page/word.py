@@ -64,12 +64,15 @@ def _blank(session: Session, author: str) -> Document:
 
 
 def _account(session: Session, opening: str, text: str, firms: int) -> str:
-    """Which words are the author's and which the models'."""
+    """Which words this session generated. The others may have been pasted, or be a deleted draft's."""
     sentences = []
     if words := opening.split():
-        sentences.append(f"The author supplied the text up to and including “{' '.join(words[-8:])}”.")
-        if session.parent is not None:
-            sentences.append("That part was taken from an earlier session, and may hold generated text.")
+        sentences.append(f"The text up to and including “{' '.join(words[-8:])}” came with the request.")
+        sentences.append(
+            "That part was taken from an earlier session, and may hold generated text."
+            if session.parent
+            else "This note does not say who wrote that part, which may hold text that was generated earlier."
+        )
     if text:
         sentences.append(
             f"The {'rest' if words else 'text'} ({len(text.split()):,} words, {session.count:,} tokens) was "
