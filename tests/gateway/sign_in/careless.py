@@ -27,13 +27,13 @@ class Careless:
         self.refusal: dict[str, str] | None = None
         self._rig, self._key = rig, ECKey.generate_key()
 
-    async def start(self, folder: Path) -> Self:
+    async def start(self, folder: Path, more: str = "") -> Self:
         stack = self._rig.stack
         server = await stack.enter_async_context(RawTestServer(self._answer))
         self._issuer = f"http://127.0.0.1:{server.port}"
         listen = f"127.0.0.1:{stack.enter_context(closing(Ports())).reserve()}"
         firm = f'issuer = "{self._issuer}"\nclient_id = "c"\nclaims = {{ groups = "lawyers" }}'
-        (folder / "p.toml").write_text(f'url = "http://{listen}"\n[firms.a]\n{firm}')
+        (folder / "p.toml").write_text(f'url = "http://{listen}"\n[firms.a]\n{firm}\n{more}')
         config = GatewayConfig(store="given", listen=listen, providers=str(folder / "p.toml"))
         self.site = await stack.enter_async_context(serving(config, self._rig.store))
         return self

@@ -108,6 +108,13 @@ async def test_a_login_from_before_the_sign_out_is_refused(careless: Careless) -
     await careless.finish(201, max_age=3700)
 
 
+async def test_an_operator_can_vouch_only_for_a_login_with_no_time(rig: Rig, tmp_path: Path) -> None:
+    silent = await Careless(rig).start(tmp_path, "always_asks = true")
+    await silent.finish(201, max_age=60)
+    silent.claims["auth_time"] = int(time.time()) - 3600
+    assert (await silent.finish(401, max_age=60))["error"]["code"] == "still_signed_in"
+
+
 async def test_a_keys_id_ends_a_sign_in_and_nothing_else(rig: Rig, careless: Careless) -> None:
     issued, nobody = await careless.finish(201), Client(rig.http, rig.url, "")
     jo = Client(rig.http, rig.url, issued["key"])

@@ -80,7 +80,7 @@ class RelyingParty:
         tokens = await self._exchange(metadata, code, verifier)
         keys = await self._ask(metadata.jwks_uri, Claims)  # Never cached, so a rotation needs no handling.
         claims = verified(tokens.id_token, keys, provider, verifier)
-        if max_age is not None:
+        if max_age is not None and ("auth_time" in claims or not provider.always_asks):
             _require_login(claims, max_age)
         if metadata.userinfo_endpoint and not claims.keys() >= {"name", *provider.claims}:
             bearer = {"Authorization": f"Bearer {tokens.access_token}"}
@@ -177,11 +177,11 @@ def one_line(value: object, most: int) -> str:
 def _require_login(claims: Claims, max_age: float) -> None:
     """Some providers ignore `prompt=login`. Both times are the provider's, so no clocks need agree."""
     if not isinstance(logged_in_at := claims.get("auth_time"), int | float):
-        message = "your firm's sign-in service does not say whether it asked who you are"
+        message = "your firm's sign-in service does not say whether it asked who you are; tell the operator"
         raise ApiError(401, "login_unconfirmed", message)
     if claims["iat"] - logged_in_at > max_age + _ROUNDING_S:
         message = (
-            "the last person here is still signed in at your firm's sign-in service, which did not ask "
+            "somebody is still signed in at your firm's sign-in service, which did not ask "
             "who you are; sign out there, and then try again"
         )
         raise ApiError(401, "still_signed_in", message)

@@ -20,6 +20,8 @@ class Provider(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     scope: str = "openid profile email"
     claims: dict[str, str] = {}
     """Who may enter: each of these claims must have this value, or be a list that holds it."""
+    always_asks: bool = False
+    """The operator has seen it obey `prompt=login`, so it may leave out the time of the login."""
 
     def __post_init__(self) -> None:
         if not is_private(self.issuer):

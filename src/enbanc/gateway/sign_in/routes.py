@@ -44,7 +44,7 @@ class Arrival(msgspec.Struct, forbid_unknown_fields=True):
     code: str
     verifier: Annotated[str, msgspec.Meta(pattern=r"^[0-9A-Za-z_-]{43,128}$")]
     max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    """The seconds since somebody signed out of this browser. An older login is refused."""
+    """The seconds since she began to sign in. An older login is refused."""
 
 
 def mount(app: web.Application, providers: Providers) -> None:

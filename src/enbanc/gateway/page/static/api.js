@@ -6,7 +6,7 @@ const TIMEOUT_MS = 45_000;
 /** A refusal. Its status is 0 if there was no answer at all. */
 export class ApiError extends Error {
   constructor(status, { message, code = "", param = null }) {
-    super(`${message[0].toUpperCase()}${message.slice(1)}.`);
+    super(`${message[0].toUpperCase()}${message.slice(1).replace(/\.$/, "")}.`);
     Object.assign(this, { status, code, param, passing: PASSING.includes(status) });
   }
 }

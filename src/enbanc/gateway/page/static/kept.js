@@ -15,6 +15,8 @@ export const recall = (slot) => JSON.parse(sessionStorage.getItem(PREFIX + slot)
 
 export const drop = (slot) => sessionStorage.removeItem(PREFIX + slot);
 
+export const holdsWork = () => slots().some((slot) => slot !== "user");
+
 /** A value too large for the browser's quota is also too large to send. */
 export function keep(slot, value) {
   try {

@@ -1,10 +1,17 @@
-// Signing in and out. The key lasts as long as the tab, unless its owner asks for longer.
+// Signing in and out. The key lasts as long as the tab shows this page, unless its owner asks for longer.
 
 import { Api, persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
-import { dropAll, keep, recall } from "./kept.js";
+import { dropAll, holdsWork, keep, recall } from "./kept.js";
 import { mountKeys } from "./keys.js";
-import { endSso, finishSso, offerSso, requireLogin, revokeEnded } from "./sso.js";
+import { retrying } from "./refusals.js";
+import { endSso, finishSso, offerSso, revokeEnded } from "./sso.js";
+
+const SLOW_MS = 1000;
+const CLOCKS_MS = 500;
+const ERASES =
+  "This tab holds unsent text from another account, which this one may not see. Sign in and erase that text? " +
+  "To keep it, cancel, and sign in with a key of the account that wrote it.";
 
 /** Wait for a key of the right kind, then show the application. Returns `{api, me}`. */
 export async function signIn({ admin }) {
@@ -12,6 +19,10 @@ export async function signIn({ admin }) {
   // What a tab holds is good only while its copy of this mark equals the browser's. Signing out removes the
   // browser's, and so also ends the tabs that are asleep, closed or at another site, and hear no event.
   const mark = `${slot}.mark`;
+  /** The name of whoever asked to stay signed in. */
+  const owner = `${slot}.owner`;
+  /** When this tab last left the page. */
+  const left = `${slot}.left`;
   const signedOut = () => !localStorage.getItem(mark) || sessionStorage.getItem(mark) !== localStorage.getItem(mark);
   const stored = () => sessionStorage.getItem(slot) ?? localStorage.getItem(slot);
   const form = byId("sign-in");
@@ -24,59 +35,103 @@ export async function signIn({ admin }) {
     throw new Error(admin ? "This page needs the admin key." : "The admin key cannot draft. Use your own key.");
   }
 
-  function refuse(error) {
+  const refuse = (error) => say(problem, error.message);
+
+  /** Unsent text outlives a revoked key, but must not reach whoever signs in next. */
+  const mayEnter = ({ id }) => admin || recall("user") === id || !holdsWork() || confirm(ERASES);
+
+  function store(key, { name }, remember) {
+    forget(sessionStorage.getItem(slot));
+    forget(localStorage.getItem(slot));
+    (remember ? localStorage : sessionStorage).setItem(slot, key);
+    if (remember) localStorage.setItem(owner, name);
+  }
+
+  /** Another tab may have stored a newer key, which stays. */
+  function forget(key) {
+    if (sessionStorage.getItem(slot) === key) sessionStorage.removeItem(slot);
+    if (localStorage.getItem(slot) === key) for (const item of [slot, owner]) localStorage.removeItem(item);
+  }
+
+  function takeOver({ id }) {
+    localStorage.setItem(mark, localStorage.getItem(mark) ?? crypto.getRandomValues(new Uint32Array(2)));
+    sessionStorage.setItem(mark, localStorage.getItem(mark));
+    if (admin || recall("user") === id) return;
+    dropAll();
+    keep("user", id);
+  }
+
+  /** The stored key's user. There is no form meanwhile, since its answer would be taken for this one. */
+  async function resume(key) {
+    const name = !sessionStorage.getItem(slot) && localStorage.getItem(owner);
+    byId("resuming-who").textContent = name ? `${name} is signed in on this computer.` : "You are still signed in.";
+    const slow = setTimeout(() => (byId("resuming").hidden = false), SLOW_MS);
+    const waiting = retrying(byId("resuming-note"));
+    const me = await persist(() => check(key), new AbortController().signal, waiting).catch(refuse);
+    clearTimeout(slow);
+    byId("resuming").hidden = true;
+    if (!me) forget(key);
+    return key === stored() ? me : null; // Or somebody signed out while this waited.
+  }
+
+  async function askForKey() {
     form.hidden = false;
-    say(problem, error?.message);
+    if (!admin) offerSso(form, refuse);
+    for (;;) {
+      form.elements.key.focus();
+      await new Promise((resolve) => form.addEventListener("submit", resolve, { once: true }));
+      const [key, remember] = [form.elements.key.value.trim(), form.elements.remember?.checked];
+      form.elements.key.value = ""; // If the server is away, she may give up and leave.
+      say(problem, "Checking the key…", "wait");
+      const me = await check(key).catch(refuse);
+      if (!me) continue;
+      say(problem);
+      if (!mayEnter(me)) continue;
+      store(key, me, remember);
+      return [key, me];
+    }
   }
 
   function clearTab(options) {
-    for (const name of [slot, mark]) sessionStorage.removeItem(name);
+    for (const name of [slot, mark, left]) sessionStorage.removeItem(name);
     if (!admin) dropAll(options);
   }
 
   async function leave() {
     clearTab({ seal: true });
     blank("You are signed out.");
-    await revokeEnded(); // Offline, a reload would leave no page to try again.
+    // Offline, a reload would leave no page to try again.
+    await revokeEnded();
+    await persist(() => new Api("none").read(location.pathname, { kind: "text" }), new AbortController().signal);
     location.replace(location.pathname);
   }
 
   function signOut() {
     if (!admin) endSso();
-    for (const name of [slot, mark]) localStorage.removeItem(name);
+    for (const name of [slot, mark, owner]) localStorage.removeItem(name);
     leave();
   }
+
+  // A browser gives a closed tab its storage back when anybody reopens it. A reload differs in that it begins
+  // before the old page goes. A tab that the browser only put to sleep was never closed.
+  const reloaded = performance.timeOrigin < Number(sessionStorage.getItem(left)) + CLOCKS_MS;
+  if (!reloaded && !document.wasDiscarded) sessionStorage.removeItem(slot);
+  const noteLeaving = () => sessionStorage.getItem(slot) && sessionStorage.setItem(left, Date.now());
+  addEventListener("pagehide", noteLeaving, { once: true });
 
   if (signedOut()) clearTab();
   revokeEnded();
   addEventListener("storage", () => sessionStorage.getItem(mark) && signedOut() && leave());
-  if (!admin) await finishSso(slot).catch(refuse);
-  let key = stored();
-  let me = null;
-  if (key) me = await persist(() => check(key), new AbortController().signal, refuse).catch(refuse);
-  if (key !== stored()) me = null; // Another tab signed out while this one waited.
-  // A refused key may have been revoked from elsewhere, to shut this computer out.
-  if (!me && !admin && (key || !localStorage.getItem(mark))) requireLogin();
-  if (!me && !admin) offerSso(form, refuse);
-  while (!me) {
-    for (const storage of [localStorage, sessionStorage]) storage.removeItem(slot);
-    form.hidden = false;
-    form.elements.key.focus();
-    await new Promise((resolve) => form.addEventListener("submit", resolve, { once: true }));
-    key = form.elements.key.value.trim();
-    me = await check(key).catch(refuse);
-    if (me && !admin) requireLogin();
-    if (me) (form.elements.remember?.checked ? localStorage : sessionStorage).setItem(slot, key);
+  byId("sign-out").onclick = byId("stop-resuming").onclick = signOut;
+  const arrival = !admin && (await finishSso().catch(refuse));
+  if (arrival && mayEnter(arrival)) {
+    store(arrival.key, arrival, arrival.remember);
+    takeOver(arrival);
   }
-  localStorage.setItem(mark, localStorage.getItem(mark) ?? crypto.getRandomValues(new Uint32Array(2)));
-  sessionStorage.setItem(mark, localStorage.getItem(mark));
-
-  // Unsent text outlives a revoked key, but must not reach whoever signs in next.
-  if (!admin && recall("user") !== me.id) {
-    dropAll();
-    keep("user", me.id);
-  }
-  byId("sign-out").onclick = signOut;
+  let [key, me] = [stored(), null];
+  if (key) me = await resume(key);
+  if (!me || !mayEnter(me)) [key, me] = await askForKey();
+  takeOver(me);
   form.reset();
   form.hidden = true;
   byId("who").textContent = [me.name, me.firm].filter(Boolean).join(" · ");

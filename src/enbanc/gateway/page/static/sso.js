@@ -5,14 +5,10 @@ import { element } from "./dom.js";
 
 const PENDING = "enbanc.signing-in";
 const LAST_FIRM = "enbanc.firm";
-/** The firm of this browser's last sign-in, until it ends. Only that firm's provider need not ask who she is. */
-const UNASKED = "enbanc.signed-in-through";
-/** When it ended, in milliseconds. The provider may still know that person, so only a later login counts. */
-const ENDED_AT = "enbanc.signed-out-at";
 /** One item for each key that a sign-in gave any tab, by its id. It holds the Unix time from which to revoke it. */
 const ISSUED = "enbanc.sign-in/";
-/** In a tab, the firm whose provider does not report logins, once she has been told so. */
-const WARNED = "enbanc.warned";
+/** In a tab, when the try began that a provider answered with an old login. She is told to log in there first. */
+const REFUSED_AT = "enbanc.refused-at";
 const RETURN = "#sign-in?";
 const STILL_SIGNED_IN =
   "You may still be signed in at your firm's own sign-in service. If others use this computer, sign out there too.";
@@ -32,25 +28,23 @@ export async function offerSso(form, onProblem) {
   form.elements.key
     .closest("label")
     .before(element("label", {}, "Your firm", choice), go, element("p", { className: "hint" }, "Or use a key."));
-  if (localStorage.getItem(ENDED_AT) && !localStorage.getItem(UNASKED)) {
+  if (localStorage.getItem(LAST_FIRM)) {
     form.querySelector("h1").after(element("p", { className: "notice", role: "status" }, STILL_SIGNED_IN));
   }
 }
 
-/** When the login at this firm's provider must be later than, or null if any will do. */
-function loginNeededSince(firm) {
-  return localStorage.getItem(UNASKED) === firm ? null : localStorage.getItem(ENDED_AT);
-}
-
+/** Nothing shows whether the person whom the provider remembers is still here, so it must always ask. */
 async function depart(firm, remember) {
+  const since = Number(sessionStorage.getItem(REFUSED_AT) ?? Date.now());
   const { url, state, verifier } = await post(encodeURIComponent(firm));
+  sessionStorage.removeItem(REFUSED_AT);
   localStorage.setItem(LAST_FIRM, firm);
-  sessionStorage.setItem(PENDING, JSON.stringify({ firm, state, verifier, remember, hash: location.hash }));
-  location.assign(loginNeededSince(firm) ? `${url}&prompt=login&max_age=0` : url);
+  sessionStorage.setItem(PENDING, JSON.stringify({ firm, state, verifier, remember, since, hash: location.hash }));
+  location.assign(`${url}&prompt=login&max_age=0`);
 }
 
-/** If the provider has just sent her back, get her key and store it under `slot`. */
-export async function finishSso(slot) {
+/** If the provider has just sent her back: her `id`, `name` and `key`, and whether to `remember` it. */
+export async function finishSso() {
   if (!location.hash.startsWith(RETURN)) return;
   const answer = Object.fromEntries(new URLSearchParams(location.hash.slice(RETURN.length)));
   const pending = JSON.parse(sessionStorage.getItem(PENDING));
@@ -61,39 +55,18 @@ export async function finishSso(slot) {
     throw new Error("That sign-in did not start in this tab. Please start again.");
   }
   if (answer.error || !answer.code) throw new Error("Your firm did not sign you in. Try again, or ask its help desk.");
-  const { firm, verifier, remember } = pending;
-  const { key, key_id, expires_at } = await redeem(firm, answer.code, verifier);
-  localStorage.setItem(ISSUED + key_id, expires_at);
-  requireLogin(); // At any other firm.
-  localStorage.setItem(UNASKED, firm);
-  sessionStorage.removeItem(slot);
-  (remember ? localStorage : sessionStorage).setItem(slot, key);
-}
-
-/** A provider that never reports logins would lock her out for good, so there a second try goes through. */
-async function redeem(firm, code, verifier) {
-  const since = sessionStorage.getItem(WARNED) === firm ? null : loginNeededSince(firm);
-  const max_age = since && Math.max(0, Date.now() - since) / 1000;
-  sessionStorage.removeItem(WARNED);
-  try {
-    return await post(`${encodeURIComponent(firm)}/finish`, { code, verifier, max_age });
-  } catch (error) {
-    if (error.code !== "login_unconfirmed") throw error;
-    sessionStorage.setItem(WARNED, firm);
-    throw new Error(`${error.message} Make sure that you are the one signed in there, and then continue again.`);
-  }
-}
-
-/** Whoever comes next may be another person, so the provider must ask again. */
-export function requireLogin() {
-  const noted = localStorage.getItem(ENDED_AT) && !localStorage.getItem(UNASKED);
-  if (localStorage.getItem(LAST_FIRM) && !noted) localStorage.setItem(ENDED_AT, Date.now());
-  localStorage.removeItem(UNASKED);
+  const { firm, verifier, remember, since } = pending;
+  const body = { code: answer.code, verifier, max_age: Math.max(0, Date.now() - since) / 1000 };
+  const user = await post(`${encodeURIComponent(firm)}/finish`, body).catch((error) => {
+    if (error.code === "still_signed_in") sessionStorage.setItem(REFUSED_AT, since);
+    throw error;
+  });
+  localStorage.setItem(ISSUED + user.key_id, user.expires_at);
+  return { ...user, remember };
 }
 
 /** End the sign-ins of all tabs, even closed ones. `revokeEnded` tells the gateway. */
 export function endSso() {
-  requireLogin();
   for (const name of issued()) localStorage.setItem(name, 0);
 }
 
