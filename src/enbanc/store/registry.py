@@ -61,5 +61,12 @@ class Registry:
         )
         return bytes(stored)
 
+    async def replace(self, name: str, old: bytes | None, new: bytes) -> bool:
+        """Writes `new` only if the document is still `old`, and returns whether it holds `new` now."""
+        if old is None:
+            return await self.put_once(name, new) == new
+        sql = "UPDATE documents SET content = $3 WHERE name = $1 AND content IN ($2, $3) RETURNING 1"
+        return bool(await self._database.write(sql, name, old, new))
+
     async def delete(self, name: str) -> None:
         await self._database.write("DELETE FROM documents WHERE name = $1", name)
