@@ -1,33 +1,23 @@
 """What the commands that run a local cluster share."""
 
 import contextlib
-import signal
 from collections.abc import Iterator
-from types import FrameType
 
 import aiohttp
 import typer
 from rich.console import Console
 from rich.progress import Progress, TaskID
 
+from enbanc.lab import interrupts
 from enbanc.lab.cluster import ClusterError
 
 messages = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
-_STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
 
 
 @contextlib.contextmanager
 def orderly(*, interrupted: int = 0) -> Iterator[None]:
     """Unwind once on Ctrl-C or SIGTERM, and then exit with `interrupted`."""
-
-    def interrupt(_number: int, _frame: FrameType | None) -> None:
-        for number in _STOP_SIGNALS:
-            signal.signal(number, signal.SIG_IGN)
-        raise KeyboardInterrupt
-
-    for number in _STOP_SIGNALS:
-        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:
-            signal.signal(number, interrupt)
+    interrupts.raise_once()
     try:
         yield
     except KeyboardInterrupt:

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
+from enbanc.lab import interrupts
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.manifest import Process
 
@@ -71,6 +72,10 @@ class Supervisor:
         time.sleep(_POLL_S)
         if self._parent is not None and os.getppid() != self._parent:
             raise KeyboardInterrupt
+        with interrupts.deferred():
+            return self._revive()
+
+    def _revive(self) -> list[Node]:
         now, revived = time.monotonic(), []
         for child in self._children:
             if child.process.poll() is None:
