@@ -45,3 +45,10 @@ def test_bytes_keep_the_fingerprint():
 def test_other_bytes_are_refused(blob):
     with pytest.raises(ValueError, match="not a"):
         Tokenizer.from_bytes(blob)
+
+
+@pytest.mark.parametrize("separator", "\x1c\x1d\x1e\x1f")
+def test_a_separator_that_the_tokens_drop_is_refused(separator):
+    tokenizer = standin_tokenizer()
+    with pytest.raises(ValueError, match=f"U\\+{ord(separator):04X}"):
+        tokenizer.require_spelled(f"10{separator}000", tokenizer.encode("10000"))

@@ -1,7 +1,8 @@
 """The one tidying of text prompts. What a reader cannot see must not steer the models."""
 
 import re
-import unicodedata
+
+from enbanc.domain.normal_forms import composed
 
 _LINE_END = re.compile("\r\n|[\r\n\v\f\x85\u2028\u2029]")
 _MEANINGLESS = re.compile("[\x1f\xad\u180e\u200b\u2060-\u2064\ufeff]")
@@ -15,8 +16,6 @@ _FILLERS = "\u115f\u1160\u2800\u3164\uffa0\ufffc"
 """Characters that draw nothing. U+FFFC is what a pasted picture or field leaves behind."""
 _CONTROLS = "".join(map(chr, [*range(0x20), *range(0x7F, 0xA0), *range(0x206A, 0x2070)]))
 _BLANKS = _SPACES + _MARKS + _FILLERS + _CONTROLS
-_SYMBOL_RUN = re.compile(r"([^\w\s]{64,})")
-"""Left as it is, since normalising a run of accents takes time quadratic in its length."""
 
 
 def tidy(text: str) -> str:
@@ -25,13 +24,18 @@ def tidy(text: str) -> str:
     A line break at the end stays, and blanks after the last word become one space if they held any.
     Tidy text is left unchanged. Text that is all blanks becomes one space, never an empty prompt.
     """
+    # One step can expose work for another: composing makes an ASCII K of the Kelvin sign, say.
+    while (tidier := _tidy_once(text)) != text:
+        text = tidier
+    return text
+
+
+def _tidy_once(text: str) -> str:
     lines = _LINE_END.split(_STRAY_SELECTORS.sub("", _MEANINGLESS.sub("", text)))
     kept = [line.rstrip(_BLANKS) for line in lines]
     if kept[-1] and not set(lines[-1][len(kept[-1]) :]).isdisjoint(_SPACES):
         kept[-1] += " "
-    parts = _SYMBOL_RUN.split("\n".join(kept))
-    parts[::2] = [unicodedata.normalize("NFC", part) for part in parts[::2]]
-    return "".join(parts) or (text and " ")
+    return composed("\n".join(kept)) or (text and " ")
 
 
 def for_models(text: str) -> str:

@@ -1,9 +1,10 @@
 """What a search means: which spellings count as the same, and where a text matches."""
 
 import re
-import unicodedata
 
 import msgspec
+
+from enbanc.domain.normal_forms import decomposed
 
 MOST_WORDS = 16
 _LONGEST_WORD = 200
@@ -25,7 +26,7 @@ class Match(msgspec.Struct, frozen=True):
 
 def fold(text: str) -> str:
     """One spelling for all that read alike. `fold(a + b)` is as long as `fold(a) + fold(b)`."""
-    text = _IGNORED.sub("", unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", text).casefold()))
+    text = _IGNORED.sub("", decomposed(decomposed(text).casefold()))
     for plain, others in _PLAIN.items():
         for other in others:
             text = text.replace(other, plain)

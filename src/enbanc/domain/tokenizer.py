@@ -9,12 +9,12 @@ import datetime
 import functools
 import hashlib
 import re
-import unicodedata
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 
 import sentencepiece
 
+from enbanc.domain.normal_forms import composed
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.turn import Turn
 
@@ -31,7 +31,8 @@ codecs.register_error(INVALID_BYTES, _replace_one_byte)
 SAMPLE = "Clause 4.2: the “Buyer” pays €5.\n\n株式会社 🙂"
 """A tokenizer is fit for a new roster only if its tokens spell this."""
 _BYTE_PIECE = re.compile("<0x([0-9A-F]{2})>")
-_SPACING = re.compile(r"[\s\u2581]+")
+_SPACING = re.compile(r"[^\S\x1c-\x1f]|\u2581")
+"""Python takes the four separators among the control characters for blanks, but they are no spacing."""
 
 
 class Tokenizer(ABC):
@@ -110,7 +111,7 @@ class Tokenizer(ABC):
         spelled = self.decode(tokens)
         if spelled == text:
             return
-        wanted, kept = (unicodedata.normalize("NFC", _SPACING.sub("", each)) for each in (text, spelled))
+        wanted, kept = (composed(_SPACING.sub("", each)) for each in (text, spelled))
         if wanted != kept:
             lost = wanted[common_start(wanted, kept) :][:1] or kept[-1]
             raise ValueError(f"the models' tokenizer cannot spell {lost!r} (U+{ord(lost):04X})")

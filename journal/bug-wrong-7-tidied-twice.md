@@ -1,0 +1,15 @@
+# WRONG-7: a prompt that was tidied twice differed from the reference
+
+**Found by** the core tester, a model.
+
+**How it showed.** A Kelvin sign with a variation selector gave other tokens than `enbanc reference`.
+
+**Cause.** `tidy` drops selectors after ASCII before NFC makes the ASCII, or before U+2028 becomes a line end. So a second pass could change the text, and the gateway made two.
+
+**Fix.** `tidy` repeats until nothing changes, so no caller can tidy too often. Stored sessions were tidied twice, and replay as before.
+
+**Test.** `test_tidy_text_is_left_unchanged` in `tests/domain/test_normal_forms.py`, a seeded property test, which failed without the fix.
+
+**Cost.** A second pass over a prompt that the first one changed.
+
+**Tried and dropped.** Nothing else was tried.
