@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.config import ConfigError, WorkerConfig, load
+from enbanc.config import ConfigError, GatewayConfig, WorkerConfig, load
 
 GOOD = 'firm = "Müller"\nmodels = ["model"]\nidentity = "identity"\ncoordinators = ["[::1]:8401"]\n'
 
@@ -34,3 +34,21 @@ def test_errors_name_the_file_the_key_and_the_fix(tmp_path: Path, content: bytes
     with pytest.raises(ConfigError) as error:
         load(WorkerConfig, file)
     assert all(word in str(error.value) for word in [str(file), *words])
+
+
+@pytest.mark.parametrize("scheme", ["", "sqlite://"])
+def test_a_relative_store_is_relative_to_the_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, scheme: str
+) -> None:
+    (file := tmp_path / "gateway.toml").write_text(f'store = "{scheme}store.db"')
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    monkeypatch.chdir(elsewhere)
+    assert load(GatewayConfig, file).store == f"{scheme}{tmp_path}/store.db"
+    (elsewhere / "store.db").touch()  # where earlier releases put it
+    with pytest.raises(ConfigError, match="give the whole path"):
+        load(GatewayConfig, file)
+
+
+def test_a_tilde_that_names_no_user_is_only_a_folder_that_is_missing(tmp_path: Path) -> None:
+    (file := tmp_path / "worker.toml").write_text(GOOD.replace('"model"', '"~models/new"'), encoding="utf-8")
+    assert load(WorkerConfig, file).models == [f"{tmp_path}/~models/new"]

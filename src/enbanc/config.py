@@ -2,6 +2,7 @@
 
 import difflib
 import json
+import os
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
@@ -26,8 +27,11 @@ DEFAULT_CACHE_MIB = 4096
 _ADDRESS = {"kind": "address"}
 _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
+_STORE = {"kind": "store"}
 
-_Store = Annotated[str, _help("The store's URL, such as sqlite:///var/lib/enbanc/store.db.", min_length=1)]
+_Store = Annotated[
+    str, _help("The store's URL, such as sqlite:///var/lib/enbanc/store.db.", min_length=1, extra=_STORE)
+]
 _Identity = Annotated[str, _help("The folder with this node's key and certificate.", extra=_PATH)]
 
 
@@ -162,7 +166,9 @@ def read_toml(file: Path) -> dict[str, Any]:
 def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
     def settle(item: str) -> str:
         if meta.extra == _PATH:
-            return str(base / Path(item).expanduser())
+            return str(base / os.path.expanduser(item))
+        if meta.extra == _STORE:
+            return _settle_store(item, base)
         address.split(item)
         return item
 
@@ -173,3 +179,13 @@ def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
     except (msgspec.ValidationError, ValueError) as error:
         raise ConfigError(f"{where}: {error}. {meta.description}") from None
     return value
+
+
+def _settle_store(store: str, base: Path) -> str:
+    scheme, separator, path = store.partition("://") if "://" in store else ("", "", store)
+    if scheme not in ("", "sqlite"):
+        return store
+    settled = base / os.path.expanduser(path)
+    if os.path.exists(path) and not (os.path.exists(settled) and os.path.samefile(path, settled)):
+        raise ValueError(f"this means {settled}, but there is a {os.path.abspath(path)}; give the whole path")
+    return f"{scheme}{separator}{settled}"
