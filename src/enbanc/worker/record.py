@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import os
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import NoReturn
@@ -50,13 +51,26 @@ class Record:
             for (coordinator, model), counts in self._counts.items()
         ]
         try:
-            with self._file.open("ab") as file:  # opened afresh, so that it can be rotated
-                file.write(msgspec.json.Encoder().encode_lines(lines))
+            _append(self._file, msgspec.json.Encoder().encode_lines(lines))
         except OSError as error:
             _log.error("the record cannot be written; its counts are carried forward", reason=str(error))
             return
         self._counts.clear()
         self._since = until
+
+
+def _append(path: Path, lines: bytes) -> None:
+    """All of them or none. The file is opened afresh, so that it can be rotated."""
+    with path.open("a+b", buffering=0) as file:
+        size = os.fstat(file.fileno()).st_size
+        if size and lines and os.pread(file.fileno(), 1, size - 1) != b"\n":  # torn by a crash
+            lines = b"\n" + lines
+        try:
+            while lines:
+                lines = lines[file.write(lines) :]
+        except OSError:
+            file.truncate(size)
+            raise
 
 
 def _now() -> str:

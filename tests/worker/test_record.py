@@ -1,0 +1,32 @@
+import json
+import subprocess
+import sys
+
+from enbanc.worker.passes import Answer
+from enbanc.worker.record import Record
+
+_ON_A_DISK_THAT_FILLS = """
+import pathlib, resource, sys
+from enbanc.worker.passes import Answer
+from enbanc.worker.record import Record
+
+record = Record(pathlib.Path(sys.argv[1]))
+for room in (resource.RLIM_INFINITY, 200, resource.RLIM_INFINITY):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (room, resource.RLIM_INFINITY))
+    record.add("east", "model", Answer(0, b"", 5, 50))
+    record._flush()
+"""
+
+
+def test_a_full_disk_tears_no_line_and_loses_no_count(tmp_path):
+    file = tmp_path / "disclosed.jsonl"
+    subprocess.run([sys.executable, "-c", _ON_A_DISK_THAT_FILLS, file], check=True, capture_output=True)
+    assert [json.loads(line)["positions"] for line in file.read_text().splitlines()] == [5, 10]
+
+
+def test_a_line_that_a_crash_tore_does_not_spoil_the_next(tmp_path):
+    (file := tmp_path / "disclosed.jsonl").write_text('{"from":"20')
+    record = Record(file)
+    record.add("east", "model", Answer(0, b"", 5, 50))
+    record._flush()
+    assert json.loads(file.read_text().splitlines()[1])["positions"] == 5
