@@ -15,9 +15,10 @@ import psutil
 import pytest
 
 from enbanc.lab.cluster import Cluster, ClusterError, fetch
-from enbanc.lab.conditions import plain, reference
+from enbanc.lab.conditions import Conditions, Firm, plain, reference
 from enbanc.lab.home import Home
 from enbanc.lab.manifest import read_manifest, write_json
+from enbanc.store.accounts import key_id
 from tests.lab.demo import demo
 
 ENBANC = [sys.executable, "-m", "enbanc"]
@@ -133,3 +134,20 @@ def test_up_carries_on_with_a_roster_that_an_admin_changed(start_cluster: Start)
     cluster.start()
     assert Home(cluster.directory).current_roster().firms == ["firm-00"]
     assert json.loads(fetch(f"{cluster.url}/health"))["ready"]
+
+
+@pytest.mark.heavy
+def test_a_restart_keeps_an_admins_roster_and_outlives_her_first_key(start_cluster: Start) -> None:
+    cluster = start_cluster()
+    first, home = cluster.manifest, Home(cluster.directory)
+    assert enbanc("rosters", "remove", "firm-02", "--dir", home.root).returncode == 0
+    key = enbanc("users", "admin", "--store", home.node("store") / "store.db").stdout.strip()
+    assert (
+        enbanc("users", "revoke", key_id(first.admin_key), "--url", first.url, "--key", key).returncode == 0
+    )
+    cluster.stop()
+    cluster.conditions = Conditions((Firm(weight=3), Firm(), Firm()))
+    cluster.start(timeout=300)
+    assert "admin key of this directory is revoked" in (home.root / "up.log").read_text()
+    seats = [(member.firm, member.weight) for member in home.current_roster().members]
+    assert seats == [("firm-00", 3), ("firm-01", 1)]

@@ -12,7 +12,7 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import firm_name
 from enbanc.lab.home import Home
-from enbanc.store import Store, Unavailable, open_store
+from enbanc.store import RosterRetired, Store, Unavailable, open_store
 from enbanc.store.accounts import key_id
 from enbanc.store.address import shown
 
@@ -33,6 +33,12 @@ def check_database(home: Home, address: str) -> None:
         raise ClusterError(f"{shown(address)} holds another installation; give {home.root} its own database")
     if identity.roster:
         raise ClusterError(f"{shown(address)} lacks the data of {home.root}; use `enbanc store move` first")
+
+
+def _reweighed(current: Roster, asked: Roster) -> Roster:
+    weights = {member.firm: member.weight for member in asked.members}
+    members = (replace(member, weight=weights.get(member.firm, member.weight)) for member in current.members)
+    return replace(current, members=tuple(members))
 
 
 class Keeper:
@@ -74,7 +80,7 @@ class Keeper:
             await asyncio.sleep(_POLL_S)
 
     async def _seed(self, store: Store) -> None:
-        """A roster that an admin chose stays current, unless the conditions now ask for other weights."""
+        """The firms and models that an admin chose stay. So do her weights, unless the conditions changed."""
         identity, roster = self._home.identity(), self._roster
         tokenizer = Tokenizer.from_bytes(self._home.tokenizer.read_bytes())
         admin = await store.accounts.add_user("admin", "consortium", admin=True)
@@ -82,9 +88,16 @@ class Keeper:
         await store.accounts.add_key(admin.id, identity.admin_key)
         await store.accounts.add_key(user.id, identity.user_key)
         await store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
-        if roster != identity.roster or await store.rosters.get(roster.id) is None:
-            await store.rosters.add(roster)
-            self._home.write_roster(roster, current=True)
+        current = await store.rosters.current()
+        if roster != identity.roster or current is None:
+            chosen = roster if current is None else _reweighed(current, roster)
+            try:
+                await store.rosters.add(chosen)
+            except RosterRetired:
+                raise ClusterError(
+                    f"these weights give roster {chosen.id}, which is retired; choose others"
+                ) from None
+            self._home.write_roster(chosen, current=True)
             self._home.remember(replace(identity, roster=roster))
 
     async def _mirror(self, store: Store) -> None:

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.error import HTTPError
 
 import msgspec
 
@@ -48,6 +49,13 @@ class Options:
     models: Sequence[Path] = ()
     drafting: Drafting = field(default_factory=Drafting)
     max_entries: int = DEFAULT_MAX_ENTRIES
+
+
+@dataclass
+class _Revoked(Exception):
+    """The gateway no longer takes the directory's admin key."""
+
+    ready: bool
 
 
 @dataclass
@@ -152,7 +160,17 @@ def _wait_until_serving(supervisor: Supervisor, home: Home, manifest: Manifest, 
 
     def serving() -> bool:
         nonlocal tell_at
-        awaited = _awaited(home.current_roster(), manifest, names)
+        try:
+            awaited = _awaited(home.current_roster(), manifest, names)
+        except _Revoked as revoked:
+            # Without the key we cannot tell a server that is refused from one that is slow.
+            if done := revoked.ready or time.monotonic() > tell_at:
+                fix = f"put a valid admin_key in {home.root / 'identity.json'} and start again"
+                print(
+                    f"The admin key of this directory is revoked. For commands with --dir, {fix}",
+                    file=sys.stderr,
+                )
+            return done
         if awaited and time.monotonic() > tell_at:
             refusals = _refusals(manifest)
             if refusals.keys() >= set(awaited):  # Only an admin can mend that, and she needs the cluster.
@@ -187,9 +205,11 @@ def _awaited(roster: Roster, manifest: Manifest, names: Sequence[str]) -> list[s
     coordinators = len(of_role("coordinator", names))
     ours = {name: name.partition("/")[0] for name in of_role("worker", names)}
     try:
-        metrics = fetch(f"{manifest.url}/metrics", manifest.admin_key).decode()
         able = [msgspec.json.decode(fetch(f"{url}/health"))["coordinators"] for url in manifest.urls]
-    except OSError:
+        metrics = fetch(f"{manifest.url}/metrics", manifest.admin_key).decode()
+    except OSError as error:
+        if isinstance(error, HTTPError) and error.code == 401:
+            raise _Revoked(min(able) >= coordinators) from None
         return ["the gateways"]
     links = Counter(f"{firm}/{server}" for firm, server in _SERVER_UP.findall(metrics))
     awaited = [name for name, firm in ours.items() if firm in roster.firms and links[name] < coordinators]
