@@ -20,7 +20,7 @@ _HANDED_ON = {
     *("sslmode", "sslnegotiation", "sslcert", "sslkey", "sslpassword", "sslrootcert", "sslcrl"),
     *("ssl_min_protocol_version", "ssl_max_protocol_version"),
 }
-_READ_HERE = {"host", "port", "service", "connect_timeout", "requiressl", "ssl"}
+_READ_HERE = {"host", "port", "service", "connect_timeout", "requiressl", "ssl", "promotes"}
 _THE_STORES_OWN = {
     *("keepalives", "keepalives_idle", "keepalives_interval", "keepalives_count", "tcp_user_timeout"),
     *("application_name", "fallback_application_name", "client_encoding", "load_balance_hosts"),
@@ -44,7 +44,7 @@ _ONLY_AT = {
 """What the driver cannot do, with the values that demand nothing of it."""
 _KNOWN = _HANDED_ON | _READ_HERE | _THE_STORES_OWN | _ONLY_AT.keys()
 _VARIABLES = {
-    **{name: f"PG{name.replace('_', '').upper()}" for name in _KNOWN - {"ssl"}},
+    **{name: f"PG{name.replace('_', '').upper()}" for name in _KNOWN - {"ssl", "promotes"}},
     "dbname": "PGDATABASE",
     "application_name": "PGAPPNAME",
     "connect_timeout": "PGCONNECT_TIMEOUT",
@@ -68,6 +68,8 @@ class Settings(NamedTuple):
     timeout_s: int
     """0 if none is given."""
     for_driver: dict[str, str]
+    promotes: str
+    """Which standbys the operator may promote. This one is ours, not libpq's."""
 
 
 def read(address: str) -> Settings:
@@ -95,7 +97,10 @@ def read(address: str) -> Settings:
     if not (seconds := settings.get("connect_timeout", "0")).isdecimal():
         raise Unfit("connect_timeout must be a whole number of seconds")
     handed_on = {name: value for name, value in settings.items() if name in _HANDED_ON}
-    return Settings(_hosts(settings.get("host", ""), settings.get("port", "")), int(seconds), handed_on)
+    if (promotes := settings.get("promotes", "any")) not in ("any", "synchronous", "none"):
+        raise Unfit("promotes must be any, synchronous or none")
+    hosts = _hosts(settings.get("host", ""), settings.get("port", ""))
+    return Settings(hosts, int(seconds), handed_on, promotes)
 
 
 def _of_uri(address: str) -> dict[str, str]:

@@ -4,10 +4,9 @@ import ssl
 from urllib.parse import quote, urlencode
 
 import asyncpg
-import structlog
 
-from enbanc.store.postgres import libpq
-from enbanc.store.postgres.servers import Connection, Nodes, Unfit, connect, glance
+from enbanc.store.postgres import libpq, standbys
+from enbanc.store.postgres.servers import Connection, Nodes, Unfit, connect, fetch, glance
 
 _CONNECT_S = 10.0
 _REFUSALS = (
@@ -23,8 +22,8 @@ _REQUIRED = {
     "synchronous_commit": ("on", "a crash could lose commits"),
     "server_encoding": ("UTF8", "some text could not be stored"),
 }
-_SURVEY = f"""SELECT {", ".join(f"current_setting('{name}')" for name in _REQUIRED)},
-    current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)"""
+_SURVEY = "SELECT " + ", ".join(f"current_setting('{name}')" for name in _REQUIRED)
+_OF_A_PRIMARY = f"{standbys.SURVEY} WHERE NOT pg_is_in_recovery()"
 
 
 class OrdinaryServers(Nodes):
@@ -38,7 +37,7 @@ class OrdinaryServers(Nodes):
         super().__init__(list(self._hosts))
         self._timeout_s = settings.timeout_s or _CONNECT_S
         self._uri = f"postgresql://?{urlencode(settings.for_driver, quote_via=quote)}"
-        self._warned = False
+        self._promotes = settings.promotes
 
     async def dial(self, node: str) -> Connection:
         host, port = self._hosts[node]
@@ -48,16 +47,25 @@ class OrdinaryServers(Nodes):
             raise Unfit(f"cannot connect to PostgreSQL: {error}") from None
         try:
             self._judge(*await glance(connection, _SURVEY, self._timeout_s))
+            if self._promotes != "none":
+                self._judge_standbys(
+                    *await glance(connection, _OF_A_PRIMARY, self._timeout_s) or ("", [], [])
+                )
         except BaseException:
             connection.terminate()
             raise
         return connection
 
-    def _judge(self, *survey: object) -> None:
-        *settings, only_asynchronous = survey
+    async def vouch(self, connection: Connection) -> None:
+        """Standbys come and go, and the setting can change, while a connection lives."""
+        if self._promotes != "none":
+            self._judge_standbys(*(await fetch(connection, standbys.SURVEY))[0])
+
+    def _judge_standbys(self, synchronous: str, connected: list[str], away: list[str]) -> None:
+        if risk := standbys.risk(self._promotes, synchronous, connected, away):
+            raise Unfit(risk)
+
+    def _judge(self, *settings: object) -> None:
         for found, (name, (wanted, risk)) in zip(settings, _REQUIRED.items(), strict=True):
             if found != wanted:
                 raise Unfit(f"PostgreSQL has {name} = {found}, so {risk}: it must be {wanted}")
-        if only_asynchronous and not self._warned:
-            self._warned = True
-            structlog.get_logger().warning("no standby is synchronous: promoting one can lose commits")

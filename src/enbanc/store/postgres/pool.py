@@ -79,6 +79,7 @@ class Pool:
 
     def _start_search(self) -> None:
         async def search() -> None:
+            self._unfit = None
             try:
                 primary = await self._servers.find_primary(self.primary.timeline if self.primary else 0)
             except Unfit as error:

@@ -30,6 +30,11 @@ _SETTINGS = {
     "application_name": "enbanc",
     "synchronous_commit": "on",
     "statement_timeout": "0",
+    # Otherwise the server keeps for hours each connection that we gave up while the network was cut.
+    "tcp_keepalives_idle": "2",
+    "tcp_keepalives_interval": "1",
+    "tcp_keepalives_count": "8",
+    "tcp_user_timeout": "10000",
     # What the statements assume, whatever defaults a server's owner has chosen.
     "search_path": "enbanc",
     "default_transaction_isolation": "read committed",
@@ -154,6 +159,9 @@ class Nodes(abc.ABC):
     @abc.abstractmethod
     async def dial(self, node: str) -> Connection: ...
 
+    async def vouch(self, connection: Connection) -> None:  # noqa: B027
+        """Raises `Unfit` unless what has just been committed would outlast a failover."""
+
     def report(self) -> str:
         return "; ".join(f"{node}: {trouble}" for node, trouble in self._troubles.items())
 
@@ -185,7 +193,7 @@ class Nodes(abc.ABC):
                     if timeline > newer_than:
                         return Primary(node, timeline)
                     await asyncio.sleep(_POLL_S)
-            except (*LOST, StoreError) as error:
+            except Exception as error:  # whatever it is, the search must go on
                 if isinstance(error, Unfit) and not self._has_served:
                     raise
                 self._troubles[node] = str(error) or "no answer"
