@@ -15,6 +15,8 @@ from enbanc.wire.certificates import Identity, Root, revoked_grants
 KEY, CERTIFICATE, TRUST, REVOCATIONS, FIRMS_ROOT = "key.pem", "cert.pem", "ca.pem", "crl.pem", "firms.pem"
 REVOCATIONS_DOCUMENT = "revocations"
 """The name under which the store holds the list."""
+AUTHORITY_DOCUMENT = "authority"
+"""The name under which it holds the root that the last coordinator to start trusts."""
 FIRM_DAYS = 90
 _REFRESH_S = 1.0
 _log = structlog.get_logger()
@@ -40,7 +42,7 @@ class Credentials:
         self._revoked: set[int] = set()
         self._checked_at = time.monotonic()
         try:
-            trust = (self.folder / TRUST).read_bytes()
+            self.trust = trust = (self.folder / TRUST).read_bytes()
             self._root = x509.load_pem_x509_certificate(trust)
             self.client = _context(ssl.PROTOCOL_TLS_CLIENT, trust)
             self._contexts = [self.client]
