@@ -14,9 +14,10 @@ from enbanc.decoding.arrays import F32, I32
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 from enbanc.store import Append, Receipt, Store, Unavailable
-from enbanc.store.database import Batch, Definition, Row, Value
+from enbanc.store.database import Batch, Definition, Row, Statement, Value
 from enbanc.store.schema import migrate
-from enbanc.store.sqlite.database import _statements, definition
+from enbanc.store.sqlite.database import _statements, definition, transact
+from enbanc.store.sqlite.executor import perform
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
 from tests.oracle.toys import Toy
@@ -52,6 +53,15 @@ class Memory:
         return rows
 
     read = write
+
+    async def transact(self, *statements: Statement, **_: object) -> list[Sequence[Row]] | None:
+        async def ask(request: Sequence[Any]) -> list[list[Any]] | None:
+            self.connection.execute("BEGIN")
+            results = perform(self.connection, request)
+            self.connection.execute("ROLLBACK" if results is None else "COMMIT")
+            return results
+
+        return await transact(ask, statements)
 
 
 Loss = Literal["request", "reply"] | None

@@ -79,6 +79,7 @@ class Intake:
             if (record.current or record.open_sessions or record.id in audited)
             and record.roster.id == record.id
         }
+        self._links.require(needed.values())
         for roster in self._links.panels.keys() - needed.keys() - self._sessions.rosters():
             _log.info("roster drained", roster=roster)
             self._links.remove(roster)

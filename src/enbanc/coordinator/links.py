@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from typing import Any
 
 import msgspec
@@ -14,6 +14,7 @@ from enbanc.coordinator.delays import with_sample
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.domain.outline import Outline
+from enbanc.domain.roster import Roster
 from enbanc.store import StoreError
 from enbanc.wire import link
 from enbanc.wire.channel import BEAT_S, Channel, Guard
@@ -30,6 +31,7 @@ from enbanc.wire.link import (
     Enrol,
     FromWorker,
     Hello,
+    Needed,
     Notice,
     Offer,
     Offers,
@@ -64,8 +66,8 @@ class Links:
         self.servers: dict[tuple[str, int], Downlink] = {}
         self.answered_at: dict[str, float] = {}
         """For each firm, when one of its servers last answered work."""
-        self.probes: dict[tuple[str, int, str, str], bool] = {}
-        """For a firm, server, model and probe digest, whether the digest is the pinned one."""
+        self.probes: dict[tuple[str, int, str, str, str], bool] = {}
+        """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
         self.ids = itertools.count()
         self._past: Counter[str] = Counter()
@@ -76,6 +78,16 @@ class Links:
         for panel in self.panels.values():
             total.update(panel.engine.counters)
         return total
+
+    def require(self, rosters: Collection[Roster]) -> None:
+        """Tell each server which of its firm's models are in these rosters, which are all that are in use."""
+        for (firm, _), server in list(self.servers.items()):
+            models = frozenset(
+                each.model for roster in rosters for each in roster.members if each.firm == firm
+            )
+            if server.needed != models:
+                server.needed = models
+                server.send(Needed(models))
 
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
@@ -100,6 +112,7 @@ class Downlink(Channel[FromWorker]):
             max_queue=link.MAX_QUEUE,
         )
         self.hello: Hello | None = None
+        self.needed: frozenset[str] | None = None
         self._links = links
         self._report = Report()
         self._delays = Delays()
@@ -185,10 +198,13 @@ class Downlink(Channel[FromWorker]):
             offer = panel.match(hello)
             if isinstance(offer, str):
                 objections.append(offer)
-            elif (claim := (hello.firm, hello.server, offer.model, offer.probe)) not in links.probes:
+            elif (
+                claim := (hello.firm, hello.server, offer.model, offer.probe, offer.successor)
+            ) not in links.probes:
                 self._run(self._pin(*claim))
             elif not links.probes[claim]:
-                objections.append(f"model {offer.model} scores the probes differently here than it first did")
+                differs = "scores the probes differently" + ", or is configured otherwise," * bool(claim[-1])
+                objections.append(f"model {offer.model} {differs} here than it first did")
             elif panel.id not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
@@ -203,6 +219,7 @@ class Downlink(Channel[FromWorker]):
         well_at = [panel.well_at(seat) for panel, seat in self._lanes.values()]
         well = bool(well_at) and time.monotonic() - min(well_at) < SILENCE_S
         waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
+        offers = [offer for offer in hello.offers if not offer.successor]
         return ServerStatus(
             firm=hello.firm,
             server=hello.server,
@@ -217,7 +234,7 @@ class Downlink(Channel[FromWorker]):
             waited_s=sum(wait.total_s for wait in waits),
             stalls=sum(wait.stalls for wait in waits),
             expires_at=self.identity.expires_at,
-            offers=hello.offers,
+            offers=offers,
             cache=report.cache,
             max_entries=hello.max_entries,
             evaluations=hello.evaluations,
@@ -276,10 +293,10 @@ class Downlink(Channel[FromWorker]):
         else:
             self._errand = asyncio.create_task(errand)
 
-    async def _pin(self, firm: str, server: int, model: str, probe: str) -> None:
+    async def _pin(self, firm: str, server: int, model: str, probe: str, successor: str) -> None:
+        claim = firm, server, model, probe, successor
         try:
-            pinned = await self._links.notary.pin(firm, server, model, probe)
-            self._links.probes[firm, server, model, probe] = pinned == probe
+            self._links.probes[claim] = await self._links.notary.pin(*claim)
         except StoreError as error:
             _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
             await asyncio.sleep(1.0)

@@ -22,15 +22,17 @@ class Notary:
         self._store = store
         self.credentials = credentials
 
-    async def pin(self, firm: str, server: int, model: str, probe: str) -> str:
-        """The probe digest that was first seen for a firm's model, by any coordinator at any time.
+    async def pin(self, firm: str, server: int, model: str, probe: str, successor: str = "") -> bool:
+        """Whether these are what was first seen for a firm's model, by any coordinator at any time.
 
-        A server that matches it is registered.
+        A former fingerprint does not cover the whole model, so it is held to one successor.
+        A server that matches is registered.
         """
-        pinned = (await self._store.registry.put_once(f"probe/{firm}/{model}", probe.encode())).decode()
-        if pinned == probe:
-            await self._store.registry.put(server_document(firm, server, model), b"")
-        return pinned
+        for kind, seen in (("probe", probe.encode()), ("successor", successor.encode())):
+            if seen and await self._store.registry.put_once(f"{kind}/{firm}/{model}", seen) != seen:
+                return False
+        await self._store.registry.put(server_document(firm, server, model), b"")
+        return True
 
     async def enrol(self, invited: Identity, public_key: bytes) -> bytes:
         """A firm's first certificate. Raises ValueError if the kit was already used for another key."""

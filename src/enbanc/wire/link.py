@@ -34,6 +34,11 @@ class Offer(msgspec.Struct, frozen=True):
     """A digest of its scores for fixed prefixes."""
     open_tokens: _Count | None = None
     """How many tokens of this coordinator's open sessions the model can hold, if there is a limit."""
+    successor: Annotated[str, Meta(max_length=256)] = ""
+    """The model's present fingerprint, if `model` is its former one, which serves only older rosters."""
+
+
+_Offers = Annotated[list[Offer], Meta(max_length=2 * MAX_MODELS)]
 
 
 class Hello(msgspec.Struct, tag=1):
@@ -41,7 +46,7 @@ class Hello(msgspec.Struct, tag=1):
 
     firm: _Name
     server: Annotated[int, Meta(ge=0, le=255)]
-    offers: Annotated[list[Offer], Meta(max_length=MAX_MODELS)]
+    offers: _Offers
     max_entries: Annotated[int, Meta(ge=1, le=2**31 - 1)]
     audits: bool
     evaluations: Stance = "blended"
@@ -122,7 +127,7 @@ class Echo(msgspec.Struct, tag=9):
 class Offers(msgspec.Struct, tag=10):
     """The models that a server holds now, in place of those in its `Hello`."""
 
-    offers: Annotated[list[Offer], Meta(max_length=MAX_MODELS)]
+    offers: _Offers
 
 
 class Describe(msgspec.Struct, tag=11):
@@ -134,5 +139,13 @@ class Description(msgspec.Struct, tag=12):
     """The current roster's, if there is one."""
 
 
+class Needed(msgspec.Struct, tag=19):
+    """The firm's models that some roster still uses, as the store has just said. No other may be needed."""
+
+    models: frozenset[str]
+
+
 FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated
-ToWorker = Description | Serve | Release | Notice | Certificate | Revocations | Echo | CacheNews | Evaluate
+ToWorker = (
+    Description | Serve | Release | Needed | Notice | Certificate | Revocations | Echo | CacheNews | Evaluate
+)

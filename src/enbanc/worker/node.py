@@ -30,6 +30,7 @@ from enbanc.wire.link import (
     Certificate,
     Echo,
     Hello,
+    Needed,
     Notice,
     Offers,
     Release,
@@ -200,6 +201,7 @@ class Uplink(Channel[ToWorker]):
             max_message=link.MAX_MESSAGE,
             max_queue=link.MAX_QUEUE,
         )
+        self.needed: frozenset[str] | None = None
         self._worker = worker
         self._feeds: dict[int, int] = {}
         self._backlog = 0
@@ -238,6 +240,8 @@ class Uplink(Channel[ToWorker]):
                 _log.info("attached", to=self.identity.name, model=model)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
+            case Needed(models):
+                self.needed = models
             case Erased():
                 worker.caches.hear(message)
                 worker.asked.set()
