@@ -209,7 +209,9 @@ class PostgresDatabase:
         try:
             async with self._pool.borrow() as connection:
                 try:
-                    return await _heeding_warnings(work, connection)
+                    rows = await _heeding_warnings(work, connection)
+                    await self._servers.vouch(connection)
+                    return rows
                 except asyncpg.PostgresError as error:
                     if _is_loss(error):
                         raise

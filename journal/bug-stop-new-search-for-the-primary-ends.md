@@ -1,0 +1,15 @@
+# The search for a primary could end silently
+
+**Found by** the review tester, a model, by reading.
+
+**How it showed.** It was not seen on real processes. In a test, one unforeseen error of the driver's meant that the store was never found again.
+
+**Cause.** The search caught only known errors, and its task stayed registered once it had died. The pool also never forgot a refusal, and raised it in every later outage.
+
+**Fix.** Any error is one more reason to try again, and each search starts with no refusal.
+
+**Test.** `test_the_search_for_a_primary_outlasts_any_error` in `tests/store/test_standbys.py`, which failed without the fix.
+
+**Cost.** None.
+
+**Tried and dropped.** Nothing else was tried.

@@ -1,0 +1,87 @@
+"""Your own PostgreSQL confirms nothing that a failover could lose, and keeps no dead connection."""
+
+import pytest
+
+from enbanc.store import Store, StoreError, Unavailable, open_store
+from enbanc.store.opening import connect
+from enbanc.store.postgres.pool import Pool
+from enbanc.store.postgres.servers import Nodes, Primary
+from enbanc.store.postgres.standbys import risk
+from tests.gateway.rig import until
+from tests.store.server import Server
+
+
+@pytest.mark.parametrize(
+    ("setting", "connected", "away", "safe_under"),
+    [
+        ("", [], [], "any synchronous"),
+        ("", ["a"], [], ""),
+        ("", [], ["a"], "synchronous"),
+        ("*", ["a"], [], "any synchronous"),
+        ("*", ["a", "a"], [], "synchronous"),
+        ("A", ["a"], [], "any synchronous"),
+        ("a", [], ["a"], "any synchronous"),
+        ("archiver", ["a"], [], "synchronous"),
+        ("a, b", ["a"], [], "synchronous"),
+        ("ANY 1 (a, b)", ["a", "b"], [], "synchronous"),
+        ('FIRST 2 (a, "db, ""2""")', ["a", 'db, "2"'], [], "any synchronous"),
+        ("2(*)", ["a"], ["b", "c"], "synchronous"),
+    ],
+)
+def test_every_standby_that_may_be_promoted_must_be_waited_for(setting, connected, away, safe_under):
+    safe = [each for each in ("any", "synchronous") if risk(each, setting, connected, away) is None]
+    assert safe == safe_under.split()
+
+
+@pytest.mark.heavy
+async def test_an_asynchronous_standby_stops_confirmations_until_it_is_mended_or_disowned() -> None:
+    with Server() as server:
+        async with await open_store(server.address()) as store:
+            await store.registry.put("before", b"")
+            with Server(server):
+                await until(lambda: server.sql("SELECT state FROM pg_stat_replication") == "streaming\n")
+                store.database._patience_s, usual_s = 2, store.database._patience_s
+                with pytest.raises(Unavailable):
+                    await store.registry.put("unconfirmed", b"")
+                with pytest.raises(StoreError, match=r"synchronous_standby_names.*promotes=none"):
+                    await open_store(server.address())
+                async with await open_store(server.address(query="promotes=none")) as declared:
+                    assert await declared.registry.get("before") == b""
+                server.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+                store.database._patience_s = usual_s
+                await store.registry.put("after", b"")
+
+
+@pytest.mark.heavy
+async def test_the_server_gives_up_a_silent_connection_within_seconds() -> None:
+    with Server() as server:
+        async with Store(connect(server.address())) as store:
+            [(idle_s, interval_s, count, unacknowledged_ms)] = await store.database.read(
+                """SELECT current_setting('tcp_keepalives_idle')::int,
+                          current_setting('tcp_keepalives_interval')::int,
+                          current_setting('tcp_keepalives_count')::int,
+                          current_setting('tcp_user_timeout')::int"""
+            )
+    assert idle_s + interval_s * count <= 10
+    assert 0 < unacknowledged_ms <= 10_000
+
+
+async def test_the_search_for_a_primary_outlasts_any_error() -> None:
+    class Answering:
+        async def fetch(self, _: str) -> list[list[int]]:
+            return [[1]]
+
+        def terminate(self) -> None:
+            pass
+
+    class Flaky(Nodes):
+        errors = iter([AttributeError("a fault of the driver's")])
+
+        async def dial(self, node: str) -> Answering:
+            for error in self.errors:
+                raise error
+            return Answering()
+
+    pool = Pool(Flaky(["only"]))
+    pool._start_search()
+    await until(lambda: pool.primary == Primary("only", 1))
