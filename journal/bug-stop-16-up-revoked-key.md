@@ -8,7 +8,7 @@
 
 **Fix.** On a 401 it goes by `/health`, for 20 s at most, and says where to put a valid key.
 
-**Test.** `test_a_restart_keeps_an_admins_roster_and_outlives_her_first_key` in `tests/lab/test_up.py`. SEEN2
+**Test.** `test_a_restart_keeps_an_admins_roster_and_outlives_her_first_key` in `tests/lab/test_up.py`. It failed without the fixes.
 
 **Cost.** None.
 

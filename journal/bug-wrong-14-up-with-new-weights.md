@@ -8,7 +8,7 @@
 
 **Fix.** They are put on the current roster, so its firms, models and tokenizer stay. Weights that give a retired roster are refused by name.
 
-**Test.** `test_a_restart_keeps_an_admins_roster_and_outlives_her_first_key` in `tests/lab/test_up.py`. SEEN2
+**Test.** `test_a_restart_keeps_an_admins_roster_and_outlives_her_first_key` in `tests/lab/test_up.py`. It failed without the fixes.
 
 **Cost.** None.
 

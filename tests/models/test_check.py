@@ -82,3 +82,25 @@ def test_a_standin_passes():
 )
 def test_each_fault_fails_its_own_check(failures, backend, failed):
     assert set(failures(backend)) == failed
+
+
+def test_join_fails_if_the_model_does_not_fit_the_consortium(tmp_path, monkeypatch):
+    import msgspec
+    from typer.testing import CliRunner
+
+    from enbanc.cli import worker
+    from enbanc.models.check import Finding
+    from enbanc.models.standins import build_standins
+    from enbanc.wire.authority import Authority
+
+    async def enrolled(*_):
+        pass
+
+    kit = Authority.create(tmp_path / "ca").invite("a", ["127.0.0.1:1"])
+    (tmp_path / "kit").write_bytes(msgspec.json.encode(kit))
+    monkeypatch.setattr(worker, "enrol", enrolled)
+    monkeypatch.setattr(worker, "_consortium", lambda _: None)
+    monkeypatch.setattr(worker, "compare", lambda *_: [Finding("tokenizer", False, "it differs")])
+    flags = "--model", build_standins(3).firms[0], "--dir", tmp_path / "firm", "--no-start"
+    result = CliRunner().invoke(worker.app, list(map(str, ["join", tmp_path / "kit", *flags])))
+    assert (result.exit_code, "FAIL" in result.output, "serve with" in result.output) == (1, True, False)

@@ -176,3 +176,11 @@ def test_a_standins_list_is_the_whole_rows_list_after_any_prefix_and_top_p(lengt
     asks["branch_size"], asks["k"] = np.arange(60) % 6, np.where(np.arange(60) % 4, 32, 32000)
     asks["heat"], asks["top_p"] = fixed(0.8), fixed(top_p)
     assert_same_lists(model, Batch(text, asks))
+
+
+def test_writing_over_a_loaded_models_files_changes_no_score(folder):
+    model, prefix = load_model(folder), tokens(OWN)[:5]
+    before = model.probabilities(0, prefix)
+    with (folder / "unigram").open("r+b") as file:
+        file.write(np.full(32000, 1 / 32000, np.float32).tobytes())
+    np.testing.assert_array_equal(model.probabilities(0, prefix), before)

@@ -44,7 +44,10 @@ def model(folder):
 
 def test_rosters_of_the_first_release_still_know_the_model(model):
     """That release printed both digests. They cover the bits of its scores."""
-    assert (model.fingerprint, probe(model)) == ("9d6d7241a168f4dd", "5bc4935c6e3033fe0a994d0843455812")
+    assert (model.former.fingerprint, probe(model)) == (
+        "9d6d7241a168f4dd",
+        "5bc4935c6e3033fe0a994d0843455812",
+    )
 
 
 def test_greedy_text_is_that_of_transformers(folder, model):

@@ -209,3 +209,31 @@ def test_an_architecture_that_cannot_be_made_repeatable_is_refused(tmp_path, arc
     save_tiny(tmp_path, architecture, **changes)
     with pytest.raises(ModelError, match="no repeatable form"):
         load_model(tmp_path)
+
+
+def test_a_setting_that_only_rare_text_reaches_is_in_the_fingerprint(tmp_path):
+    for clip in (1e4, 2e4):
+        save_tiny(tmp_path / str(clip), "olmo", clip_qkv=clip)
+    one, other = (load_model(folder) for folder in tmp_path.iterdir())
+    assert one.fingerprint != other.fingerprint
+    assert one.former.fingerprint == other.former.fingerprint
+
+
+def test_writing_over_loaded_weights_changes_no_score(tmp_path):
+    """With 32 columns of float32, a matrix needs no rearranging, so nothing else would copy it."""
+    save_tiny(tmp_path, "gpt2", hidden_size=32, num_attention_heads=2)
+    model, prefix = load_model(tmp_path), np.arange(9, dtype=np.int32)
+    before = model.probabilities(0, prefix)
+    with (weights := tmp_path / "model.safetensors").open("r+b") as file:
+        file.write(bytes(weights.stat().st_size))
+    np.testing.assert_array_equal(model.probabilities(1, prefix), before)
+
+
+def test_evaluating_holds_one_passage_at_a_time(tmp_path, monkeypatch):
+    from enbanc.cli import evaluate
+
+    save_tiny(tmp_path)
+    model, held = load_model(tmp_path), []
+    monkeypatch.setattr(evaluate, "load_model", lambda _: model)
+    evaluate._own(tmp_path, ["The Licensee shall pay."] * 3, lambda *_: held.append(len(model._caches)))
+    assert held == [0, 0, 0]

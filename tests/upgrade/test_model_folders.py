@@ -36,20 +36,25 @@ def links_to(folder: Path, without: Collection[str] = ()) -> Path:
     return second
 
 
+def test_a_model_still_answers_to_its_released_fingerprint(tmp_path: Path) -> None:
+    save_tiny(tmp_path)
+    assert load_model(tmp_path).former.fingerprint == fingerprint_under("4306bb9", tmp_path)
+
+
 def test_whole_weights_beside_an_adapter(tmp_path: Path) -> None:
     save_adapter(tmp_path)
     save_tiny(folder := tmp_path / "adapter", seed=1)
     old = fingerprint_under("5b9b6e0", folder)
-    assert load_model(folder).fingerprint != old
-    assert load_model(links_to(folder, ["model.safetensors"])).fingerprint == old
+    assert load_model(folder).former.fingerprint != old
+    assert load_model(links_to(folder, ["model.safetensors"])).former.fingerprint == old
 
 
 def test_a_special_token_that_tokenizer_json_lacks(tmp_path: Path) -> None:
     save_tiny(folder := tmp_path / "model")
     (folder / "tokenizer_config.json").write_text(json.dumps({"additional_special_tokens": ["<turn>"]}))
     old = fingerprint_under("5b9b6e0", folder)
-    assert load_model(folder).fingerprint != old
-    assert load_model(links_to(folder, ["tokenizer_config.json"])).fingerprint == old
+    assert load_model(folder).former.fingerprint != old
+    assert load_model(links_to(folder, ["tokenizer_config.json"])).former.fingerprint == old
 
 
 def test_rotary_tables_that_pytorch_computed(tmp_path: Path) -> None:
@@ -58,4 +63,4 @@ def test_rotary_tables_that_pytorch_computed(tmp_path: Path) -> None:
     save_tiny(folder := tmp_path / "model", "qwen3", head_dim=128, rope_parameters=rope)
     second = links_to(folder)
     (second / "enbanc.json").write_text('{"backend": "transformers", "native_tables": true}')
-    assert load_model(second).fingerprint == fingerprint_under("34a7c3e", folder)
+    assert load_model(second).former.fingerprint == fingerprint_under("34a7c3e", folder)

@@ -1,9 +1,22 @@
+import asyncio
+import copy
 import weakref
 
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from enbanc.config import WorkerConfig
 from enbanc.errors import ConfigError
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins
+from enbanc.wire.credentials import Role
+from enbanc.wire.link import Serve
+from enbanc.worker import holdings as holdings_module
+from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
+from tests.coordinator.court import HELLO, OFFER, until
+from tests.engine.rig import MadeUp
 
 
 async def test_models_follow_the_list_but_one_in_use_is_never_dropped(tmp_path):
@@ -25,3 +38,74 @@ async def test_models_follow_the_list_but_one_in_use_is_never_dropped(tmp_path):
     assert await held([new], set(), 1001) == [first, second]
     assert await held([new], set(), 1010) == [second]
     assert model() is None
+
+
+def flat(fingerprint):
+    model, size = MadeUp(0), OFFER.vocabulary.size
+    model.vocabulary, model.context, model.fingerprint = OFFER.vocabulary, OFFER.context, fingerprint
+    model.probabilities = lambda *_: np.full(size, 1 / size, np.float32)
+    return model
+
+
+async def test_a_model_is_dropped_only_on_a_coordinators_word(court, monkeypatch):
+    monkeypatch.setattr(holdings_module, "_UNUSED_S", 0)
+    monkeypatch.setattr(node, "_FOLLOW_S", 0.01)
+    holdings, looks, stop = Holdings({"old": flat("model-a"), "new": flat("model-b")}, 1), [], asyncio.Event()
+    court.links.remove(court.panel.id)  # as at a coordinator that has yet to read the store
+
+    def listed():
+        looks.append(None)
+        return ["new"]
+
+    async def held_after_looking():
+        looks.clear()
+        await until(lambda: len(looks) > 5)
+        return set(holdings.models)
+
+    config = WorkerConfig(firm="a", identity="", models=["new"], coordinators=[court.address])
+    worker = node.Worker(config, court.issue(Role.FIRM, "a"), holdings, listed)
+    running = asyncio.create_task(worker.run(stop))
+    await until(lambda: court.links.servers)
+    assert await held_after_looking() == {"model-a", "model-b"}
+    court.links.require([court.panel.roster])
+    await until(lambda: any(uplink.needed for uplink in worker.connections))
+    assert await held_after_looking() == {"model-a", "model-b"}
+    court.links.servers["a", 0].close("an outage")
+    await until(lambda: court.links.servers)
+    assert await held_after_looking() == {"model-a", "model-b"}
+    court.links.require([court.convene("model-b").roster])
+    await until(lambda: set(holdings.models) == {"model-b"})
+    stop.set()
+    await running
+
+
+async def test_an_older_roster_is_served_under_the_former_fingerprint_by_one_model_only(court):
+    def offers(present):
+        model = flat(present)
+        model.former = copy.copy(model)
+        model.former.fingerprint = "model-a"
+        holdings = Holdings({"folder": model}, 1)
+        assert holdings.models["model-a"] is model.former
+        return holdings.offers
+
+    first = await court.join(replace(HELLO, offers=offers("clipped")))
+    assert await first.got.get() == Serve(1, "model-a")
+    assert [offer.model for offer in court.links.servers["a", 0].status().offers] == ["clipped"]
+    twin = await court.join(replace(HELLO, server=1, offers=offers("unclipped")))
+    assert "configured otherwise" in (await twin.got.get()).reason
+    assert len(court.panel.seats) == 1
+
+
+def test_a_folder_that_does_not_load_stops_a_start_only_if_it_is_the_only_one(tmp_path):
+    holdings, [reason] = Holdings.load([str(tmp_path), str(build_standins(3).firms[0])], 1)
+    assert (len(holdings.models), str(tmp_path) in reason) == (1, True)
+    with pytest.raises(ConfigError, match=tmp_path.name):
+        Holdings.load([str(tmp_path)], 1)
+
+
+async def test_no_error_in_reading_the_settings_ends_the_worker():
+    def broken():
+        raise RecursionError
+
+    await (holdings := Holdings({"m": flat("model-a")}, 1)).follow(broken, set(), 0)
+    assert list(holdings.models) == ["model-a"]

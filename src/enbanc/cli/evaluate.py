@@ -82,6 +82,7 @@ def _own(folder: Path, texts: list[str], bars: Bars) -> Evaluation:
         raise ModelError("the documents are too short to predict anything in them")
     for done, passage in enumerate(passages.tokens, 1):
         loss += blended_loss(np.array([likelihood.codes(model, 0, passage, 1, len(passage))]), [1])
+        model.forget(0)
         bars(f"Measuring {folder.name}", done, len(passages.tokens))
     return Evaluation(model.fingerprint, passages.predicted, passages.bytes, loss / passages.predicted)
 

@@ -48,7 +48,7 @@ def main(
     requests: Annotated[typer.FileBinaryRead, typer.Option(help="One request body a line; - is stdin.")],
 ) -> None:
     """Print the tokens and text of each request, with no drafter, network or store."""
-    load = functools.cache(load_model)
+    load = functools.cache(lambda path: load_model(path).by_fingerprint())
 
     @functools.cache
     def panel(name: str) -> tuple[Roster, list[Model], Tokenizer]:
@@ -59,11 +59,12 @@ def main(
         homes = []
         for member in roster.members:
             held = sorted((folder / "firms" / member.firm).glob("model*/"))
-            home = next((path for path in held if load(path).fingerprint == member.model), None)
+            home = next((path for path in held if member.model in load(path)), None)
             if home is None:
                 raise ValueError(f"{folder / 'firms' / member.firm} holds no model {member.model}")
             homes.append(home)
-        models = [with_bans(load(home), roster.vocabulary.banned) for home in homes]
+        seats = zip(homes, roster.members, strict=True)
+        models = [with_bans(load(home)[member.model], roster.vocabulary.banned) for home, member in seats]
         return roster, models, roster_tokenizer(roster.vocabulary.tokenizer, folder / "rosters", homes)
 
     jobs, fault = [], None

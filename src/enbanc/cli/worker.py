@@ -14,10 +14,8 @@ from enbanc.config import WorkerConfig
 from enbanc.domain.outline import Outline
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
-from enbanc.models.card import ModelError
 from enbanc.models.check import Finding, compare
 from enbanc.models.check import check as check_model
-from enbanc.models.firms import load_model
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.worker.consortium import consortium_tokenizer
 from enbanc.worker.holdings import Holdings
@@ -32,7 +30,8 @@ app = typer.Typer()
 def worker(read: Callable[[], WorkerConfig]) -> None:
     """Serve a firm's model to the consortium's coordinators."""
     settings = read()
-    _serve(settings, _load(settings), read)
+    holdings, _ = _load(settings)  # It tries the others again, and logs why they fail.
+    _serve(settings, holdings, read)
 
 
 @app.command()
@@ -54,17 +53,22 @@ def join(
     # What an earlier join or the firm has put in the file stays, its limits above all.
     earlier, record = (file, None) if file.exists() else (None, str(folder / "disclosed.jsonl"))
     settings = config.load(WorkerConfig, earlier, {**chosen, **limits, "record": record})
-    holdings = _load(settings)
+    holdings, failures = _load(settings)
+    if failures:
+        raise ConfigError(f"models: {failures[0]}")
     uvloop.run(enrol(kit, folder / "identity"))
     write_private(file, settings.toml().encode())
-    typer.echo(f"Joined as {kit.firm}, with model {', '.join(offer.model for offer in holdings.offers)}.")
+    models = [offer.model for offer in holdings.offers if not offer.successor]
+    typer.echo(f"Joined as {kit.firm}, with model {', '.join(models)}.")
     try:
         consortium = _consortium(settings)
     except ConfigError as error:
         typer.echo(f"Not compared with the consortium: {error}")
     else:
-        for path in model:
-            _report(path, compare(path, consortium))
+        if [path for path in model if not _report(path, compare(path, consortium))]:
+            raise ConfigError(
+                "the firm has joined, but its model does not fit; run this again with one that does"
+            )
     typer.echo(f"From now on, serve with: enbanc worker --config {file}")
     if start:
         _serve(settings, holdings, lambda: config.load(WorkerConfig, file))
@@ -102,12 +106,8 @@ def _report(folder: Path, findings: Iterable[Finding]) -> bool:
     return passed
 
 
-def _load(settings: WorkerConfig) -> Holdings:
-    try:
-        models = {folder: load_model(Path(folder)) for folder in settings.models}
-        return Holdings(models, len(set(settings.coordinators)))
-    except ModelError as error:
-        raise ConfigError(f"models: {error}") from None
+def _load(settings: WorkerConfig) -> tuple[Holdings, list[str]]:
+    return Holdings.load(settings.models, len(set(settings.coordinators)))
 
 
 def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig]) -> None:

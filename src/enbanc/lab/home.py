@@ -202,7 +202,7 @@ def _copy_folder(source: Path, target: Path) -> None:
 
 
 def _link_or_copy(source: str, target: str) -> None:
-    """Large tables are linked, so that all firms map one copy of the public ones."""
+    """Large tables are linked, so that the disk holds one copy of the public ones."""
     if os.path.getsize(source) >= _LINKED_FROM:
         with contextlib.suppress(OSError):
             os.link(source, target)

@@ -26,8 +26,8 @@ def keep_rolled_out(home: Home, firm: int, settings: Path) -> None:
         if folder.match(f"firms/{own.name}/model*"):
             continue
         with contextlib.suppress(Explained, FileExistsError):
-            if (model := load_model(folder).fingerprint) in _seated(home):
-                link = own / f"model-{model}"
+            if (model := load_model(folder)).by_fingerprint().keys() & _seated(home):
+                link = own / f"model-{model.fingerprint}"
                 if link.is_symlink() and not link.exists():
                     link.unlink()
                 link.symlink_to(folder.resolve(), target_is_directory=True)

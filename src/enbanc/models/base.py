@@ -19,7 +19,7 @@ class Model(ABC):
     """Next-token probabilities as a pure function of the prefix.
 
     The same prefix must give the same bits whatever else is in the batch, whatever was cached,
-    and on every machine that reports the same fingerprint.
+    and on every machine that reports the same fingerprint. Once loaded, it must not depend on its files.
     """
 
     fingerprint: str
@@ -36,6 +36,12 @@ class Model(ABC):
 
     Coordinators open only the sessions that fit, so within it the model must not drop a cache by itself.
     """
+    former: "Model | None" = None
+    """The same model under the fingerprint that rosters from before 0.3.0 have, if that is another."""
+
+    def by_fingerprint(self) -> dict[str, "Model"]:
+        """This model under each fingerprint that a roster can know it by, the present one first."""
+        return {each.fingerprint: each for each in (self, self.former) if each is not None}
 
     @abstractmethod
     def probabilities(self, handle: int, prefix: I32) -> F32:

@@ -2,27 +2,29 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import structlog
+from msgspec.structs import replace
 
-from enbanc.errors import Explained
+from enbanc.errors import ConfigError
 from enbanc.models.base import Model
 from enbanc.models.firms import load_model
 from enbanc.models.probe import probe
 from enbanc.wire.link import MAX_MODELS, Offer
 
 _UNUSED_S = 5.0
-"""How long an unlisted model must be out of use, so that it outlasts a reconnection."""
+"""How long an unlisted model must be said to be out of use, so that every coordinator has had its say."""
 _RETRY_S = 60.0
 _log = structlog.get_logger()
 
 
 class _Held(NamedTuple):
     model: Model
-    offer: Offer
+    offers: list[Offer]
+    """One for each of its fingerprints."""
 
 
 class Holdings:
@@ -34,33 +36,48 @@ class Holdings:
         self._failed_at: dict[str, float] = {}
         self._complaint = ""
 
+    @classmethod
+    def load(cls, folders: Sequence[str], coordinators: int) -> tuple[Self, list[str]]:
+        """Those that load, and why each other does not. Raises ConfigError if none does."""
+        holdings, reasons = cls({}, coordinators), []
+        for folder in folders:
+            try:
+                holdings._held[folder] = holdings._hold(load_model(Path(folder)))
+            except Exception as error:  # a firm's own back end may raise anything
+                reasons.append(str(error))
+        if not holdings._held:
+            raise ConfigError(f"models: {reasons[0]}")
+        return holdings, reasons
+
     @property
     def models(self) -> dict[str, Model]:
         """By fingerprint. If two folders hold one model, the earlier serves."""
-        return {held.offer.model: held.model for held in reversed(self._held.values())}
+        each = (held.model.by_fingerprint() for held in reversed(self._held.values()))
+        return {fingerprint: model for names in each for fingerprint, model in names.items()}
 
     @property
     def offers(self) -> list[Offer]:
-        return list(dict.fromkeys(held.offer for held in self._held.values()))
+        return list(dict.fromkeys(offer for held in self._held.values() for offer in held.offers))
 
-    async def follow(self, listed: Callable[[], Sequence[str]], in_use: Container[str], now: float) -> None:
+    async def follow(self, listed: Callable[[], Sequence[str]], in_use: Set[str] | None, now: float) -> None:
         """Drop the unlisted models that no roster needs, and load one that is newly listed.
 
         Taking a model from a roster would pause every firm, so that waits for the roster to drain.
+        `in_use` is None while no coordinator has said which are.
         """
         try:
             folders, self._complaint = listed(), ""
-        except Explained as error:
+        except Exception as error:  # a parser can fail in many ways on a file that is being edited
             if self._complaint != str(error):
                 _log.error("the settings cannot be read, so the models stay", reason=str(error))
             self._complaint = str(error)
             return
         for folder, held in list(self._held.items()):
-            if folder in folders or held.offer.model in in_use:
+            if folder in folders or in_use is None or in_use & held.model.by_fingerprint().keys():
                 self._needed_at[folder] = now
             elif now - self._needed_at.setdefault(folder, now) >= _UNUSED_S:
                 del self._held[folder], self._needed_at[folder]
-                _log.info("model dropped", model=held.offer.model, folder=folder)
+                _log.info("model dropped", model=held.model.fingerprint, folder=folder)
         self._failed_at = {folder: at for folder, at in self._failed_at.items() if folder in folders}
         for folder in folders:
             due = now - self._failed_at.get(folder, -math.inf) >= _RETRY_S
@@ -75,10 +92,12 @@ class Holdings:
             self._failed_at[folder] = now
             _log.error("a model cannot be loaded", folder=folder, reason=str(error))
         else:
-            _log.info("model loaded", model=held.offer.model, folder=folder)
+            _log.info("model loaded", model=held.model.fingerprint, folder=folder)
 
     def _hold(self, model: Model) -> _Held:
         share = None if model.open_tokens is None else model.open_tokens // self._coordinators
-        return _Held(
-            model, Offer(model.fingerprint, model.vocabulary, model.context, probe(model), open_tokens=share)
+        offer = Offer(model.fingerprint, model.vocabulary, model.context, probe(model), open_tokens=share)
+        former = (
+            [replace(offer, model=model.former.fingerprint, successor=offer.model)] if model.former else []
         )
+        return _Held(model, [offer, *former])

@@ -118,12 +118,17 @@ class Worker:
     async def _follow_settings(self) -> NoReturn:
         while True:
             await asyncio.sleep(_FOLLOW_S)
-            before, in_use = self.holdings.offers, {model for *_, model in self.routes.values()}
-            await self.holdings.follow(self._listed, in_use, time.monotonic())
+            before = self.holdings.offers
+            await self.holdings.follow(self._listed, self._in_use(), time.monotonic())
             if self.holdings.offers != before:
                 self.caches.keep_only(self.holdings.models.keys())
                 for uplink in self.connections:
                     uplink.send(Offers(self.holdings.offers))
+
+    def _in_use(self) -> set[str] | None:
+        """None unless a coordinator has said which models are. To be asked for none is no such word."""
+        said = [uplink.needed for uplink in self.connections if uplink.needed is not None]
+        return {model for *_, model in self.routes.values()}.union(*said) if said else None
 
     def _uplinks(self) -> set["Uplink"]:
         return {uplink for uplink, *_ in self.routes.values()}

@@ -18,7 +18,7 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.jit import kernel
 from enbanc.models.card import CARD, TOKENIZER, Card, read_json, write_card
 from enbanc.models.distilled.count import Keys
-from enbanc.models.ngram.folder import checksum_of, map_arrays
+from enbanc.models.ngram.folder import checksum_of, read_arrays
 
 BACKEND = "distilled"
 MAX_VOCABULARY = (1 << 16) - 1
@@ -106,4 +106,4 @@ def write_drafter(folder: Path, tokenizer: Tokenizer, rows: Rows, sampled_tokens
 
 def read_drafter(folder: Path) -> tuple[DistilledCard, Rows]:
     card = read_json(folder / CARD, DistilledCard)
-    return card, Rows(*map_arrays(folder, Rows._fields, _DTYPES, card.vocabulary, card.checksum))
+    return card, Rows(*read_arrays(folder, Rows._fields, _DTYPES, card.vocabulary, card.checksum))

@@ -1,7 +1,11 @@
 """What a network does to one token, as operations on named vectors. It knows nothing of PyTorch."""
 
+import hashlib
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+import msgspec
+import numpy as np
 
 from enbanc.decoding.arrays import F32
 from enbanc.models.hf.matmul import Panels
@@ -58,3 +62,15 @@ class Graph:
     def value(self, size: int) -> int:
         self.sizes.append(size)
         return len(self.sizes) - 1
+
+    def digest(self) -> bytes:
+        """Of all that a pass computes: every step, with its constants and weights."""
+        matrices = {id(step.weights): step.weights for step in self.steps if step.weights}
+        weights = {
+            key: (hashlib.sha256(each.lines.data).digest(), each.lines.shape, each.narrow, each.columns)
+            for key, each in matrices.items()
+        }
+        steps = [(*step._replace(weights=None), weights.get(id(step.weights))) for step in self.steps]
+        constants = [(value, content.tobytes()) for value, content in self.constants.items()]
+        whole = self.sizes, self.layers, constants, steps
+        return hashlib.sha256(msgspec.msgpack.encode(whole, enc_hook=np.generic.item)).digest()

@@ -43,7 +43,8 @@ def panels(matrix: F32) -> Panels:
     bits = padded.view(np.uint32).reshape(depth, -1, PANEL).swapaxes(0, 1)
     narrow = not (bits & 0xFFFF).any()
     content = bits[..., :_HALF] >> 16 | bits[..., _HALF:] if narrow else bits
-    return Panels(np.ascontiguousarray(content), narrow, columns)
+    # Always a copy: the matrix may lie in a mapped file, which can be written to while it serves.
+    return Panels(np.array(content, order="C"), narrow, columns)
 
 
 def _tile(height: int, narrow: bool) -> Any:

@@ -1,5 +1,6 @@
 """A Transformers network as a Model: which tokens a pass must run, and each session's cache."""
 
+import copy
 import gc
 import hashlib
 import itertools
@@ -55,7 +56,9 @@ class TransformersModel(Model):
         # Conventions are the roster's and change no probability. Rosters know models by this form.
         vocabulary = format_1_tokenizer(folder).vocabulary
         identity = (ARITHMETIC, vocabulary, self.context, network.digest, self._profile())
-        self.fingerprint = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:16]
+        self.fingerprint = _fingerprint((*identity, network.graph.digest()))
+        self.former = copy.copy(self)
+        self.former.fingerprint = _fingerprint(identity)
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         return self._answer([(self._rooted(handle, prefix), [len(prefix) - 1])])[0]
@@ -142,11 +145,15 @@ class TransformersModel(Model):
         return [answers[row] for row in asked]
 
     def _profile(self) -> bytes:
-        """The scores after fixed tokens. They show any change in the configuration or the libraries."""
+        """The scores after fixed tokens. They show a change in the arithmetic of this machine."""
         prefix = np.arange(min(48, self.context), dtype=np.int32) * 7919 % self.vocabulary.size
         profile = self.probabilities(0, prefix).tobytes()
         self.forget(0)
         return profile
+
+
+def _fingerprint(identity: tuple[object, ...]) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:16]
 
 
 def _cores() -> int:

@@ -1,7 +1,6 @@
 """An n-gram model on disk: a card, a tokenizer and five little-endian arrays."""
 
 import hashlib
-import mmap
 import os
 import shutil
 from collections.abc import Sequence
@@ -62,7 +61,7 @@ def write_public(folder: Path, tokenizer: Tokenizer, documents: Sequence[I32], o
 
 
 def write_adapted(folder: Path, source: Path, vocabulary: Vocabulary, own: Table) -> None:
-    """Write a model with the base of the one in `source`. On one disk the two share the base's pages."""
+    """Write a model with the base of the one in `source`. On one disk the two share its files."""
     folder.mkdir(parents=True)
     for name in (TOKENIZER, *_BASE):
         try:
@@ -73,27 +72,27 @@ def write_adapted(folder: Path, source: Path, vocabulary: Vocabulary, own: Table
 
 
 def read_model(folder: Path) -> tuple[NgramCard, Arrays, str]:
-    """Map the model into memory. The last result is its fingerprint."""
+    """Read the model into memory. The last result is its fingerprint."""
     card = read_json(folder / CARD, NgramCard)
     entry = entry_type(card.vocabulary.size)
     dtypes = np.dtype("<f4"), SLOT, entry, SLOT, entry
-    arrays = map_arrays(folder, Arrays._fields, dtypes, card.vocabulary, card.checksum)
+    arrays = read_arrays(folder, Arrays._fields, dtypes, card.vocabulary, card.checksum)
     fingerprint = hashlib.sha256(f"{BACKEND} {ARITHMETIC} {card.checksum}".encode()).hexdigest()[:16]
     return card, Arrays(*arrays), fingerprint
 
 
-def map_arrays(
+def read_arrays(
     folder: Path, names: Sequence[str], dtypes: Sequence[DTypeLike], vocabulary: Vocabulary, checksum: str
 ) -> list[Any]:
     """The files `names` as arrays, if they match `checksum`."""
-    files = _map_files(folder, names)
+    files = _read_files(folder, names)
     if _checksum(files, vocabulary) != checksum:
         raise ModelError(f"the files in {folder} do not match its checksum: copy or build the model again")
     return [np.frombuffer(file, dtype) for file, dtype in zip(files, dtypes, strict=True)]
 
 
 def checksum_of(folder: Path, names: Sequence[str], vocabulary: Vocabulary) -> str:
-    return _checksum(_map_files(folder, names), vocabulary)
+    return _checksum(_read_files(folder, names), vocabulary)
 
 
 def _finish(folder: Path, vocabulary: Vocabulary, own: Table) -> None:
@@ -104,18 +103,17 @@ def _finish(folder: Path, vocabulary: Vocabulary, own: Table) -> None:
     )
 
 
-def _map_files(folder: Path, names: Sequence[str]) -> list[mmap.mmap | bytes]:
-    files: list[mmap.mmap | bytes] = []
+def _read_files(folder: Path, names: Sequence[str]) -> list[bytes]:
+    """Copies, since a mapped file would follow whatever is written to it after its checksum was taken."""
+    files = []
     for path in (folder / name for name in names):
         try:
-            with path.open("rb") as file:
-                empty = path.stat().st_size == 0
-                files.append(b"" if empty else mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+            files.append(path.read_bytes())
         except OSError as error:
             raise ModelError(f"cannot read {path} ({error.strerror}): copy the model again") from None
     return files
 
 
-def _checksum(files: list[mmap.mmap | bytes], vocabulary: Vocabulary) -> str:
+def _checksum(files: list[bytes], vocabulary: Vocabulary) -> str:
     digests = [hashlib.sha256(file).digest() for file in files]
     return hashlib.sha256(b"".join([*digests, msgspec.json.encode(vocabulary)])).hexdigest()
