@@ -1,10 +1,11 @@
 """Writing a small file or a folder so that a crash leaves either the old content or the new."""
 
+import contextlib
 import fcntl
 import os
 import shutil
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 
@@ -39,6 +40,17 @@ def build_once(folder: Path, build: Callable[[Path], None]) -> Path:
                 sync_folder(path)  # It syncs a file's content just as well.
             partial.rename(folder)
     return folder
+
+
+@contextlib.contextmanager
+def locked(path: Path, how: int) -> Iterator[None]:
+    """Hold an `flock` on a folder, or on a file, which is made if need be."""
+    handle = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.flock(handle, how)
+        yield
+    finally:
+        os.close(handle)
 
 
 def sync_folder(folder: Path) -> None:

@@ -195,7 +195,7 @@ async def test_an_interrupted_restore_is_not_served_and_can_be_run_again(
 ) -> None:
     old = f"{backup.parent}/old.db"
     with monkeypatch.context() as patch, pytest.raises(TypeError):
-        patch.setattr(copying, "copy_directory", None)
+        patch.setattr(copying, "repeat_removals", None)
         await backups.restore(backup, address, removals=old)
     with pytest.raises(StoreError, match="has not finished"):
         await open_store(address)

@@ -85,17 +85,17 @@ async def test_backups_carry_the_columns_and_tables_that_a_migration_adds(
         await migrate(source.database, [*MIGRATIONS, ADDITIONS])
         for session in kept, gone:
             await source.database.write("INSERT INTO remarks VALUES ($1, $2)", session.id, b"a remark")
-        await source.database.write("INSERT INTO shelves VALUES ('a', 1, TRUE), ('a', 2, FALSE)")
+        await source.database.write("INSERT INTO shelves VALUES ('a shelf', 1, TRUE), ('a shelf', 2, FALSE)")
         await backups.back_up(old, backup)
         await source.sessions.delete(gone.id)
         await source.database.write("DELETE FROM shelves WHERE place = 1")
         await backups.back_up(old, removals, removals_only=True)
-    assert b"a remark" not in removals.read_bytes()
-    await backups.restore(backup, address, removals=str(removals))
+    assert not any(private in removals.read_bytes() for private in (b"a remark", b"a shelf"))
+    await backups.restore(backup, address, removals=old)
     async with Store(connect(address)) as restored:
         assert await rows(restored, "SELECT id, starred FROM sessions") == [(kept.id, True)]
         assert await rows(restored, "SELECT * FROM remarks") == [(kept.id, b"a remark")]
-        assert await rows(restored, "SELECT * FROM shelves") == [("a", 2, False)]
+        assert await rows(restored, "SELECT * FROM shelves") == [("a shelf", 2, False)]
 
 
 def test_every_table_can_be_copied_and_what_belongs_to_a_session_is_erased_with_it() -> None:

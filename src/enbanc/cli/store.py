@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any, TypeVar
 
 import typer
 from rich.console import Console
@@ -18,7 +19,7 @@ from enbanc.replica.config import StoreConfig
 from enbanc.replica.fitness import problems
 from enbanc.replica.node import run
 from enbanc.replica.status import Status, survey
-from enbanc.store import StoreError, backups
+from enbanc.store import StoreError, backups, copying
 from enbanc.store.address import is_replicated
 from enbanc.store.postgres.servers import parse_address
 
@@ -27,6 +28,7 @@ app = typer.Typer(
 )
 
 _RENEW_DAYS = 14
+_Result = TypeVar("_Result")
 _Address = Annotated[str, typer.Option("--store", envvar="ENBANC_STORE", help="The store's address.")]
 
 
@@ -69,7 +71,7 @@ def backup(
 ) -> None:
     """Back up a store of either kind into one file, while it serves."""
     with _counting() as progress:
-        asyncio.run(backups.back_up(store, file, removals_only=removals_only, progress=progress))
+        _tidily(backups.back_up(store, file, removals_only=removals_only, progress=progress))
     typer.echo(f"Wrote {file} ({file.stat().st_size / 1e6:,.1f} MB).")
 
 
@@ -91,7 +93,7 @@ def restore(
                 "sessions deleted and keys revoked since the backup would come back. Name the old store or a "
                 "later backup with --removals. If there is none, pass --revive-deleted."
             )
-        done = asyncio.run(backups.restore(file, store, removals=removals, progress=progress))
+        done = _tidily(backups.restore(file, store, removals=removals, progress=progress))
     typer.echo(f"Restored {done.sessions:,} sessions as of {_when(done.taken_at)}.")
     if removals:
         typer.echo(f"Repeat any deletion, cancellation or revocation made after {_when(done.removals_at)}.")
@@ -99,6 +101,19 @@ def restore(
         typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
+    typer.echo(
+        f"Tell the lawyers: a term that was hidden after {_when(done.terms_at)} may be forgotten, "
+        "and is then sent to the firms until it is hidden again."
+    )
+    if done.lost_precedents:
+        typer.echo(f"Publish again the {done.lost_precedents:,} precedents that are newer than the backup.")
+    for roster in done.reopened_rosters:
+        typer.echo(
+            f"Roster {roster} is retired, but sessions of it are written again to their end. "
+            f"If its models are no longer served, `enbanc rosters retire {roster}` ends them."
+        )
+    for name in done.unsealed:
+        typer.echo(f"{name} is from before 0.3.0 and has no digest, so only its structure could be checked.")
 
 
 @app.command()
@@ -108,12 +123,28 @@ def move(
 ) -> None:
     """Move an installation from SQLite to PostgreSQL. The old file is kept, but can no longer be served."""
     with _counting() as progress:
-        asyncio.run(backups.move(origin, store, progress=progress))
+        _tidily(backups.move(origin, store, progress=progress))
     typer.echo("Moved. Start the gateways and coordinators on the new address; open sessions will carry on.")
 
 
+def _tidily(work: Coroutine[Any, Any, _Result]) -> _Result:
+    """Runs it so that SIGTERM and a lost terminal let it clear up, as Ctrl-C does."""
+
+    async def stoppable() -> _Result:
+        task = asyncio.create_task(work)
+        for stop in signal.SIGTERM, signal.SIGHUP:
+            if signal.getsignal(stop) != signal.SIG_IGN:  # as under nohup
+                asyncio.get_running_loop().add_signal_handler(stop, task.cancel)
+        return await task
+
+    try:
+        return asyncio.run(stoppable())
+    except asyncio.CancelledError:
+        raise StoreError("stopped by a signal before the end; run the command again") from None
+
+
 @contextlib.contextmanager
-def _counting() -> Iterator[backups.Progress]:
+def _counting() -> Iterator[copying.Progress]:
     console = Console(stderr=True)
     columns = SpinnerColumn(), TextColumn("{task.completed:,} sessions copied")
     with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as display:

@@ -1,38 +1,49 @@
 """Backing a store up, restoring it, and moving it. A backup is a SQLite store that refuses to be served.
 
-A backup has the schema version of its store, and neither making nor restoring one migrates the original.
+None of these migrates what it reads, and each checks all that it can before it changes anything.
 """
 
+import asyncio
 import contextlib
-import os
+import fcntl
 import secrets
 import sqlite3
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.files import sync_folder
-from enbanc.store import copying
+import msgspec
+
+from enbanc.files import locked, sync_folder
+from enbanc.store import copying, fence, seal
 from enbanc.store.address import shown, sqlite_path
-from enbanc.store.base import Store
-from enbanc.store.copying import CLOSED
-from enbanc.store.database import Trigger
-from enbanc.store.errors import StoreError
+from enbanc.store.copying import Progress
+from enbanc.store.database import Database, Migration, Reader, closing
+from enbanc.store.drafts import draft_beside
+from enbanc.store.errors import SnapshotLost, StoreError
+from enbanc.store.filling import filling
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.opening import connect
+from enbanc.store.opening import connect, snapshot
+from enbanc.store.registry import Registry
 from enbanc.store.schema import migrate, version
+from enbanc.store.stamps import (
+    CLOSED,
+    COUNTS,
+    FULL,
+    INSTALLATION,
+    MOVED,
+    MOVING,
+    REMOVALS,
+    TAKEN_AT,
+    Fork,
+    Stamp,
+    stamp_of,
+)
 
-Progress = Callable[[int], None]
-"""Told how many more sessions have been copied."""
-
-_FULL = b"it is a backup, which `enbanc store restore` turns into a store"
-_REMOVALS = b"it is a record of removals, for `enbanc store restore --removals`"
-_FILLING = b"a restore or move into it has not finished; run that command again"
-_MOVED = b"it was moved by `enbanc store move`; if that did not finish, run it again"
-_INSTALLATION, _TAKEN_AT = "installation", "backup taken at"
+_TRIES = 3
 
 
 class Restored(NamedTuple):
@@ -40,7 +51,21 @@ class Restored(NamedTuple):
     live_keys: int
     taken_at: float
     removals_at: float
-    """Deletions, cancellations and revocations after this time are unknown to the restored store."""
+    """Deletions, cancellations and revocations after this time may be unknown to the restored store."""
+    terms_at: float
+    """So may the terms that were hidden after this one."""
+    lost_precedents: int
+    reopened_rosters: list[str]
+    """Retired rosters on which sessions are open."""
+    unsealed: list[str]
+    """The backups that are too old to have a digest."""
+
+
+class _Source(NamedTuple):
+    database: Reader
+    """One moment, in the newest schema."""
+    stamp: Stamp
+    sealed: bool
 
 
 def _unwatched(sessions: int) -> None:
@@ -50,18 +75,69 @@ def _unwatched(sessions: int) -> None:
 async def back_up(
     address: str, file: Path, *, removals_only: bool = False, progress: Progress = _unwatched
 ) -> None:
-    """Writes `file` atomically while the store serves. It replaces only an earlier backup of its own kind."""
-    kind = _REMOVALS if removals_only else _FULL
-    await _check_replaceable(file, kind)
+    """Writes one moment of a store that serves to `file`, atomically. It replaces only an older backup."""
+    for tries_left in reversed(range(_TRIES)):
+        try:
+            await _back_up(address, file, REMOVALS if removals_only else FULL, progress)
+            return
+        except SnapshotLost:
+            if not tries_left:
+                raise
+        except (OSError, sqlite3.Error) as error:
+            raise StoreError(f"cannot write {file}: {error}") from None
+
+
+async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) -> None:
+    file = file.resolve()  # noqa: ASYNC240
     async with _existing(address) as source:
-        if reason := await source.registry.get(CLOSED):
-            raise StoreError(f"{shown(address)} is not a store in use: {reason.decode()}")
-        await source.registry.put_once(_INSTALLATION, secrets.token_bytes(16))
-        with _draft_of(file) as draft:
-            async with Store(connect(draft)) as target:
-                taken_at = await _copy(source, target, progress, removals_only=removals_only)
-                await target.registry.put(_TAKEN_AT, str(taken_at).encode())
-                await target.registry.put(CLOSED, kind)
+        stamp, migrations = _in_use(await stamp_of(source), address), await _migrations_of(source)
+        replaced = await _replaceable(file, kind, None)
+    if replaced and replaced.installation != stamp.installation:
+        raise _another_installation(file)
+    if stamp.installation is None:  # Before version 6 of the schema, a store got it with its first backup.
+        async with closing(connect(address)) as store:
+            await Registry(store).put_once(INSTALLATION, secrets.token_bytes(16))
+    with draft_beside(file) as draft:
+        async with closing(connect(draft)) as target:
+            await migrate(target, migrations)
+            stamp = await _take(address, target, migrations, kind, progress, in_use=not stamp.closed)
+        await asyncio.to_thread(seal.seal, draft)
+        with locked(file.parent, fcntl.LOCK_EX):
+            found = await _replaceable(file, kind, stamp)
+            if found and found != replaced and found.taken_at > stamp.taken_at:
+                raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
+            draft.replace(file)
+    sync_folder(file.parent)
+
+
+async def _take(
+    address: str,
+    target: Database,
+    migrations: Sequence[Migration],
+    kind: bytes,
+    progress: Progress,
+    in_use: bool,
+) -> Stamp:
+    """A store slows down while a moment of it is held. So the sessions that have ended are copied before."""
+    tables = layout(migrations)
+    if kind == FULL and in_use:
+        async with closing(connect(address)) as store:
+            await copying.copy_sessions(store, target, tables, progress, ended_only=True)
+    taken_at = time.time()
+    async with _existing(address) as source:
+        stamp = _in_use(await stamp_of(source), address)._replace(taken_at=taken_at)
+        if await version(source, MIGRATIONS) != len(migrations):
+            raise SnapshotLost("the store was upgraded during the backup")
+        if kind == FULL:
+            await copying.copy_all(source, target, tables, progress)
+        else:
+            await copying.copy_record(source, target, tables)
+            await migrate(target, MIGRATIONS)  # An earlier release would take it for a store with no terms.
+    registry = Registry(target)
+    await registry.put(TAKEN_AT, str(taken_at).encode())
+    await registry.put(COUNTS, msgspec.json.encode(stamp.counts))
+    await registry.put(CLOSED, kind)
+    return stamp
 
 
 async def restore(
@@ -72,137 +148,152 @@ async def restore(
     `removals` knows them: it is the old store, or any later backup of it. With none, every key is revoked.
     """
     async with contextlib.AsyncExitStack() as stack:
-        backup = await stack.enter_async_context(_migrated(file))
-        if await backup.registry.get(CLOSED) != _FULL:
+        began, tables = time.time(), layout(MIGRATIONS)
+        later = backup = await stack.enter_async_context(_checked(file))
+        if backup.stamp.closed not in (FULL, MOVED):
             raise StoreError(f"{file} is not a full backup from `enbanc store backup`")
-        later = backup
         if removals:
-            later = await stack.enter_async_context(_migrated(removals, removals_only=True))
-        taken_at, removals_at = await _taken_at(backup), await _taken_at(later)
-        if await later.registry.get(_INSTALLATION) != await backup.registry.get(_INSTALLATION):
-            raise StoreError(f"{shown(removals or file)} belongs to another installation than {file}")
-        if removals and removals_at <= taken_at:
-            raise StoreError(f"{shown(removals)} is no newer than {file}, so it knows of no later removal")
-        target = await stack.enter_async_context(_filling(address))
-        await _copy(backup, target, progress)
+            later = await stack.enter_async_context(_checked(removals))
+            _require_later(later.stamp, backup.stamp, shown(removals), file)
+        # A store that was restored from an earlier backup knows nothing of some of this one's sessions.
+        knows_all = bool(removals) and later.stamp.follows(backup.stamp, sessions=True)
+        is_record, lost_precedents = later.stamp.closed == REMOVALS, 0
+        target = await stack.enter_async_context(filling(address))
+        await target.claim(MIGRATIONS)
+        await copying.copy_all(backup.database, target, tables, progress)
         if removals:
-            await copying.repeat_endings(later.database, target.database)
-            await copying.copy_directory(later.database, target.database, layout(MIGRATIONS))
+            await copying.repeat_removals(later.database, target, tables)
         else:
-            await target.database.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
-        await target.registry.delete(_TAKEN_AT)
-        [(sessions, keys)] = await target.database.read(
+            await target.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
+        if knows_all:
+            has_texts = not (is_record and later.sealed)
+            lost_precedents = await copying.update_precedents(
+                later.database, target, tables, has_texts=has_texts
+            )
+            await copying.update_private(later.database, target, tables, replace=not is_record)
+        await copying.erase_orphans(target)
+        [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )
-    return Restored(sessions, keys, taken_at, removals_at)
+        reopened = await target.read(
+            "SELECT id FROM rosters WHERE retired_at IS NOT NULL AND id IN (SELECT roster FROM live)"
+        )
+        taken_at = backup.stamp.taken_at
+        read_at = later.stamp.taken_at if later.stamp.closed else began
+        await target.open([*later.stamp.lineage, Fork(taken_at, read_at)])
+    removals_at = max(later.stamp.taken_at, taken_at) if knows_all else taken_at
+    return Restored(
+        sessions,
+        keys,
+        taken_at,
+        removals_at,
+        taken_at if is_record else removals_at,
+        lost_precedents,
+        [roster for (roster,) in reopened],
+        [
+            str(name)
+            for name, source in ((file, backup), (removals, later))
+            if name and source.stamp.closed in (FULL, REMOVALS) and not source.sealed
+        ],
+    )
 
 
 async def move(origin: str, address: str, *, progress: Progress = _unwatched) -> None:
-    """Moves a SQLite store into an empty one. The old file takes no write from the moment the copy begins."""
-    if sqlite_path(origin) is None:
+    """Moves a SQLite store into an empty one. The old file takes no write once the copy has begun."""
+    if (path := sqlite_path(origin)) is None:
         raise StoreError("only a SQLite store can be moved; back any other up and restore it")
     async with _existing(origin) as source:
-        reason = await source.registry.get(CLOSED)
-        if reason not in (None, _MOVED):
-            raise StoreError(f"{origin} is not a store in use: {(reason or b'').decode()}")
-        async with _filling(address) as target:
-            if reason is None:
-                await migrate(source.database, MIGRATIONS)
-                notice = f"INSERT INTO documents VALUES ('{CLOSED}', x'{_MOVED.hex()}')"
-                await source.database.define([notice, *_fences()])
-            await _copy(source, target, progress)
+        await _migrations_of(source)
+    async with fence.sole_mover(path), filling(address) as target:
+        async with _existing(origin) as source:
+            stamp = await stamp_of(source)
+        if stamp.closed != MOVED:
+            _in_use(stamp, origin)
+        elif not await target.is_unfinished():
+            raise StoreError(
+                f"{origin} was moved before, and knows of nothing since; nothing was changed. "
+                "If the new store is lost, `enbanc store restore` takes this file as a backup"
+            )
+        await target.claim(MIGRATIONS)
+        await fence.close(path)
+        async with _checked(origin) as closed:
+            await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
+        await copying.erase_orphans(target)
+        await fence.hand_over(path)
+        now = time.time()
+        await target.open([*stamp.lineage, Fork(now, now)])
 
 
-def _fences() -> list[Trigger]:
-    return [
-        Trigger(
-            f"moved_{table}_{event}",
-            f"{event} ON {table}",
-            "TRUE",
-            "SELECT RAISE(ABORT, 'the store has moved');",
+def _in_use(stamp: Stamp, address: str) -> Stamp:
+    if stamp.closed and stamp.closed != MOVING:
+        raise StoreError(f"{shown(address)} is not a store in use: {stamp.closed.decode()}")
+    return stamp
+
+
+def _require_later(later: Stamp, backup: Stamp, name: str, file: Path) -> None:
+    if later.closed and later.closed not in (FULL, REMOVALS, MOVING, MOVED):
+        raise StoreError(f"{name} cannot tell of removals: {later.closed.decode()}")
+    if later.installation != backup.installation:
+        raise StoreError(f"{name} belongs to another installation than {file}")
+    if (later.closed and later.taken_at <= backup.taken_at) or not later.follows(backup, sessions=False):
+        raise StoreError(f"{name} is no newer than {file}, so it knows of no later removal")
+
+
+async def _replaceable(file: Path, kind: bytes, new: Stamp | None) -> Stamp | None:
+    """The stamp of the backup that is there, if one is. Raises if it must be kept."""
+    if not file.exists():  # noqa: ASYNC240
+        return None
+    old = None
+    with contextlib.suppress(StoreError, ValueError):
+        async with snapshot(file) as backup:
+            old = await stamp_of(backup)
+    if old is None or old.closed != kind:
+        raise StoreError(f"{file} exists and is not an earlier backup of this kind; nothing was changed")
+    if new and new.installation != old.installation:
+        raise _another_installation(file)
+    if new and not new.follows(old, sessions=kind == FULL):
+        raise StoreError(
+            f"{file} is newer than this store, or is of another store with the same origin; "
+            "nothing was changed. If you no longer need it, move it away"
         )
-        for table in layout(MIGRATIONS).keys() - {"coordinators", "uptime"}
-        for event in ("INSERT", "UPDATE", "DELETE")
-    ]
+    return old
 
 
-async def _copy(source: Store, target: Store, progress: Progress, *, removals_only: bool = False) -> float:
-    """Copies at the source's schema version. Returns the time up to which the copy knows of removals."""
-    migrations = MIGRATIONS[: await version(source.database, MIGRATIONS)]
-    await migrate(target.database, migrations)
-    tables = layout(migrations)
-    if not removals_only:
-        await copying.copy_sessions(source.database, target.database, tables, progress)
-    taken_at = time.time()
-    if removals_only:
-        await copying.copy_endings(source.database, target.database, tables)
-    await copying.copy_directory(source.database, target.database, tables)
-    return taken_at
+def _another_installation(file: Path) -> StoreError:
+    return StoreError(
+        f"{file} is a backup of another installation; nothing was changed. "
+        "If the store was lost and has been made anew, restore from that file"
+    )
+
+
+async def _migrations_of(database: Reader) -> Sequence[Migration]:
+    return MIGRATIONS[: await version(database, MIGRATIONS)]
 
 
 @contextlib.asynccontextmanager
-async def _existing(address: str | Path) -> AsyncIterator[Store]:
-    """Opens a store or a backup as it is: this neither creates nor migrates it."""
+async def _existing(address: str | Path) -> AsyncIterator[Reader]:
+    """One moment of a store or a backup, as it is: this neither creates nor migrates it."""
     if (path := sqlite_path(address)) is not None and not path.is_file():
         raise StoreError(f"{path}: no such file")
-    async with Store(connect(address)) as store:
-        yield store
+    async with snapshot(address) as moment:
+        yield moment
 
 
 @contextlib.asynccontextmanager
-async def _migrated(address: str | Path, *, removals_only: bool = False) -> AsyncIterator[Store]:
-    """A store or a backup to read from. One with an older schema is copied, and the copy is migrated."""
-    async with _existing(address) as original:
-        if await version(original.database, MIGRATIONS) == len(MIGRATIONS):
-            yield original
-            return
-        with tempfile.TemporaryDirectory(prefix="enbanc-") as folder:
-            async with Store(connect(Path(folder, "migrated"))) as copy:
-                await _copy(original, copy, _unwatched, removals_only=removals_only)
-                await migrate(copy.database, MIGRATIONS)
-                if reason := await original.registry.get(CLOSED):
-                    await copy.registry.put(CLOSED, reason)
-                yield copy
-
-
-@contextlib.asynccontextmanager
-async def _filling(address: str) -> AsyncIterator[Store]:
-    """An empty store that nobody can open until the block has ended well."""
-    async with Store(connect(address)) as store:
-        await migrate(store.database, MIGRATIONS)
-        reason = await store.registry.get(CLOSED)
-        if reason != _FILLING and (reason or await copying.holds_data(store.database)):
-            raise StoreError(f"{shown(address)} is not empty; nothing was changed")
-        await store.registry.put(CLOSED, _FILLING)
-        await copying.clear(store.database, layout(MIGRATIONS))
-        yield store
-        await store.registry.delete(CLOSED)
-
-
-async def _check_replaceable(file: Path, kind: bytes) -> None:
-    if not os.path.lexists(file):  # noqa: ASYNC240
-        return
-    with contextlib.suppress(StoreError):
-        async with Store(connect(file)) as old:
-            if await old.registry.get(CLOSED) == kind:
-                return
-    raise StoreError(f"{file} exists and is not an earlier backup of this kind; nothing was changed")
-
-
-@contextlib.contextmanager
-def _draft_of(file: Path) -> Iterator[Path]:
-    try:
-        with tempfile.TemporaryDirectory(prefix=f".{file.name}.", dir=file.parent) as folder:
-            draft = Path(folder, "backup")
-            yield draft
-            with contextlib.closing(sqlite3.connect(draft)) as connection:
-                connection.execute("PRAGMA journal_mode = DELETE")  # one file, readable on read-only media
-            draft.replace(file)
-        sync_folder(file.parent)
-    except (OSError, sqlite3.Error) as error:
-        raise StoreError(f"cannot write {file}: {error}") from None
-
-
-async def _taken_at(store: Store) -> float:
-    """For a store, rather than a backup, that is now."""
-    return float(await store.registry.get(_TAKEN_AT) or time.time())
+async def _checked(address: str | Path) -> AsyncIterator[_Source]:
+    """A store or a backup that is not damaged. One with an older schema is copied, and the copy migrated."""
+    path = sqlite_path(address)
+    sealed = bool(path and path.is_file() and await asyncio.to_thread(seal.check, path, always=False))
+    async with contextlib.AsyncExitStack() as stack:
+        database = await stack.enter_async_context(_existing(address))
+        migrations, stamp = await _migrations_of(database), await stamp_of(database)
+        if path and stamp.closed and not sealed:
+            sealed = await asyncio.to_thread(seal.check, path, always=True)
+        if len(migrations) < len(MIGRATIONS):
+            draft = stack.enter_context(draft_beside(Path(tempfile.gettempdir(), "enbanc")))
+            copy = await stack.enter_async_context(closing(connect(draft)))
+            await migrate(copy, migrations)
+            await copying.copy_all(database, copy, layout(migrations), _unwatched)
+            await migrate(copy, MIGRATIONS)
+            database = copy
+        yield _Source(database, stamp, sealed)

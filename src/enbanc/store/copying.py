@@ -1,108 +1,93 @@
-"""Copies the contents of one database into another of the same schema version, while the first is in use.
+"""Copies the contents of one database into another of the same schema version.
 
-No transaction spans the copy. Each session is copied as it was at one moment, and removals are copied
-last, so nothing that was deleted or revoked before the copy ended is alive in it.
+A source is one unchanging moment, except for `copy_sessions` with `ended_only`.
 """
 
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 
-from enbanc.store.database import Batch, Database, Row
+from enbanc.store.database import Batch, Database, Reader, Row, Statement
 from enbanc.store.layout import SESSION_ID, Layout, Table
-from enbanc.store.uptime import Uptime
+from enbanc.store.stamps import OWN
+from enbanc.store.uptime import MINUTES, Uptime
 
-CLOSED = "closed"
-"""The document that says why a database must not be served. It is never copied."""
+Progress = Callable[[int], None]
+"""Told how many more sessions have been copied."""
+
+IN_A_RECORD = {
+    "tombstones": ("id", "number", "deleted_at"),
+    "users": ("id", "name", "firm", "admin", "email", "issuer"),
+    "keys": ("id", "user_id", "created_at", "revoked_at", "origin", "expires_at"),
+    "rosters": ("id", "adopted", "created_at", "retired_at", "content"),
+    "tokenizers": ("fingerprint", "content"),
+    "documents": ("name", "content"),
+    "precedents": ("id",),
+    "sessions": ("number", "id", "finish_reason", "failure"),
+}
+"""All that a record of removals holds; of sessions, only those cut short. docs/backups.md lists the same.
+
+It is kept with less care than the store, so nothing that a lawyer typed may be added, not even a key's label.
+"""
 
 _SESSIONS_AT_ONCE = 200
 _ROWS_AT_ONCE = 2000
 _OUTSIDE_DIRECTORY = ("live", "pages", "sessions", "coordinators", "uptime", "search_words", "search_blocks")
-_MERGED = {
-    "users": "DO NOTHING",
-    "keys": "(id) DO UPDATE SET revoked_at = coalesce(keys.revoked_at, excluded.revoked_at)",
-    "rosters": """(id) DO UPDATE SET adopted = excluded.adopted,
-                  retired_at = coalesce(rosters.retired_at, excluded.retired_at)""",
-    "tokenizers": "DO NOTHING",
-    "documents": "(name) DO UPDATE SET content = excluded.content",
-    "tombstones": "DO NOTHING",
-}
-"""What a newer copy does to a row that is there already. It replaces the directory's other tables whole."""
 _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
-_CUT_SHORT = "('cancelled', 'failed')"
+_CUT_SHORT = ("cancelled", "failed", "roster_retired")
 """The ends that a resumed session would not come to again by itself."""
-_ENDING = "id TEXT, finish_reason TEXT, failure TEXT"
-_BLANK = {"TEXT": "''", "FLOAT": "0", "{blob}": "{no_bytes}"}
+_BLANK = {"TEXT": "''", "{blob}": "{no_bytes}", "BOOLEAN": "FALSE"}
+_ORPHANED_TERMS = """DELETE FROM terms WHERE NOT EXISTS
+    (SELECT 1 FROM sessions AS s WHERE s.user_id = terms.user_id AND s.matter = terms.matter)"""
+
+
+async def copy_all(source: Reader, target: Database, tables: Layout, progress: Progress) -> None:
+    """The target may hold ended sessions already, from an earlier moment of the source."""
+    await _copy(source, target, tables["tombstones"])
+    await copy_sessions(source, target, tables, progress)
+    for table in tables.values():
+        if table.name not in (*_OUTSIDE_DIRECTORY, "tombstones"):
+            await _copy(source, target, table, overrule=table.columns)
+    await Uptime(target).advance((await source.read(MINUTES))[0][0])
 
 
 async def copy_sessions(
-    source: Database, target: Database, tables: Layout, progress: Callable[[int], None]
+    source: Reader, target: Database, tables: Layout, progress: Progress, *, ended_only: bool = False
 ) -> None:
-    """Open sessions arrive without an owner, at an epoch that no coordinator has held."""
-    table = tables["sessions"]
-    fixed = ["id", *(name for name in table.columns if name not in ("id", "number", "owner", *_MOVING))]
-    select = f"""
-        SELECT {", ".join(f"s.{name}" for name in fixed)},
-               {", ".join(f"coalesce(live.{name}, s.{name})" for name in _MOVING)},
-               coalesce(live.sealed, s.count), coalesce(live.tail, {{no_bytes}}), s.number
-        FROM sessions AS s LEFT JOIN live ON live.id = s.id WHERE s.number > $1 ORDER BY s.number LIMIT $2"""
-    names, after = ", ".join([*fixed, *_MOVING]), 0
-    position = f"{table.declare(_MOVING)}, sealed INTEGER, tail {{blob}}"
-    while rows := await source.read(select, after, _SESSIONS_AT_ONCE):
-        await target.write(
-            f"""INSERT INTO sessions ({names}) SELECT {names} FROM {{batch}} WHERE TRUE ORDER BY number
-                ON CONFLICT DO NOTHING""",
-            batch=_batch(f"{table.declare(fixed)}, {position}, number BIGINT", rows),
-        )
-        await _copy_pages(source, target, [(row[0], row[-1], row[-3]) for row in rows])
-        await target.write(
-            """UPDATE live SET epoch = batch.epoch + 1, count = batch.count, dropped = batch.dropped,
-                               sealed = batch.sealed, tail = batch.tail
-               FROM {batch} WHERE live.id {is_batch_id}""",
-            batch=Batch(f"id TEXT, {position}", [(row[0], *row[len(fixed) : -1]) for row in rows]),
-        )
-        for attached in tables.values():
-            if SESSION_ID in attached.columns:
-                await _copy_matching(source, target, attached, SESSION_ID, [row[0] for row in rows])
-        after = rows[-1][-1]
-        progress(len(rows))
-    await Uptime(target).advance(await Uptime(source).minutes())
+    """Those that the target lacks, under their own numbers.
+
+    An ended session changes only by being deleted, so these can be read from a store in use.
+    """
+    [(last,)] = await source.read("SELECT coalesce(max(number), 0) FROM sessions")
+    between, after = "SELECT number FROM sessions WHERE number > $1 AND number <= $2", 0
+    while rows := await source.read(f"{between} ORDER BY number LIMIT {10 * _ROWS_AT_ONCE}", after, last):
+        held = {number for (number,) in await target.read(between, after, rows[-1][0])}
+        missing, after = [(number,) for (number,) in rows if number not in held], rows[-1][0]
+        for first in range(0, len(missing), _SESSIONS_AT_ONCE):
+            numbers = Batch("number BIGINT", missing[first : first + _SESSIONS_AT_ONCE])
+            progress(await _copy_some(source, target, tables["sessions"], numbers, ended_only))
 
 
-async def copy_directory(source: Database, target: Database, tables: Layout) -> None:
-    """Everything but sessions. Copied over an earlier state, it brings no removed thing back."""
-    for table in sorted(_directory(tables), key=lambda table: table.name == "tombstones"):
-        if table.name not in _MERGED:
-            await target.write(f"DELETE FROM {table.name}")
-        async for rows in _read(source, table):
-            if table.name == "keys":  # a key's user may be newer than the copy of `users`
-                await _copy_matching(source, target, tables["users"], "id", [row[1] for row in rows])
-            await _write(target, table, rows)
-    await target.write("UPDATE rosters SET retired_at = retired_at")  # ends the retired rosters' sessions
+async def copy_record(source: Reader, target: Database, tables: Layout) -> None:
+    """Makes a record of removals."""
+    for name, allowed in IN_A_RECORD.items():
+        if table := tables.get(name):
+            columns = [column for column in allowed if column in table.columns]
+            async for rows in _read(source, table, columns):
+                if name == "sessions":
+                    rows = [row for row in rows if row[columns.index("finish_reason")] in _CUT_SHORT]
+                await _write(target, table, columns, rows, overrule=columns)
 
 
-async def copy_endings(source: Database, target: Database, tables: Layout) -> None:
-    """Copies each session that was cut short, but only as its id and how it ended."""
-    blanks = {
-        name: _BLANK[tables["sessions"].columns[name]]
-        for name in ("user_id", "roster", "matter", "created_at", "words", "request")
-        if name in tables["sessions"].columns  # schema 1 has `words`
-    }
-    select = f"""SELECT id, finish_reason, failure, number FROM sessions
-                 WHERE number > $1 ORDER BY number LIMIT {_ROWS_AT_ONCE}"""
-    after = 0
-    while rows := await source.read(select, after):
-        await target.write(
-            f"""INSERT INTO sessions (id, finish_reason, failure, {", ".join(blanks)})
-                SELECT id, finish_reason, failure, {", ".join(blanks.values())} FROM {{batch}}
-                WHERE finish_reason IN {_CUT_SHORT}""",
-            batch=Batch(_ENDING, [row[:-1] for row in rows]),
-        )
-        after = rows[-1][-1]
-
-
-async def repeat_endings(source: Database, target: Database) -> None:
-    """Ends the target's open sessions that the source, a later state, knows to have been cut short."""
-    endings = await source.read(
+async def repeat_removals(later: Reader, target: Database, tables: Layout) -> None:
+    """Applies what every later state knows, a record of removals included."""
+    await _copy(later, target, tables["tombstones"])
+    await _copy(later, target, tables["users"], overrule=tables["users"].columns)
+    await _copy(later, target, tables["keys"], overrule=["revoked_at"])
+    await target.write("DELETE FROM rosters")  # Updating one would end sessions that had finished in time.
+    await _copy(later, target, tables["rosters"])
+    await _copy(later, target, tables["tokenizers"])
+    await _copy(later, target, tables["documents"], overrule=["content"])
+    endings = await later.read(
         f"""SELECT id, finish_reason, failure FROM sessions
             WHERE id IN (SELECT id FROM {{batch}}) AND finish_reason IN {_CUT_SHORT}""",
         batch=_batch("id TEXT", await target.read("SELECT id FROM live")),
@@ -110,12 +95,33 @@ async def repeat_endings(source: Database, target: Database) -> None:
     await target.write(
         """UPDATE live SET finish_reason = batch.finish_reason, failure = batch.failure
            FROM {batch} WHERE live.id {is_batch_id}""",
-        batch=_batch(_ENDING, endings),
+        batch=_batch("id TEXT, finish_reason TEXT, failure TEXT", endings),
     )
 
 
-async def holds_data(database: Database) -> bool:
-    return any([await database.read(f"SELECT 1 FROM {table} LIMIT 1") for table in ("sessions", "users")])
+async def update_precedents(later: Reader, target: Database, tables: Layout, *, has_texts: bool) -> int:
+    """Repeats withdrawals, and returns how many precedents were published later and cannot be restored."""
+    published = await later.read("SELECT id FROM precedents")
+    await target.write(
+        "DELETE FROM precedents WHERE id NOT IN (SELECT id FROM {batch})", batch=_batch("id TEXT", published)
+    )
+    if has_texts:
+        await _copy(later, target, tables["precedents"])
+    return len(published) - len(await target.read("SELECT id FROM precedents"))
+
+
+async def update_private(later: Reader, target: Database, tables: Layout, *, replace: bool) -> None:
+    """Takes what no record of removals may hold, such as matters' terms, from a later state."""
+    for table in tables.values():
+        if table.name not in (*_OUTSIDE_DIRECTORY, *IN_A_RECORD) and SESSION_ID not in table.columns:
+            if replace:
+                await target.write(f"DELETE FROM {table.name}")
+            await _copy(later, target, table, overrule=table.columns)
+
+
+async def erase_orphans(database: Database) -> None:
+    """Terms go with their matter's last session, so nothing would ever erase those of a matter with none."""
+    await database.write(_ORPHANED_TERMS)
 
 
 async def clear(database: Database, tables: Layout) -> None:
@@ -128,60 +134,78 @@ async def clear(database: Database, tables: Layout) -> None:
     await database.write("UPDATE uptime SET minutes = 0")
 
 
-def _directory(tables: Layout) -> list[Table]:
-    return [
-        table
-        for table in tables.values()
-        if table.name not in _OUTSIDE_DIRECTORY and SESSION_ID not in table.columns
-    ]
+async def _copy_some(source: Reader, target: Database, table: Table, numbers: Batch, ended_only: bool) -> int:
+    """Open sessions arrive without an owner, at an epoch that no coordinator has held."""
+    fixed = ["id", *(name for name in table.columns if name not in ("id", "number", "owner", *_MOVING))]
+    rows = await source.read(
+        f"""SELECT {", ".join(f"s.{name}" for name in fixed)},
+                   {", ".join(f"coalesce(live.{name}, s.{name})" for name in _MOVING)},
+                   coalesce(live.sealed, s.count), coalesce(live.tail, {{no_bytes}}), s.number
+            FROM sessions AS s LEFT JOIN live ON live.id = s.id
+            WHERE s.number IN (SELECT number FROM {{batch}})
+            {"AND s.finish_reason IS NOT NULL" * ended_only}""",
+        batch=numbers,
+    )
+    pages = await source.read(
+        "SELECT session, start, stop, data FROM {batch} CROSS JOIN pages WHERE pages.session = batch.number",
+        batch=Batch("number BIGINT", [(row[-1],) for row in rows]),
+    )
+    names = ", ".join([*fixed, *_MOVING, "number"])
+    position = f"{table.declare(_MOVING)}, sealed INTEGER, tail {{blob}}"
+    await target.transact(
+        Statement(
+            f"""INSERT INTO sessions ({names}) SELECT {names} FROM {{batch}} WHERE TRUE ORDER BY number
+                ON CONFLICT (number) DO NOTHING""",
+            batch=_batch(f"{table.declare(fixed)}, {position}, number BIGINT", rows),
+        ),
+        Statement(
+            "INSERT INTO pages SELECT * FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING",
+            batch=_batch("session BIGINT, start INTEGER, stop INTEGER, data {blob}", pages),
+        ),
+        Statement(
+            """UPDATE live SET epoch = batch.epoch + 1, count = batch.count, dropped = batch.dropped,
+                               sealed = batch.sealed, tail = batch.tail
+               FROM {batch} WHERE live.id {is_batch_id}""",
+            batch=Batch(f"id TEXT, {position}", [(row[0], *row[len(fixed) : -1]) for row in rows]),
+        ),
+    )
+    return len(rows)
 
 
 def _copied(table: Table) -> str:
-    return f"name <> '{CLOSED}'" if table.name == "documents" else "TRUE"
+    return f"name NOT IN {OWN}" if table.name == "documents" else "TRUE"
 
 
-async def _copy_pages(source: Database, target: Database, sessions: Sequence[Row]) -> None:
-    """Pages never change, so those up to a session's `sealed` match the moment at which it was read."""
-    pages = await source.read(
-        """SELECT batch.id, start, stop, data FROM {batch} CROSS JOIN pages
-           WHERE pages.session = batch.number AND stop <= batch.sealed""",
-        batch=Batch("id TEXT, number BIGINT, sealed INTEGER", sessions),
-    )
-    await target.write(
-        """INSERT INTO pages SELECT (SELECT number FROM sessions WHERE id = batch.id), start, stop, data
-           FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING""",
-        batch=_batch("id TEXT, start INTEGER, stop INTEGER, data {blob}", pages),
-    )
+async def _copy(source: Reader, target: Database, table: Table, overrule: Iterable[str] = ()) -> None:
+    """A row that is there already keeps all but the columns to `overrule`."""
+    async for rows in _read(source, table, list(table.columns)):
+        await _write(target, table, list(table.columns), rows, overrule)
 
 
-async def _copy_matching(
-    source: Database, target: Database, table: Table, column: str, ids: Sequence[str]
-) -> None:
-    rows = await source.read(
-        f"SELECT {', '.join(table.columns)} FROM {table.name} WHERE {column} IN (SELECT id FROM {{batch}})",
-        batch=Batch("id TEXT", [(each,) for each in ids]),
-    )
-    await _write(target, table, rows)
-
-
-async def _read(source: Database, table: Table) -> AsyncIterator[Sequence[Row]]:
-    names, key = list(table.columns), ", ".join(table.key)
-    select = f"SELECT {', '.join(names)} FROM {table.name} WHERE {_copied(table)}"
+async def _read(source: Reader, table: Table, columns: list[str]) -> AsyncIterator[Sequence[Row]]:
+    key = ", ".join(table.key)
+    select = f"SELECT {', '.join(columns)} FROM {table.name} WHERE {_copied(table)}"
     order = f"ORDER BY {key} LIMIT {_ROWS_AT_ONCE}"
     places = ", ".join(f"${n + 1}" for n in range(len(table.key)))
     rows = await source.read(f"{select} {order}")
     while rows:
         yield rows
-        last = [rows[-1][names.index(name)] for name in table.key]
+        if len(rows) < _ROWS_AT_ONCE:
+            return
+        last = [rows[-1][columns.index(name)] for name in table.key]
         rows = await source.read(f"{select} AND ({key}) > ({places}) {order}", *last)
 
 
-async def _write(target: Database, table: Table, rows: Sequence[Row]) -> None:
-    names = ", ".join(table.columns)
+async def _write(
+    target: Database, table: Table, columns: list[str], rows: Sequence[Row], overrule: Iterable[str]
+) -> None:
+    blanks = {name: _BLANK.get(table.columns[name], "0") for name in table.required if name not in columns}
+    changes = ", ".join(f"{name} = excluded.{name}" for name in overrule if name not in table.key)
     await target.write(
-        f"""INSERT INTO {table.name} ({names}) SELECT {names} FROM {{batch}} WHERE TRUE
-            ON CONFLICT {_MERGED.get(table.name, "DO NOTHING")}""",
-        batch=_batch(table.declare(table.columns), rows),
+        f"""INSERT INTO {table.name} ({", ".join([*columns, *blanks])})
+            SELECT {", ".join([*columns, *blanks.values()])} FROM {{batch}} WHERE TRUE
+            ON CONFLICT ({", ".join(table.key)}) DO {f"UPDATE SET {changes}" if changes else "NOTHING"}""",
+        batch=_batch(table.declare(columns), rows),
     )
 
 

@@ -4,7 +4,8 @@ A caller never holds a transaction open: it hands over one statement, or all of 
 Where one statement changes several tables, a trigger in the schema does the rest.
 """
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import AsyncIterator, Sequence
 from typing import Any, NamedTuple, Protocol
 
 Value = str | int | float | bytes | None
@@ -46,7 +47,11 @@ Definition = str | Trigger | DropTrigger
 Migration = Sequence[Definition]
 
 
-class Database(Protocol):
+class Reader(Protocol):
+    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]: ...
+
+
+class Database(Reader, Protocol):
     """Statements use `$1` for arguments and `{name}` for the few words that differ by dialect.
 
     Every method returns only what is durable, and raises `Unavailable` when the outcome is unknown.
@@ -54,8 +59,6 @@ class Database(Protocol):
 
     async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         """Changes the schema, completely or not at all. `patience_s` replaces the usual time limit."""
-
-    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]: ...
 
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
@@ -73,3 +76,11 @@ class Database(Protocol):
         """
 
     async def close(self) -> None: ...
+
+
+@contextlib.asynccontextmanager
+async def closing(database: Database) -> AsyncIterator[Database]:
+    try:
+        yield database
+    finally:
+        await database.close()

@@ -11,6 +11,10 @@ class Unavailable(StoreError):
     """The store cannot be reached or cannot write just now. A write may or may not have happened."""
 
 
+class SnapshotLost(Unavailable):
+    """The moment that was being read is gone, as after a failover. Another can be taken."""
+
+
 class RosterRetired(StoreError):
     """The roster is retired or was never added."""
 

@@ -2,8 +2,8 @@
 
 A table that a migration adds needs a primary key that the application chooses, and no foreign key.
 If it has a column `session_id`, its rows belong to that session: they are copied with it, and the migration
-must add a trigger on `tombstones` that erases them. Any other table is part of the directory, which
-every backup holds, and of which a restore keeps the newest copy.
+must add a trigger on `tombstones` that erases them. A full backup holds every other table too, and a
+restore keeps the newest copy of it. A record of removals holds only what `copying.IN_A_RECORD` names.
 """
 
 import contextlib
@@ -22,6 +22,8 @@ class Table(NamedTuple):
     columns: dict[str, str]
     """Each column's type, as a `Batch` spells it."""
     key: list[str]
+    required: list[str]
+    """The columns that an INSERT must name."""
 
     def declare(self, names: Iterable[str]) -> str:
         return ", ".join(f"{name} {self.columns[name]}" for name in names)
@@ -44,8 +46,10 @@ def layout(migrations: Sequence[Migration]) -> Layout:
 
 def _table(scratch: sqlite3.Connection, name: str) -> Table:
     columns = scratch.execute("SELECT name, type, pk FROM pragma_table_info(?)", [name]).fetchall()
+    required = 'SELECT name FROM pragma_table_info(?) WHERE "notnull" AND dflt_value IS NULL'
     return Table(
         name,
         {column: "{blob}" if kind == "BLOB" else kind for column, kind, _ in columns},
         [column for column, _, place in sorted(columns, key=lambda each: each[2]) if place],
+        [column for (column,) in scratch.execute(required, [name])],
     )

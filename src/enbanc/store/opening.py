@@ -1,16 +1,24 @@
 """From a store's address to an open store."""
 
 import asyncio
+import contextlib
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from enbanc.store.address import is_postgres, is_replicated, shown, sqlite_path
 from enbanc.store.base import Store
-from enbanc.store.copying import CLOSED
-from enbanc.store.database import Database
+from enbanc.store.database import Database, Reader, closing
 from enbanc.store.errors import StoreError, Unavailable
+from enbanc.store.fence import reason_not_to_open
 from enbanc.store.schema import migrate
 from enbanc.store.sqlite.database import SqliteDatabase
+from enbanc.store.sqlite.database import snapshot as sqlite_snapshot
+from enbanc.store.stamps import CLOSED, document
+
+if TYPE_CHECKING:
+    from enbanc.store.postgres.database import PostgresDatabase
 
 
 async def open_store(address: str | Path, *, patience_s: float = 0, few: bool = False) -> Store:
@@ -22,11 +30,13 @@ async def open_store(address: str | Path, *, patience_s: float = 0, few: bool = 
     try:
         while True:
             try:
-                await migrate(database)
-                store = Store(database, history=connect(address))
-                if reason := await store.registry.get(CLOSED):
+                # A backup, or the file that a move left, is refused before it is migrated.
+                path = sqlite_path(address)
+                if not (reason := await reason_not_to_open(path) if path and path.is_file() else None):
+                    await migrate(database)
+                if reason := reason or await document(database, CLOSED):
                     raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")
-                return store
+                return Store(database, history=connect(address))
             except Unavailable:
                 if time.monotonic() >= deadline:
                     raise
@@ -39,7 +49,22 @@ async def open_store(address: str | Path, *, patience_s: float = 0, few: bool = 
 def connect(address: str | Path, *, few: bool = False) -> Database:
     if (path := sqlite_path(address)) is not None:
         return SqliteDatabase(path)
-    if not is_postgres(address := str(address)):
+    return _postgres(str(address), few)
+
+
+@contextlib.asynccontextmanager
+async def snapshot(address: str | Path) -> AsyncIterator[Reader]:
+    """One durable moment of a database, whatever is written meanwhile. Reads may raise `SnapshotLost`."""
+    if (path := sqlite_path(address)) is not None:
+        async with sqlite_snapshot(path) as moment:
+            yield moment
+    else:
+        async with closing(database := _postgres(str(address), few=True)), database.snapshot() as moment:
+            yield moment
+
+
+def _postgres(address: str, few: bool) -> "PostgresDatabase":
+    if not is_postgres(address):
         raise StoreError(
             "a store's address is a path, or starts with sqlite://, postgresql:// or postgres://"
         )

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from enbanc.store.database import Database, Migration
+from enbanc.store.database import Database, Migration, Reader
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.migrations import MIGRATIONS
 
@@ -22,7 +22,7 @@ async def migrate(database: Database, migrations: Sequence[Migration] = MIGRATIO
                 raise
 
 
-async def version(database: Database, migrations: Sequence[Migration] = MIGRATIONS) -> int:
+async def version(database: Reader, migrations: Sequence[Migration] = MIGRATIONS) -> int:
     """How many migrations the database has run. Raises if that is more than this code knows."""
     found = len(await database.read("SELECT version FROM migrations"))
     if found > len(migrations):

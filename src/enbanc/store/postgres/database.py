@@ -1,15 +1,16 @@
 """PostgreSQL as a `Database`."""
 
 import asyncio
+import contextlib
 import functools
 import time
 import zlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 
 import asyncpg
 
-from enbanc.store.database import Batch, Definition, DropTrigger, Row, Statement, Value
-from enbanc.store.errors import StoreError, Unavailable
+from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Value
+from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, fetch
@@ -32,11 +33,17 @@ _DIALECT = {
     "position": "strpos",
     "for_share": "FOR SHARE",
     "rewritten_often": "WITH (fillfactor = 30)",
+    "random_bytes": "uuid_send(gen_random_uuid())",
+    "tables": "(SELECT tablename::text AS name FROM pg_tables WHERE schemaname = 'enbanc')",
+    "number_sessions_after": "SELECT setval(pg_get_serial_sequence('sessions', 'number'), $1)",
 }
 _BARRIER = "SELECT pg_logical_emit_message(true, 'enbanc', '')"
 """The smallest write. It commits only once a standby holds everything that came before it."""
 _BEGIN = "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s'"
 """The server undoes the transaction of a node that has frozen, so that its locks hold nobody for longer."""
+_SNAPSHOT = """BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+    SET LOCAL idle_in_transaction_session_timeout = '1h'; SELECT 1"""
+_SNAPSHOT_PATIENCE_S = 120.0
 _OWN_SCHEMA = "DO $$ BEGIN IF to_regnamespace('enbanc') IS NULL THEN CREATE SCHEMA enbanc; END IF; END $$"
 """IF NOT EXISTS would need the right to create schemas even when an administrator has made this one."""
 
@@ -114,6 +121,21 @@ class PostgresDatabase:
 
         committed = await self._run(work, self._writers, repeatable)
         return list(committed[0]) if committed else None
+
+    @contextlib.asynccontextmanager
+    async def snapshot(self) -> AsyncIterator[Reader]:
+        """The database as it is now. A barrier on the same server makes that durable before it is read."""
+        await self.read("SELECT 1")  # waits for a primary
+        async with contextlib.AsyncExitStack() as stack:
+            with _losing_snapshot():
+                connection = await stack.enter_async_context(self._pool.borrow())
+                stack.callback(connection.terminate)
+                server, held = self._pool.primary, _Snapshot(connection)
+                await held.within_patience(connection.execute(_SNAPSHOT))
+            await self.read("SELECT 1")
+            if self._pool.primary is not server:
+                raise SnapshotLost("the primary has changed")
+            yield held
 
     async def close(self) -> None:
         self._closed = True
@@ -218,6 +240,33 @@ class PostgresDatabase:
                     return error  # type: ignore[no-any-return]
         except (*LOST, StoreError) as error:
             return ConnectionError(str(error) or type(error).__name__)
+
+
+class _Snapshot:
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        text, values = _query(sql, arguments, batch)
+        return await self.within_patience(fetch(self._connection, text, *values))
+
+    async def within_patience(self, asking: Awaitable[Sequence[Row]]) -> Sequence[Row]:
+        deadline = asyncio.get_running_loop().call_later(_SNAPSHOT_PATIENCE_S, self._connection.terminate)
+        try:
+            with _losing_snapshot():
+                return await asking
+        finally:
+            deadline.cancel()
+
+
+@contextlib.contextmanager
+def _losing_snapshot() -> Iterator[None]:
+    try:
+        yield
+    except LOST as error:
+        refused = isinstance(error, asyncpg.PostgresError) and not _is_loss(error)
+        reason = _judge(error, repeatable=True) if refused else str(error) or type(error).__name__
+        raise SnapshotLost(f"the store could not be read to the end: {reason}") from None
 
 
 async def _heeding_warnings(work: _Work, connection: Connection) -> Sequence[Row]:

@@ -1,16 +1,17 @@
 """SQLite as a `Database`: one file that any number of processes on one machine share."""
 
 import asyncio
+import contextlib
 import functools
 import socket
 import sys
 import zlib
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from enbanc.store.database import Batch, Definition, DropTrigger, Row, Statement, Value
+from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.executor import Reply
@@ -25,6 +26,10 @@ _DIALECT = {
     "position": "instr",
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
+    "random_bytes": "randomblob(16)",
+    "tables": "(SELECT name FROM sqlite_master WHERE type = 'table')",
+    "number_sessions_after": """REPLACE INTO sqlite_sequence (rowid, name, seq)
+        VALUES ((SELECT rowid FROM sqlite_sequence WHERE name = 'sessions'), 'sessions', $1)""",
 }
 
 Request = Sequence[executor.Statement]
@@ -33,7 +38,7 @@ Results = Sequence[Sequence[Any]] | None
 
 class SqliteDatabase:
     def __init__(self, path: Path) -> None:
-        path = path.absolute()
+        path = path.resolve()  # Writers take turns by a file beside it, so all must use one name.
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
         except OSError as error:
@@ -63,6 +68,26 @@ class SqliteDatabase:
     async def close(self) -> None:
         for child in (*self._readers, self._writer):
             await child.close()
+
+
+class _Snapshot:
+    def __init__(self, child: "_Child") -> None:
+        self._child = child
+
+    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        same_moment = ("SELECT * FROM temp.moment", (), False)  # A process that was started again lacks it.
+        return _last(await self._child.ask([same_moment, *_statements(sql, arguments, batch)]))
+
+
+@contextlib.asynccontextmanager
+async def snapshot(path: Path) -> AsyncIterator[Reader]:
+    """The file as it is now, whatever is written meanwhile."""
+    child = _Child(path.resolve(), "snapshot")  # noqa: ASYNC240
+    try:
+        await child.ask([("CREATE TEMP TABLE moment (held)", (), False)])
+        yield _Snapshot(child)
+    finally:
+        await child.close()
 
 
 class _Child(asyncio.Protocol):

@@ -18,6 +18,8 @@ from typing import Any
 
 LENGTH = struct.Struct("<I")
 OLDEST_SQLITE = (3, 35)
+MOVED = 2
+"""The `user_version` of a file that a move has closed. It may be out of date, so nodes stop reading."""
 
 Statement = tuple[str, Sequence[Any], bool]
 """SQL, its arguments, and whether they are many rows of arguments."""
@@ -48,15 +50,18 @@ def unframe(buffer: bytearray) -> list[Any]:
 
 
 class Executor:
-    def __init__(self, path: str, *, writes: bool) -> None:
+    def __init__(self, path: str, role: str) -> None:
+        """The role is to "write", to "read", or to hold a "snapshot" for as long as it lives."""
         if sqlite3.sqlite_version_info < OLDEST_SQLITE:
             raise sqlite3.NotSupportedError(f"SQLite {sqlite3.sqlite_version} is too old; 3.35 is needed")
-        self._writes = writes
+        self._role, writes = role, role == "write"
         self._turns = os.open(f"{path}-lock" if writes else os.devnull, os.O_CREAT | os.O_RDWR, 0o600)
         self._connection = sqlite3.connect(path, timeout=5, isolation_level=None)
         self._connection.executescript("PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16000")
         if writes:
             self._prepare_to_write()
+        elif role == "snapshot":
+            self._connection.executescript("BEGIN; SELECT count(*) FROM sqlite_master")
 
     def _prepare_to_write(self) -> None:
         with self._turn():
@@ -70,8 +75,13 @@ class Executor:
 
     def run(self, requests: Sequence[Sequence[Statement]]) -> list[Reply]:
         """Runs each request atomically. Writes share one transaction, and so one flush."""
-        if not self._writes:
-            return [self._attempt(request) for request in requests]
+        if self._role != "write":
+            replies = [self._attempt(request) for request in requests]
+            if self._role == "read" and self._connection.execute("PRAGMA user_version").fetchone() == (
+                MOVED,
+            ):
+                return [("unavailable", "the store has moved")] * len(requests)
+            return replies
         with self._turn():
             try:
                 self._connection.execute("BEGIN IMMEDIATE")
@@ -143,11 +153,11 @@ def _arrivals() -> Iterator[list[Sequence[Statement]]]:
             yield requests
 
 
-def serve(path: str, *, writes: bool) -> None:
+def serve(path: str, role: str) -> None:
     executor = None
     for requests in _arrivals():
         try:
-            executor = executor or Executor(path, writes=writes)
+            executor = executor or Executor(path, role)
             replies = executor.run(requests)
         except (sqlite3.Error, OSError) as error:
             replies = [_failure(error)] * len(requests)
@@ -166,4 +176,4 @@ if __name__ == "__main__":
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     os.umask(0o077)
-    serve(sys.argv[1], writes=sys.argv[2] == "write")
+    serve(sys.argv[1], sys.argv[2])

@@ -1,0 +1,94 @@
+"""Closes the SQLite store that a move copies, and opens it again if the move ends before its hand-over."""
+
+import contextlib
+import fcntl
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from enbanc.files import locked
+from enbanc.store.database import Definition, Trigger, closing
+from enbanc.store.errors import StoreError
+from enbanc.store.sqlite import executor
+from enbanc.store.sqlite.database import SqliteDatabase, snapshot
+from enbanc.store.stamps import CLOSED, MOVED, MOVING, TAKEN_AT, table_names, why_closed
+
+_UNFENCED = {"coordinators", "uptime", "migrations", "sqlite_sequence"}
+
+
+@contextlib.asynccontextmanager
+async def sole_mover(path: Path) -> AsyncIterator[None]:
+    """If the block ends before `hand_over`, the store is in use again."""
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(locked(_lock(path), fcntl.LOCK_EX | fcntl.LOCK_NB))
+        except BlockingIOError:
+            raise StoreError(
+                f"another `enbanc store move` of {path} is running; nothing was changed"
+            ) from None
+        try:
+            yield
+        finally:
+            await _reopen(path)
+
+
+async def close(path: Path) -> None:
+    """From now on nodes can neither read nor write. Triggers hold those of earlier releases too."""
+    async with snapshot(path) as store:
+        if await why_closed(store):
+            return
+        tables = await table_names(store) - _UNFENCED
+    await _define(
+        path,
+        f"INSERT INTO documents VALUES ('{CLOSED}', x'{MOVING.hex()}')",
+        f"REPLACE INTO documents VALUES ('{TAKEN_AT}', CAST('{time.time()}' AS BLOB))",
+        f"PRAGMA user_version = {executor.MOVED}",
+        *(_fence(table, event) for table in tables for event in ("INSERT", "UPDATE", "DELETE")),
+    )
+
+
+async def hand_over(path: Path) -> None:
+    """Closes the store for good. Only then may the new one be opened."""
+    update = f"UPDATE documents SET content = x'{MOVED.hex()}' WHERE name = '{CLOSED}'"
+    await _define(path, f"{update} AND content = x'{MOVING.hex()}'")
+
+
+async def reason_not_to_open(path: Path) -> bytes | None:
+    """Changes nothing, unless the store was left closed by a move that was killed."""
+    async with snapshot(path) as store:
+        reason = await why_closed(store)
+    if reason == MOVING:
+        with contextlib.suppress(BlockingIOError), locked(_lock(path), fcntl.LOCK_SH | fcntl.LOCK_NB):
+            return await _reopen(path)
+    return reason
+
+
+async def _reopen(path: Path) -> bytes | None:
+    """Returns why it stays closed, if it does."""
+    async with snapshot(path) as store:
+        if (reason := await why_closed(store)) != MOVING:
+            return reason
+        fences = await store.read("SELECT name FROM sqlite_master WHERE name GLOB 'moved_*'")
+    await _define(
+        path,
+        *(f"DROP TRIGGER IF EXISTS {name}" for (name,) in fences),
+        f"DELETE FROM documents WHERE name IN ('{CLOSED}', '{TAKEN_AT}')",
+        "PRAGMA user_version = 0",
+    )
+    return None
+
+
+def _fence(table: str, event: str) -> Trigger:
+    when = f"OLD.name <> '{CLOSED}'" if (table, event) == ("documents", "UPDATE") else "TRUE"
+    refusal = "SELECT RAISE(ABORT, 'the store has moved');"
+    return Trigger(f"moved_{table}_{event}", f"{event} ON {table}", when, refusal)
+
+
+async def _define(path: Path, *steps: Definition) -> None:
+    """Closing waits for the writer, so the change cannot land after this has returned or raised."""
+    async with closing(SqliteDatabase(path)) as database:
+        await database.define(steps)
+
+
+def _lock(path: Path) -> Path:
+    return Path(f"{path.resolve()}-move")

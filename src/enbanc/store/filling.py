@@ -1,0 +1,87 @@
+"""The empty store that a restore or move fills. It has one owner, and no node opens it before it is whole."""
+
+import contextlib
+import secrets
+from collections.abc import AsyncIterator, Sequence
+
+import msgspec
+
+from enbanc.store import copying
+from enbanc.store.address import shown
+from enbanc.store.database import Batch, Database, Definition, Migration, Row, Statement, Value, closing
+from enbanc.store.errors import StoreError
+from enbanc.store.layout import layout
+from enbanc.store.opening import connect
+from enbanc.store.schema import migrate
+from enbanc.store.stamps import CLOSED, FILLING, HIGHEST_NUMBER, LINEAGE, Fork, document, table_names
+
+_LOCK = "filling"
+_UNFINISHED = f"SELECT 1 FROM documents WHERE name = '{CLOSED}' AND substr(content, 1, {len(FILLING)}) = $1"
+_VACANT = f"""{_UNFINISHED} UNION ALL SELECT 1
+    WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = '{CLOSED}')
+    AND NOT EXISTS (SELECT 1 FROM sessions) AND NOT EXISTS (SELECT 1 FROM users)"""
+_PUT = "INSERT INTO documents (name, content) VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET content = $2"
+
+
+class Filling:
+    """A `Database` that takes writes only until a later run of the command has taken the store over."""
+
+    def __init__(self, database: Database, address: str) -> None:
+        self._database, self._address = database, shown(address)
+        self._mark = b"%s (run %s)" % (FILLING, secrets.token_hex(8).encode())
+
+    async def claim(self, migrations: Sequence[Migration]) -> None:
+        """Changes nothing unless the store is empty, or an earlier run has not finished with it."""
+        vacant = Statement(_VACANT, (FILLING,), guard=True)
+        tables = await table_names(self._database) - {"migrations"}
+        if not tables or ("documents" in tables and await self.read(_VACANT, FILLING)):
+            await migrate(self._database, migrations)
+            if await self._database.transact(vacant, Statement(_PUT, (CLOSED, self._mark)), lock=_LOCK):
+                return await copying.clear(self, layout(migrations))
+        raise StoreError(f"{self._address} is not empty; nothing was changed")
+
+    async def is_unfinished(self) -> bool:
+        return "documents" in await table_names(self) and bool(await self.read(_UNFINISHED, FILLING))
+
+    async def open(self, lineage: list[Fork]) -> None:
+        [(highest,)] = await self.read(HIGHEST_NUMBER)
+        ours = msgspec.json.encode(lineage)
+        try:
+            await self.transact(
+                Statement("{number_sessions_after}", (max(highest, 1),)),
+                Statement(_PUT, (LINEAGE, ours)),
+                Statement("DELETE FROM documents WHERE name = $1", (CLOSED,)),
+            )
+        except StoreError:
+            if await document(self, LINEAGE) != ours:  # or else it was repeated, and met its own work
+                raise
+
+    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        return await self._database.read(sql, *arguments, batch=batch)
+
+    async def write(
+        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+    ) -> Sequence[Row]:
+        return (await self.transact(Statement(sql, arguments, batch), repeatable=repeatable))[0]
+
+    async def transact(
+        self, *statements: Statement, lock: str | None = None, repeatable: bool = True
+    ) -> list[Sequence[Row]]:
+        ours = Statement(
+            "SELECT 1 FROM documents WHERE name = $1 AND content = $2", (CLOSED, self._mark), guard=True
+        )
+        if results := await self._database.transact(ours, *statements, lock=_LOCK, repeatable=repeatable):
+            return results[1:]
+        raise StoreError(f"a later restore or move has taken {self._address} over, so this one has stopped")
+
+    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
+        await self._database.define(statements, patience_s=patience_s)
+
+    async def close(self) -> None:
+        await self._database.close()
+
+
+@contextlib.asynccontextmanager
+async def filling(address: str) -> AsyncIterator[Filling]:
+    async with closing(connect(address)) as database:
+        yield Filling(database, address)

@@ -1,0 +1,393 @@
+"""What a backup, a restore and a move must refuse, and what they must survive."""
+
+import asyncio
+import contextlib
+import math
+import shutil
+import signal
+import sqlite3
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+
+import pytest
+
+from enbanc.store import Store, StoreError, Unavailable, backups, copying, open_store
+from enbanc.store.database import Trigger
+from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.opening import connect
+from enbanc.store.schema import migrate, version
+from enbanc.store.sqlite.database import SqliteDatabase
+from tests.store.samples import ROSTER, append, create, roster, tokens
+
+Step = Callable[[], Awaitable[object]]
+
+
+@pytest.fixture
+async def old(tmp_path: Path) -> AsyncIterator[Store]:
+    """The SQLite store `old.db`, with a user whose key is "key"."""
+    async with await open_store(tmp_path / "old.db") as store:
+        await store.rosters.add(ROSTER)
+        await store.accounts.add_key((await store.accounts.add_user("ann", "firm-00")).id, "key")
+        yield store
+
+
+@pytest.fixture(autouse=True)
+def _in_its_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def after(monkeypatch: pytest.MonkeyPatch, name: str, step: Step, *, once: bool = True) -> None:
+    """Runs `step` when this function of `copying` has done its work."""
+    real = getattr(copying, name)
+
+    async def then_step(*arguments: object, **options: object) -> object:
+        if once:
+            monkeypatch.setattr(copying, name, real)
+        result = await real(*arguments, **options)
+        await step()
+        return result
+
+    monkeypatch.setattr(copying, name, then_step)
+
+
+def content(name: str) -> bytes:
+    return Path(name).read_bytes()
+
+
+async def hide(store: Store, matter: str, term: str) -> None:
+    await create(store, matter=matter)
+    await store.terms.remember("ann", matter, {}, {term: "hide"})
+
+
+async def terms(store: Store) -> set[str]:
+    return {term for (term,) in await store.database.read("SELECT term FROM terms")}
+
+
+async def ids(store: Store, **page: str) -> list[str]:
+    return [session.id for session in await store.sessions.history("ann", limit=1000, **page)]
+
+
+@pytest.mark.parametrize("removals_only", [False, True])
+async def test_a_store_that_was_made_anew_or_put_back_replaces_no_backup(removals_only: bool) -> None:
+    async with await open_store("old.db") as store:
+        await store.rosters.add(ROSTER)
+    await backups.back_up("old.db", Path("backup"), removals_only=removals_only)
+    await asyncio.to_thread(shutil.copy, "old.db", "disk image.db")
+    async with await open_store("old.db") as store, await open_store("anew.db"):
+        await create(store)
+    await backups.back_up("old.db", Path("backup"), removals_only=removals_only)
+    good = content("backup")
+    for source, complaint in ("anew.db", "another installation"), ("disk image.db", "newer than this store"):
+        with pytest.raises(StoreError, match=complaint):
+            await backups.back_up(source, Path("backup"), removals_only=removals_only)
+    assert content("backup") == good
+
+
+async def test_a_restored_store_replaces_only_the_backups_that_it_knows_all_of(old: Store) -> None:
+    await backups.back_up("old.db", Path("monday"))
+    await create(old)
+    await backups.back_up("old.db", Path("tuesday"))
+    await backups.restore(Path("monday"), "new.db", removals="old.db")
+    await backups.back_up("new.db", Path("monday"))
+    for source, file in ("new.db", "tuesday"), ("old.db", "monday"):
+        with pytest.raises(StoreError, match="newer than this store"):
+            await backups.back_up(source, Path(file))
+    await backups.back_up("new.db", Path("removals"), removals_only=True)
+    mended = await backups.restore(Path("tuesday"), "mended.db", removals="removals")
+    assert (mended.sessions, mended.live_keys, mended.removals_at) == (1, 1, mended.taken_at)
+
+
+async def test_a_slow_backup_does_not_replace_one_that_overtook_it(
+    old: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session = await create(old)
+
+    async def overtake() -> None:
+        await old.ledger.append([append(session, 0, [7])])
+        await backups.back_up("old.db", Path("backup"))
+
+    after(monkeypatch, "copy_all", overtake)
+    with pytest.raises(StoreError, match="newer backup"):
+        await backups.back_up("old.db", Path("backup"))
+    await backups.restore(Path("backup"), "new.db", removals=None)
+    async with await open_store("new.db") as restored:
+        assert await tokens(restored, session) == [7]
+
+
+async def test_a_backup_writes_nothing_to_its_source(store: Store, address: str) -> None:
+    await create(store)
+    failing = "INSERT INTO uptime VALUES (0, 0);"
+    await store.database.define(
+        [Trigger(f"no_{event}", f"{event} ON documents", "TRUE", failing) for event in ("INSERT", "UPDATE")]
+    )
+    await backups.back_up(address, Path("backup"))
+    assert (await backups.restore(Path("backup"), "new.db", removals=address)).sessions == 1
+
+
+@pytest.mark.parametrize("removals_only", [False, True])
+async def test_a_backup_ends_and_is_one_moment_while_sessions_keep_starting_and_ending(
+    store: Store, address: str, monkeypatch: pytest.MonkeyPatch, removals_only: bool
+) -> None:
+    """After each read of the backup's, the open session is cancelled and another starts."""
+    monkeypatch.setattr(copying, "_ROWS_AT_ONCE", 2)
+    chain, cancelled_at = [await create(store) for _ in range(6)], {}
+    await backups.back_up(address, Path("first"))
+    waiting = [session.id for session in chain]
+
+    async def go_on() -> None:
+        assert len(chain) < 200, "the backup follows the store for ever"
+        await store.sessions.cancel(session := waiting.pop(0))
+        cancelled_at[session] = time.time()
+        chain.append(await create(store))
+        waiting.append(chain[-1].id)
+
+    with monkeypatch.context() as patch:
+        for name in "_copy_some", "_write":
+            after(patch, name, go_on, once=False)
+        await backups.back_up(address, Path("later"), removals_only=removals_only)
+    done = await backups.restore(Path("first"), "new.db", removals="later")
+    async with await open_store("new.db") as restored:
+        for session in await restored.sessions.history("ann"):
+            in_time = cancelled_at.get(session.id, math.inf) < done.removals_at
+            assert (session.finish_reason == "cancelled") == in_time
+    if not removals_only:
+        await backups.restore(Path("later"), "whole.db", removals=None)
+        async with await open_store("whole.db") as restored:
+            held = (await ids(restored))[::-1]
+            assert held == [session.id for session in chain[: len(held)]]
+            assert [lease.session for lease in await restored.ledger.leases()] == held[-6:]
+
+
+async def test_a_backup_holds_a_session_that_committed_after_one_with_a_higher_number(
+    store: Store, address: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """PostgreSQL hands numbers out before the commit."""
+    late, early = [await store.sessions.cancel((await create(store)).id) for _ in range(2)]
+    await store.database.define(["CREATE TABLE uncommitted AS SELECT * FROM sessions WHERE number = 1"])
+    await store.database.write("DELETE FROM sessions WHERE number = 1")
+    after(
+        monkeypatch,
+        "_copy_some",
+        lambda: store.database.write("INSERT INTO sessions SELECT * FROM uncommitted"),
+    )
+    await backups.back_up(address, Path("backup"))
+    await backups.restore(Path("backup"), "new.db", removals=None)
+    async with await open_store("new.db") as restored:
+        assert await ids(restored) == [early.id, late.id]
+
+
+@pytest.mark.parametrize("record", ["old.db", "removals"])
+async def test_a_retirement_ends_only_the_sessions_that_it_ended(old: Store, record: str) -> None:
+    finished, retired = await create(old), await create(old)
+    await backups.back_up("old.db", Path("backup"))
+    await old.ledger.append([append(finished, 0, [7], finish_reason="length")])
+    await old.rosters.add(roster("b"))
+    await old.rosters.retire(ROSTER.id)
+    await backups.back_up("old.db", Path("removals"), removals_only=True)
+    assert (await backups.restore(Path("backup"), "new.db", removals=record)).reopened_rosters == [ROSTER.id]
+    async with await open_store("new.db") as restored:
+        ends = [(await restored.sessions.get(each.id)).finish_reason for each in (finished, retired)]
+        assert ends == [None, "roster_retired"]
+        assert [each.retired_at for each in await restored.rosters.all()] == [
+            each.retired_at for each in await old.rosters.all()
+        ]
+
+
+@pytest.mark.parametrize(
+    ("file", "victim"),
+    [("backup", b"\x07\x00\x08\x00"), ("backup", b"a prompt"), ("backup", b"seal"), ("removals", b"firm-00")],
+)
+async def test_one_wrong_bit_is_found_before_anything_is_restored(
+    old: Store, file: str, victim: bytes
+) -> None:
+    await old.ledger.append([append(await create(old, prompt_text="a prompt"), 0, [7, 8])])
+    await backups.back_up("old.db", Path("backup"))
+    await backups.back_up("old.db", Path("removals"), removals_only=True)
+    with contextlib.closing(sqlite3.connect(file)) as harmless:
+        harmless.execute("VACUUM")
+    assert not (await backups.restore(Path("backup"), "good.db", removals="removals")).unsealed
+    damaged = bytearray(content(file))
+    damaged[damaged.index(victim)] ^= 1
+    await asyncio.to_thread(Path(file).write_bytes, damaged)
+    with pytest.raises(StoreError, match="damaged"):
+        await backups.restore(Path("backup"), "new.db", removals="removals")
+    assert not await asyncio.to_thread(Path("new.db").exists)
+
+
+async def test_a_record_of_removals_holds_nothing_that_was_typed(store: Store, address: str) -> None:
+    user = await store.accounts.add_user("ann", "firm-00")
+    await store.accounts.add_key(user.id, origin="user", label="For Okonkwo")
+    await hide(store, "Okonkwo v Quillon", "Marguerite Okonkwo")
+    await store.sessions.cancel((await create(store, matter="Okonkwo", prompt_text="Okonkwo shall")).id)
+    withdrawn, kept = [await store.precedents.publish(f"Okonkwo {n}", "Okonkwo must") for n in range(2)]
+    await backups.back_up(address, Path("backup"))
+    await store.precedents.withdraw(withdrawn.id)
+    await store.precedents.publish("Okonkwo 2", "Okonkwo may")
+    await hide(store, "Okonkwo v Quillon", "Okonkwo's son")
+    await backups.back_up(address, Path("removals"), removals_only=True)
+    assert b"okonkwo" not in content("removals").lower()
+    command = "store restore backup --store new.db --removals removals"
+    said = await asyncio.to_thread(
+        subprocess.check_output, [sys.executable, "-m", "enbanc", *command.split()]
+    )
+    as_of = said.decode().splitlines()[0].partition(" as of ")[2].rstrip(".")
+    assert f"hidden after {as_of} may be forgotten" in said.decode()
+    assert "Publish again the 1 precedents" in said.decode()
+    async with await open_store("new.db") as restored:
+        assert await restored.terms.get("ann", "Okonkwo v Quillon") == {"Marguerite Okonkwo": "hide"}
+        assert [key.label for key in await restored.accounts.keys()] == ["For Okonkwo"]
+        assert [await restored.precedents.get(each) for each in await restored.precedents.ids()] == [kept]
+
+
+async def test_a_restore_keeps_later_terms_only_for_the_matters_that_it_has(old: Store, address: str) -> None:
+    await hide(old, "Lease", "Quillon")
+    await backups.back_up("old.db", Path("backup"))
+    await hide(old, "Lease", "Heron")
+    await hide(old, "Divorce", "Okonkwo")
+    await backups.restore(Path("backup"), address, removals="old.db")
+    async with await open_store(address) as restored:
+        assert await terms(restored) == {"Quillon", "Heron"}
+
+
+async def test_a_store_vouches_only_for_the_time_in_which_it_was_in_use(old: Store) -> None:
+    await backups.back_up("old.db", Path("before"))
+    last = await create(old)
+    assert (await backups.restore(Path("before"), "a.db", removals="old.db")).removals_at == last.created_at
+    await backups.move("old.db", "new.db")
+    moved_at = time.time()
+    assert (await backups.restore(Path("before"), "b.db", removals="old.db")).removals_at < moved_at
+    await backups.back_up("new.db", Path("since"))
+    for stale in "old.db", "a.db":
+        with pytest.raises(StoreError, match="no newer"):
+            await backups.restore(Path("since"), "c.db", removals=stale)
+
+
+async def test_of_two_restores_at_once_the_earlier_stops_and_opens_nothing(
+    old: Store, address: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await create(old)
+    await backups.back_up("old.db", Path("backup"))
+
+    async def interrupt() -> None:
+        raise InterruptedError
+
+    async def begin_again() -> None:
+        after(monkeypatch, "clear", interrupt)
+        with pytest.raises(InterruptedError):
+            await backups.restore(Path("backup"), address, removals="old.db")
+
+    after(monkeypatch, "copy_sessions", begin_again)
+    with pytest.raises(StoreError, match=r"taken .* over"):
+        await backups.restore(Path("backup"), address, removals="old.db")
+    with pytest.raises(StoreError, match="has not finished"):
+        await open_store(address)
+    assert (await backups.restore(Path("backup"), address, removals="old.db")).sessions == 1
+
+
+async def test_a_refusal_migrates_nothing(old: Store, address: str) -> None:
+    await backups.back_up("old.db", Path("backup"))
+    async with Store(connect(address)) as in_use:
+        await migrate(in_use.database, MIGRATIONS[:2])
+        await in_use.accounts.add_user("bob", "firm-01")
+        with pytest.raises(StoreError, match="not empty"):
+            await backups.restore(Path("backup"), address, removals=None)
+        with pytest.raises(StoreError, match="not empty"):
+            await backups.move("old.db", address)
+        assert await version(in_use.database) == 2
+    await backups.back_up(address, Path("early"))
+    before = content("early")
+    with pytest.raises(StoreError, match="it is a backup"):
+        await open_store("early")
+    assert content("early") == before
+    assert await old.accounts.authenticate("key")
+
+
+async def test_a_move_that_fails_leaves_the_old_store_in_use(
+    old: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail() -> None:
+        with pytest.raises(Unavailable, match="has moved"):
+            await old.accounts.authenticate("key")
+        with pytest.raises(StoreError, match="is copying it"):
+            await open_store("old.db")
+        with pytest.raises(StoreError, match="another `enbanc store move`"):
+            await backups.move("old.db", "other.db")
+        await backups.back_up("old.db", Path("backup"))
+        raise InterruptedError
+
+    after(monkeypatch, "copy_sessions", fail)
+    with pytest.raises(InterruptedError):
+        await backups.move("old.db", "new.db")
+    later = await create(old)
+    await backups.move("old.db", "new.db")
+    with pytest.raises(StoreError, match="moved before"):
+        await backups.move("old.db", "other.db")
+    await backups.restore(Path("old.db"), "other.db", removals="new.db")
+    for name in "new.db", "other.db":
+        async with await open_store(name) as store:
+            assert await ids(store) == [later.id]
+
+
+_STOP_ITSELF = """
+import asyncio, os, sys
+from enbanc.cli.main import build
+from enbanc.store import copying
+
+real = copying.copy_all
+async def copy_and_stop(*arguments):
+    await real(*arguments)
+    os.kill(os.getpid(), int(sys.argv[1]))
+    await asyncio.Event().wait()
+copying.copy_all = copy_and_stop
+build("store")(["store", *sys.argv[2:]])
+"""
+
+
+async def stopped(how: signal.Signals, command: str) -> None:
+    """Runs a command that gets this signal once it has copied everything."""
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", _STOP_ITSELF, str(int(how)), *command.split()
+    )
+    assert await process.wait() == (-how if how == signal.SIGKILL else 1)
+
+
+async def test_the_old_store_opens_after_its_move_was_killed(old: Store) -> None:
+    await stopped(signal.SIGKILL, "move old.db --store new.db")
+    with pytest.raises(StoreError, match="has not finished"):
+        await open_store("new.db")
+    async with await open_store("old.db") as reopened:
+        assert await ids(reopened) == [] and await create(reopened)
+
+
+async def test_a_backup_that_is_stopped_leaves_no_copy(old: Store, tmp_path: Path) -> None:
+    def drafts() -> list[Path]:
+        return list(tmp_path.glob(".*/backup"))
+
+    await stopped(signal.SIGTERM, "backup monday --store old.db")
+    assert not drafts()
+    await stopped(signal.SIGKILL, "backup monday --store old.db")
+    assert drafts()
+    await backups.back_up("old.db", Path("tuesday"))
+    assert not drafts()
+
+
+async def test_history_keeps_its_order_around_deleted_sessions(old: Store, address: str) -> None:
+    sessions = [(await create(old)).id for _ in range(8)]
+    for deleted in *sessions[:3], sessions[5], sessions[7]:
+        await old.sessions.delete(deleted)
+    await backups.move("old.db", address)
+    async with await open_store(address) as new:
+        await create(new)
+        assert await ids(new, before=sessions[5]) == [sessions[4], sessions[3]]
+        assert await ids(new, before=sessions[7]) == [sessions[6], sessions[4], sessions[3]]
+
+
+async def test_writers_take_turns_whatever_name_they_reach_the_file_by(old: Store, tmp_path: Path) -> None:
+    await asyncio.to_thread(Path("alias.db").symlink_to, "old.db")
+    alias = SqliteDatabase(Path("alias.db"))
+    await alias.write("UPDATE uptime SET minutes = 1")
+    await alias.close()
+    assert await asyncio.to_thread(lambda: [lock.name for lock in tmp_path.glob("*-lock")]) == ["old.db-lock"]
