@@ -24,6 +24,7 @@ class _Edit:
         self._client = client
         listing = client.call("GET", _ROSTERS, RosterList)
         self.offers = listing.offers
+        self.ever_seated = {(seat.firm, seat.model) for each in listing.data for seat in each.roster.members}
         self._current = next((record for record in listing.data if record.current), None)
         members = self._current.roster.members if self._current else ()
         self.seats = {member.firm: Seat(member.firm, member.weight, member.model) for member in members}
@@ -34,7 +35,7 @@ class _Edit:
         return self.seats[firm]
 
     def adopt(self, tokenizer: str | None = None) -> None:
-        before = self._current.id if self._current else None
+        before = self._current.id if self._current else "none"
         record = self._client.call(
             "POST", _ROSTERS, RosterRecord, NewRoster(list(self.seats.values()), before, tokenizer)
         )
@@ -132,19 +133,26 @@ def roll_out(
     client: Client,
     firm: str,
     model: Annotated[
-        str | None, Argument(help="By default the one other model that the firm offers.")
+        str | None, Argument(help="By default the one model that the firm offers and no roster has had.")
     ] = None,
 ) -> None:
     """Give new sessions a firm's new model. The firm serves both until the old roster has drained."""
     edit = _Edit(client)
     seat = edit.seat(firm)
-    others = [model] if model else [offered for offered in edit.offers.get(firm, ()) if offered != seat.model]
+    offered = [each for each in edit.offers.get(firm, ()) if each != seat.model]
+    others = [model] if model else [each for each in offered if (firm, each) not in edit.ever_seated]
+    if offered and not others:
+        raise ClientError(
+            f"{firm} has model {seat.model} already, and offers no new one; "
+            f"to go back to an earlier model, name it: {', '.join(offered)}"
+        )
     if not others:
         raise ClientError(f"{firm} offers no other model; it must add the new folder to its worker's models")
     if len(others) > 1:
         raise ClientError(f"{firm} offers several other models; name one of {', '.join(others)}")
     seat.model = others[0]
     edit.adopt()
+    typer.echo(f"{firm} has model {seat.model} in it.")
 
 
 @app.command()

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from enbanc.domain.normal_forms import decomposed
 from enbanc.domain.prompts import tidy
 from enbanc.errors import Explained
 
@@ -78,7 +79,7 @@ def _rows(text: str, delimiter: str) -> Iterator[_Row]:
 
 
 def _fold(text: str) -> str:
-    return " ".join(unicodedata.normalize("NFKC", tidy(text)).casefold().replace("’", "'").split())
+    return " ".join(decomposed(tidy(text)).casefold().replace("’", "'").split())
 
 
 def _titles(row: _Row) -> list[str]:

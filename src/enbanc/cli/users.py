@@ -19,6 +19,7 @@ from enbanc.client import Client, ClientError
 from enbanc.gateway.admin import Account, Accounts, IssuedKeys, NewUser, NewUsers
 from enbanc.gateway.keys import Issued, KeyView, Revoked
 from enbanc.store import open_store
+from enbanc.store.accounts import enrolled_id, new_key
 
 app = typer.Typer(help="Create, list and revoke users and their keys.", no_args_is_help=True)
 
@@ -53,16 +54,25 @@ def import_(
     """Create the users of a spreadsheet, and print their keys as CSV. Known users are left as they are."""
     people = read_people(file)
     known = [Person(u.name, u.firm, u.email) for u in _accounts(client) if u.keys and not u.admin]
-    new = [NewUser(*person) for person in _unknown(people, known)]
+    new = [NewUser(*person, new_key()) for person in _unknown(people, known)]
     sys.stdout.reconfigure(encoding="utf-8" if sys.stdout.isatty() else "utf-8-sig")  # type: ignore[union-attr]
     sheet = csv.writer(sys.stdout)
     sheet.writerow(["name", "firm", "id", "key", "email"])
     for first in range(0, len(new), _BATCH):
         batch = new[first : first + _BATCH]
-        issued = client.call("POST", f"{_USERS}/batch", IssuedKeys, NewUsers(batch))
-        for asked, user in zip(batch, issued.data, strict=True):
-            sheet.writerow([inert(user.name), inert(user.firm), user.id, user.key, inert(asked.email)])
+        # Printed first, so that no user ever exists whose key nobody has.
+        for user in batch:
+            user_id = enrolled_id(user.key or "")
+            sheet.writerow([inert(user.name), inert(user.firm), user_id, user.key, inert(user.email)])
         sys.stdout.flush()
+        try:
+            client.call("POST", f"{_USERS}/batch", IssuedKeys, NewUsers(batch))
+        except BaseException:
+            remote.note(
+                f"the last {len(batch):,} users printed may not exist. Keep this output and run the command "
+                "again: for anyone whom it prints again, use the new row"
+            )
+            raise
     remote.note(f"created {len(new):,} users; {len(people) - len(new):,} existed already")
 
 

@@ -1,19 +1,20 @@
 """The routes under /v1/admin. None of them shows a session's text."""
 
-import asyncio
-import secrets
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 from msgspec import Meta
 
-from enbanc.domain.request import ONE_LINE
+from enbanc.domain.request import ONE_LINE, RequestError
 from enbanc.gateway import retention, views
-from enbanc.gateway.context import ID, Gateway, body, require_admin
+from enbanc.gateway.context import GATEWAY, ID, bearer, body, require_admin
 from enbanc.gateway.keys import Issued, KeyView, Revoked, issue, view
 from enbanc.gateway.outage import outwait
-from enbanc.gateway.replies import ApiError, no_such_session, reply
+from enbanc.gateway.replies import ApiError, invalid_key, no_such_session, reply
+from enbanc.store.accounts import key_id, new_key
+from enbanc.store.errors import KeyRevoked, LastAdminKey
 
 routes = web.RouteTableDef()
 
@@ -26,6 +27,8 @@ class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: Name
     firm: Name
     email: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
+    key: Annotated[str, Meta(pattern=r"^enb-[0-9A-Za-z_-]{43}$(?!\n)")] | None = None
+    """`enb-` and 32 random bytes in URL-safe Base64. A caller who brings it loses nothing with the answer."""
 
 
 class NewUsers(msgspec.Struct, forbid_unknown_fields=True):
@@ -52,18 +55,15 @@ class Accounts(msgspec.Struct):
 
 @routes.post("/v1/admin/users")
 async def add_user(request: web.Request) -> web.Response:
-    gateway = await require_admin(request)
-    return reply(await _enrol(gateway, await body(request, NewUser)), 201)
+    await require_admin(request)
+    [issued] = await _enrol(request, [await body(request, NewUser)])
+    return reply(issued, 201)
 
 
 @routes.post("/v1/admin/users/batch")
 async def add_users(request: web.Request) -> web.Response:
-    gateway = await require_admin(request)
-    users, issued = (await body(request, NewUsers)).users, []
-    for first in range(0, len(users), 100):  # Each hundred shares a write to the disk.
-        some = users[first : first + 100]
-        issued += await asyncio.gather(*(_enrol(gateway, new) for new in some))
-    return reply(IssuedKeys(issued), 201)
+    await require_admin(request)
+    return reply(IssuedKeys(await _enrol(request, (await body(request, NewUsers)).users)), 201)
 
 
 @routes.post(f"/v1/admin/users/{ID}/keys")
@@ -74,7 +74,7 @@ async def add_key(request: web.Request) -> web.Response:
             if user.issuer:
                 message = "this user signs in through her firm, and makes her own keys"
                 raise ApiError(403, "single_sign_on", message)
-            return reply(await issue(gateway, user, origin="operator"), 201)
+            return reply(await issue(gateway, user, origin="operator", by=key_id(bearer(request))), 201)
     raise ApiError(404, "user_not_found", "no user has this id", "id")
 
 
@@ -95,11 +95,11 @@ async def list_users(request: web.Request) -> web.Response:
 @routes.post(f"/v1/admin/keys/{ID}/revoke")
 async def revoke(request: web.Request) -> web.Response:
     store, named = (await require_admin(request)).store, request.match_info["id"]
-    admin_keys = [key for key in await store.accounts.keys() if key.user.admin and key.revoked_at is None]
-    if all(named in (key.id, key.user.id) for key in admin_keys):
-        message = "this would leave no admin key; make another first with `enbanc users admin`"
-        raise ApiError(409, "last_admin_key", message, "id")
-    if not (keys := await store.accounts.revoke(named)):
+    try:
+        keys = await store.accounts.revoke(named)
+    except LastAdminKey as error:
+        raise ApiError(409, "last_admin_key", str(error), "id") from None
+    if not keys:
         raise ApiError(404, "key_not_found", "no user or key has this id", "id")
     return reply(Revoked(keys))
 
@@ -136,10 +136,21 @@ async def set_retention(request: web.Request) -> web.Response:
     return reply(period)
 
 
-async def _enrol(gateway: Gateway, new: NewUser) -> Issued:
-    user_id = secrets.token_hex(10)  # Made first, so that a repeated write makes no second user.
-    user = await outwait(
-        lambda: gateway.store.accounts.add_user(new.name, new.firm, user_id=user_id, email=new.email),
-        gateway.config.store_wait_s,
-    )
-    return await issue(gateway, user, origin="operator")
+async def _enrol(request: web.Request, users: Sequence[NewUser]) -> list[Issued]:
+    gateway = request.app[GATEWAY]
+    people = {new.key or new_key(): (new.name, new.firm, new.email) for new in users}
+    if len(people) < len(users):
+        raise RequestError("two users have the same key", "key")
+    try:
+        made = await outwait(
+            lambda: gateway.store.accounts.enrol(people, by=key_id(bearer(request))),
+            gateway.config.store_wait_s,
+        )
+    except KeyRevoked:
+        raise invalid_key() from None
+    if made is None:
+        raise RequestError("a key belongs to another user", "key")
+    return [
+        Issued(user.id, user.name, user.firm, key, key_id(key), None)
+        for key, user in zip(people, made, strict=True)
+    ]

@@ -12,10 +12,10 @@ from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, invalid_key, reply
 from enbanc.store import User
 from enbanc.store.accounts import Key, Origin, key_id, new_key
+from enbanc.store.errors import KeyRevoked, TooManyKeys
 
 routes = web.RouteTableDef()
 
-_MOST_OWN_KEYS = 20
 _SSO_KEY_S = 90 * 86_400
 """Her firm cannot tell us that she has left, so a key that she makes lapses unless she signs in again."""
 
@@ -62,15 +62,27 @@ def view(key: Key, label: str = "") -> KeyView:
 
 
 async def issue(
-    gateway: Gateway, user: User, *, origin: Origin, label: str = "", expires_at: float | None = None
+    gateway: Gateway,
+    user: User,
+    *,
+    origin: Origin,
+    label: str = "",
+    expires_at: float | None = None,
+    by: str | None = None,
 ) -> Issued:
+    """`by` is the id of the key that asks."""
     key = new_key()  # Made first, so that a repeated write leaves no key that nobody was shown.
-    await outwait(
-        lambda: gateway.store.accounts.add_key(
-            user.id, key, origin=origin, label=label, expires_at=expires_at
-        ),
-        gateway.config.store_wait_s,
-    )
+    try:
+        await outwait(
+            lambda: gateway.store.accounts.add_key(
+                user.id, key, origin=origin, label=label, expires_at=expires_at, by=by
+            ),
+            gateway.config.store_wait_s,
+        )
+    except KeyRevoked:
+        raise invalid_key() from None
+    except TooManyKeys as error:
+        raise ApiError(409, "too_many_keys", str(error)) from None
     return Issued(user.id, user.name, user.firm, key, key_id(key), expires_at)
 
 
@@ -85,14 +97,12 @@ async def list_keys(request: web.Request) -> web.Response:
 async def make_key(request: web.Request) -> web.Response:
     await caller(request)
     label = (await body(request, NewKey)).label.strip()
-    current, keys = await _own(request)  # After the upload, which a key can outlast.
+    current, _ = await _own(request)  # After the upload, which a key can outlast.
     if current.origin == "user":  # Or a leaked key could outlive its revocation and its expiry.
         raise ApiError(403, "sign_in_required", "a key that you made cannot make others; sign in to make one")
-    if sum(key.valid and key.origin == "user" for key in keys) >= _MOST_OWN_KEYS:
-        raise ApiError(409, "too_many_keys", f"you have made {_MOST_OWN_KEYS} keys; revoke one first")
     expires_at = time.time() + _SSO_KEY_S if current.user.issuer else None
     issued = await issue(
-        request.app[GATEWAY], current.user, origin="user", label=label, expires_at=expires_at
+        request.app[GATEWAY], current.user, origin="user", label=label, expires_at=expires_at, by=current.id
     )
     return reply(issued, 201)
 

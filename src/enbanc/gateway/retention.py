@@ -23,12 +23,25 @@ class Retention(msgspec.Struct, forbid_unknown_fields=True):
     days: Annotated[int, msgspec.Meta(ge=1, le=36_500)] | None = None
 
 
+class _Stored(Retention):
+    revision: int = 0
+
+
 async def load(store: Store) -> Retention:
-    return msgspec.json.decode(await store.registry.get(_DOCUMENT) or b"{}", type=Retention)
+    return Retention(_decode(await store.registry.get(_DOCUMENT)).days)
 
 
 async def save(store: Store, retention: Retention) -> None:
-    await store.registry.put(_DOCUMENT, msgspec.json.encode(retention))
+    """Each write names the one before it, so one that was given up on cannot land over a later one."""
+    while True:
+        old = await store.registry.get(_DOCUMENT)
+        new = msgspec.json.encode(_Stored(retention.days, _decode(old).revision + 1))
+        if await store.registry.replace(_DOCUMENT, old, new):
+            return
+
+
+def _decode(document: bytes | None) -> _Stored:
+    return msgspec.json.decode(document or b"{}", type=_Stored)
 
 
 async def expire(store: Store) -> int:

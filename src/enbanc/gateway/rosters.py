@@ -4,6 +4,7 @@ One absent firm stops everyone, so a model joins a roster only while a server is
 """
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from typing import Annotated
 
@@ -18,6 +19,7 @@ from enbanc.gateway.admin import Name
 from enbanc.gateway.context import ID, Gateway, body, require_admin
 from enbanc.gateway.replies import ApiError, reply
 from enbanc.store import RosterRecord, RosterRetired
+from enbanc.store.errors import RosterChanged
 from enbanc.wire.link import Offer
 
 routes = web.RouteTableDef()
@@ -36,6 +38,7 @@ class Seat(msgspec.Struct, forbid_unknown_fields=True):
 
 class NewRoster(msgspec.Struct, forbid_unknown_fields=True):
     """With `replaces`, the change is refused if another roster has become current meanwhile.
+    For the first roster it is "none".
 
     `tokenizer` names the stored tokenizer whose BOS, EOS and chat template the roster is to have.
     By default it keeps the current roster's, or else takes the first that a member has.
@@ -75,26 +78,37 @@ async def list_rosters(request: web.Request) -> web.Response:
 async def adopt(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
     new, rosters = await body(request, NewRoster), gateway.store.rosters
-    current = await rosters.current()
-    roster = await _compose(gateway, new, current)
-    retired = {record.id for record in await rosters.all() if record.retired_at is not None}
-    while roster.id in retired:
-        roster = msgspec.structs.replace(roster, edition=roster.edition + 1)
-    if new.replaces and current and current.id not in (new.replaces, roster.id):
-        raise ApiError(409, "roster_changed", f"the current roster is now {current.id}", "replaces")
-    try:
-        await rosters.add(roster)
-    except RosterRetired:
-        raise ApiError(409, "roster_changed", f"roster {roster.id} was just retired", "members") from None
+    while True:
+        adoptions, records = await rosters.adoptions(), await rosters.all()
+        current = next((record.roster for record in records if record.current), None)
+        changed = None
+        if new.replaces and current and current.id != new.replaces:
+            changed = ApiError(409, "roster_changed", f"the current roster is now {current.id}", "replaces")
+        try:
+            roster = await _compose(gateway, new, current)
+        except ApiError as error:
+            raise changed or error from None
+        retired = {record.id for record in records if record.retired_at is not None}
+        while roster.id in retired:
+            roster = msgspec.structs.replace(roster, edition=roster.edition + 1)
+        if changed and current and roster.id != current.id:  # or else this is a repeat
+            raise changed
+        with contextlib.suppress(RosterChanged, RosterRetired):  # Another change came first, so look again.
+            await rosters.add(roster, after=adoptions)
+            break
     return reply(await _record(gateway, roster.id), 201)
 
 
 @routes.post(f"/v1/admin/rosters/{ID}/retire")
 async def retire(request: web.Request) -> web.Response:
     gateway, roster = await require_admin(request), request.match_info["id"]
-    if (await _record(gateway, roster)).current:
-        raise ApiError(409, "roster_is_current", "this is the current roster; replace it first", "id")
-    await gateway.store.rosters.retire(roster)
+    await _record(gateway, roster)
+    try:
+        await gateway.store.rosters.retire(roster)
+    except RosterChanged:
+        raise ApiError(
+            409, "roster_is_current", "this is the current roster; replace it first", "id"
+        ) from None
     gateway.hub.check_all()
     return reply(await _record(gateway, roster))
 

@@ -3,16 +3,23 @@
 import hashlib
 import secrets
 import time
+from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
 
-from enbanc.store.database import Batch, Database, Row
+from enbanc.store.database import Batch, Database, Row, Statement
+from enbanc.store.errors import KeyRevoked, LastAdminKey, TooManyKeys
 from enbanc.store.lookups import Lookups
 
 Origin = Literal["operator", "user", "sign_in"]
 """Who made a key: the operator, its user, or the gateway when she signed in through her firm."""
 
+MOST_OWN_KEYS = 20
+
+_LOCK = "keys"
+"""Held to make or revoke a key. So a revocation either stops the key that is being made, or sees it."""
+_VALID = "revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)"
 _USER = "users.id, name, firm, admin, email, issuer"
 _KEYS = "keys JOIN users ON users.id = keys.user_id"
 
@@ -51,6 +58,11 @@ def new_key() -> str:
 def key_id(key: str) -> str:
     """Keys are long and random, so a fast hash is as safe as a slow one."""
     return hashlib.sha256(key.encode(errors="surrogatepass")).hexdigest()[:32]
+
+
+def enrolled_id(key: str) -> str:
+    """The id of the user who is enrolled with this key."""
+    return _user_id(key_id(key))
 
 
 class Accounts:
@@ -93,15 +105,54 @@ class Accounts:
         origin: Origin = "operator",
         label: str = "",
         expires_at: float | None = None,
+        by: str | None = None,
     ) -> str:
-        """Gives a user one more key, a fresh one by default. A revoked key stays revoked."""
-        key = key or new_key()
-        await self._database.write(
+        """Gives a user one more key, a fresh one by default. A revoked key stays revoked.
+
+        `by` is the id of the key that asks, which must be valid still. Raises `KeyRevoked` or `TooManyKeys`.
+        """
+        key, now = key or new_key(), time.time()
+        room = Statement(
+            f"""SELECT 1 WHERE {MOST_OWN_KEYS} > (SELECT count(*) FROM keys
+                WHERE {_VALID} AND user_id = $2 AND origin = 'user' AND id <> $3)""",
+            (now, user, key_id(key)),
+            guard=True,
+        )
+        insert = Statement(
             """INSERT INTO keys (id, user_id, created_at, origin, label, expires_at)
                VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING""",
-            *(key_id(key), user, time.time(), origin, label, expires_at),
+            (key_id(key), user, now, origin, label, expires_at),
         )
+        if not await self._as(by, *[room] * (origin == "user"), insert):
+            raise TooManyKeys(f"you have made {MOST_OWN_KEYS} keys; revoke one first")
         return key
+
+    async def enrol(self, people: Mapping[str, tuple[str, str, str]], *, by: str) -> list[User] | None:
+        """Makes all these users with their keys, or none. Each key maps to a name, a firm and an email.
+
+        A repeat makes no second user. None if a key is somebody else's. Raises `KeyRevoked`.
+        """
+        users = {
+            key_id(key): User(enrolled_id(key), name, firm, False, email)
+            for key, (name, firm, email) in people.items()
+        }
+        batch = Batch(
+            "key_id TEXT, id TEXT, name TEXT, firm TEXT, email TEXT",
+            [(key, user.id, user.name, user.firm, user.email) for key, user in users.items()],
+        )
+        add_users = """INSERT INTO users (id, name, firm, admin, email)
+                       SELECT id, name, firm, FALSE, email FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"""
+        add_keys = """INSERT INTO keys (id, user_id, created_at)
+                      SELECT key_id, id, $1 FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"""
+        theirs = f"""SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {{batch}} CROSS JOIN {_KEYS} WHERE keys.id = key_id
+                     AND (users.id, users.name, users.firm) <> (batch.id, batch.name, batch.firm))"""
+        made = await self._as(
+            by,
+            Statement(theirs, batch=batch, guard=True),
+            Statement(add_users, batch=batch),
+            Statement(add_keys, (time.time(),), batch),
+        )
+        return list(users.values()) if made else None
 
     async def authenticate(self, key: str) -> User | None:
         return await self._holders.get(key_id(key))
@@ -110,7 +161,7 @@ class Accounts:
         """The user of each of these key ids that is valid."""
         rows = await self._database.read(
             f"""SELECT keys.id, {_USER} FROM {_KEYS} WHERE keys.id IN (SELECT id FROM {{batch}})
-                AND revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)""",
+                AND {_VALID}""",
             time.time(),
             batch=Batch("id TEXT", [(key,) for key in keys]),
         )
@@ -130,23 +181,48 @@ class Accounts:
         return [Key(row[0], _user(row[6:]), *row[1:6]) for row in rows]
 
     async def revoke(self, key_or_user_id: str) -> int:
-        """Revokes one key, or all of a user's, and says how many keys the id names."""
-        rows = await self._database.write(
-            "UPDATE keys SET revoked_at = coalesce(revoked_at, $2) WHERE id = $1 OR user_id = $1 RETURNING 1",
-            *(key_or_user_id, time.time()),
+        """Revokes one key, or all of a user's, and says how many the id names. Raises `LastAdminKey`."""
+        admins = (
+            "SELECT 1 FROM keys WHERE user_id IN (SELECT id FROM users WHERE admin) AND revoked_at IS NULL"
         )
-        return len(rows)
+        named = "(id = $1 OR user_id = $1)"
+        results = await self._database.transact(
+            Statement(
+                f"SELECT 1 WHERE NOT EXISTS ({admins} AND {named}) OR EXISTS ({admins} AND NOT {named})",
+                (key_or_user_id,),
+                guard=True,
+            ),
+            _revocation(named, key_or_user_id),
+            lock=_LOCK,
+        )
+        if results is None:
+            raise LastAdminKey("this would leave no admin key; make another first with `enbanc users admin`")
+        return len(results[-1])
 
     async def end_sign_in(self, key: str) -> int:
         """Revokes the key with this id if it is a valid sign-in's. Anybody may ask, so a guess only reads."""
         if await self._holders.get(key) is None:
             return 0
-        rows = await self._database.write(
-            """UPDATE keys SET revoked_at = coalesce(revoked_at, $2)
-               WHERE id = $1 AND origin = 'sign_in' RETURNING 1""",
-            *(key, time.time()),
+        results = await self._database.transact(
+            _revocation("id = $1 AND origin = 'sign_in'", key), lock=_LOCK
         )
-        return len(rows)
+        return len(results[-1]) if results else 0
+
+    async def _as(self, key: str | None, *statements: Statement) -> bool:
+        """Runs them only if the key with this id is valid. False if one of their own guards failed."""
+        if key is None:
+            return bool(await self._database.transact(*statements, lock=_LOCK))
+        valid = Statement(f"SELECT 1 FROM keys WHERE {_VALID} AND id = $2", (time.time(), key), guard=True)
+        if await self._database.transact(valid, *statements, lock=_LOCK):
+            return True
+        if not await self.holders([key]):
+            raise KeyRevoked("the key was revoked")
+        return False
+
+
+def _revocation(condition: str, name: str) -> Statement:
+    sql = f"UPDATE keys SET revoked_at = coalesce(revoked_at, $2) WHERE {condition} RETURNING 1"
+    return Statement(sql, (name, time.time()))
 
 
 def _user_id(*traits: object) -> str:

@@ -19,5 +19,21 @@ class RosterRetired(StoreError):
     """The roster is retired or was never added."""
 
 
+class RosterChanged(StoreError):
+    """Which roster is current is not what the caller took it to be."""
+
+
+class KeyRevoked(StoreError):
+    """The key that asked for the change is no longer valid."""
+
+
+class TooManyKeys(StoreError):
+    """The user has made as many keys as she may."""
+
+
+class LastAdminKey(StoreError):
+    """The revocation would leave no admin key."""
+
+
 class NoSuchSession(StoreError):
     """The session was deleted, perhaps since the caller last read it, or never existed."""

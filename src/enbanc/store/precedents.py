@@ -6,7 +6,7 @@ import time
 import msgspec
 
 from enbanc.domain.search import distinct_words, query_words
-from enbanc.store.database import Database
+from enbanc.store.database import Database, Statement
 
 MOST_PRECEDENTS = 2000
 MOST_CHARACTERS = 10_000_000
@@ -38,15 +38,16 @@ class Precedents:
     async def publish(self, title: str, text: str) -> Precedent | None:
         """None if there is no room. The id comes from the content, so publishing twice does no harm."""
         name = hashlib.sha256(msgspec.msgpack.encode((title, text))).hexdigest()[:24]
-        await self._database.write(
+        words = distinct_words(f"{title}\n{text}")
+        insert = Statement(
             f"""INSERT INTO precedents ({_SUMMARY}, words, content)
                 SELECT $1, $2, $3, $4, $5, $6, $7
                 WHERE (SELECT count(*) FROM precedents) < {MOST_PRECEDENTS}
                   AND (SELECT coalesce(sum(characters), 0) FROM precedents) <= $8
                 ON CONFLICT DO NOTHING RETURNING 1""",
-            *(name, title, text[:_PREVIEW], len(text), time.time(), distinct_words(f"{title}\n{text}"), text),
-            MOST_CHARACTERS - len(text),
+            (name, title, text[:_PREVIEW], len(text), time.time(), words, text, MOST_CHARACTERS - len(text)),
         )
+        await self._database.transact(insert, lock="precedents")
         return await self.get(name)
 
     async def withdraw(self, precedent: str) -> None:

@@ -5,8 +5,8 @@ import time
 import msgspec
 
 from enbanc.domain.roster import Roster
-from enbanc.store.database import Database
-from enbanc.store.errors import RosterRetired, StoreError
+from enbanc.store.database import Database, Statement
+from enbanc.store.errors import RosterChanged, RosterRetired
 from enbanc.store.lookups import Lookups
 
 
@@ -25,30 +25,30 @@ class Rosters:
         self._database = database
         self._current = Lookups(self._read_current)
 
-    async def add(self, roster: Roster, *, current: bool = True) -> None:
-        await self._database.write(
+    async def adoptions(self) -> int:
+        """How many times a roster has been made current."""
+        return int((await self._database.read(_ADOPTIONS))[0][0])
+
+    async def add(self, roster: Roster, *, current: bool = True, after: int | None = None) -> None:
+        """With `after`, it raises `RosterChanged` unless `adoptions` is still that, however late it lands."""
+        insert = Statement(
             "INSERT INTO rosters (id, content, created_at) VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
-            *(roster.id, msgspec.json.encode(roster), time.time()),
+            (roster.id, msgspec.json.encode(roster), time.time()),
         )
         if current:
-            await self.make_current(roster.id)
+            await self._adopt(roster.id, after, insert)
+        else:
+            await self._database.transact(insert, lock=_LOCK)
 
     async def make_current(self, roster: str) -> None:
-        if not await self._database.write(
-            """UPDATE rosters SET adopted = (SELECT max(adopted) + 1 FROM rosters)
-               WHERE id = $1 AND retired_at IS NULL RETURNING 1""",
-            roster,
-        ):
-            raise RosterRetired(f"roster {roster} is retired or unknown")
+        await self._adopt(roster, None)
 
     async def retire(self, roster: str) -> None:
         """Ends the roster's open sessions with `roster_retired`, and refuses new ones for good."""
-        if not await self._database.write(
-            f"""UPDATE rosters SET retired_at = coalesce(retired_at, $2)
-                WHERE id = $1 AND id NOT IN ({CURRENT}) RETURNING 1""",
-            *(roster, time.time()),
-        ):
-            raise StoreError(f"roster {roster} is unknown, or is current and must be replaced first")
+        sql = f"""UPDATE rosters SET retired_at = coalesce(retired_at, $2)
+                  WHERE id = $1 AND id NOT IN ({CURRENT}) RETURNING 1"""
+        if not await self._database.transact(Statement(sql, (roster, time.time()), guard=True), lock=_LOCK):
+            raise RosterChanged(f"roster {roster} is unknown, or is current and must be replaced first")
 
     async def get(self, roster: str) -> Roster | None:
         """Any roster ever added. Rosters never change, so the answer can be cached."""
@@ -79,10 +79,24 @@ class Rosters:
         rows = await self._database.read("SELECT content FROM tokenizers WHERE fingerprint = $1", fingerprint)
         return rows[0][0] if rows else None
 
+    async def _adopt(self, roster: str, after: int | None, *first: Statement) -> None:
+        adoption = Statement(
+            f"""UPDATE rosters SET adopted = ({_ADOPTIONS}) + 1 WHERE id = $1 AND retired_at IS NULL
+                AND (coalesce($2, ({_ADOPTIONS})) = ({_ADOPTIONS}) OR id IN ({CURRENT})) RETURNING 1""",
+            (roster, after),
+            guard=True,
+        )
+        if not await self._database.transact(*first, adoption, lock=_LOCK):
+            if after not in (None, await self.adoptions()):
+                raise RosterChanged("another roster has become current")
+            raise RosterRetired(f"roster {roster} is retired or unknown")
+
     async def _read_current(self, _: list[None]) -> dict[None, Roster]:
         rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({CURRENT})")
         return {None: _decode(rows[0][0])} if rows else {}
 
 
 CURRENT = "SELECT id FROM rosters WHERE adopted > 0 AND retired_at IS NULL ORDER BY adopted DESC, id LIMIT 1"
+_ADOPTIONS = "SELECT coalesce(max(adopted), 0) FROM rosters"
+_LOCK = "rosters"
 _decode = msgspec.json.Decoder(Roster).decode
