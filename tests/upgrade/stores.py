@@ -123,7 +123,7 @@ def assert_an_old_worker_is_named(cluster: Cluster, released: dict[str, str]) ->
     file = cluster.directory / "old-worker.toml"
     file.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
     named, command = (
-        r"speaking version [12] of the protocol, not \d+: firm-01\.",
+        r"speaking version [123] of the protocol, not \d+: firm-01\.",
         [sys.executable, "-m", "enbanc"],
     )
     with subprocess.Popen([*command, "worker", "--config", file], env=os.environ | released) as worker:

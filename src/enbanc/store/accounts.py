@@ -144,7 +144,8 @@ class Accounts:
                        SELECT id, name, firm, FALSE, email FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"""
         add_keys = """INSERT INTO keys (id, user_id, created_at)
                       SELECT key_id, id, $1 FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"""
-        theirs = f"""SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {{batch}} CROSS JOIN {_KEYS} WHERE keys.id = key_id
+        theirs = f"""SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {{batch}} CROSS JOIN {_KEYS}
+                     WHERE keys.id = key_id
                      AND (users.id, users.name, users.firm) <> (batch.id, batch.name, batch.firm))"""
         made = await self._as(
             by,
