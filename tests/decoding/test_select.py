@@ -1,5 +1,7 @@
 """The pruned search for a list agrees with sorting the whole row."""
 
+import time
+
 import numba
 import numpy as np
 import pytest
@@ -103,3 +105,20 @@ def test_a_nucleus_is_the_shortest_head_of_the_sorted_row(shape, size, top_p, se
     head = np.sort(order[: np.searchsorted(np.cumsum(masses[order]) * UNIT, masses.sum() * top_p) + 1])
     expected = zip(head.tolist(), (masses[head] / masses[head].sum()).astype(np.float32), strict=True)
     assert lists.entries[: lists.ends[1]].tolist() == [token << 16 | code_of(p) for token, p in expected]
+
+
+def test_a_whole_row_costs_little_more_when_top_p_has_put_it_out_of_order():
+    size = 32000
+    row = shaped_row("zipf", size, np.random.default_rng(0))
+
+    def cost(top_p):
+        asks = np.zeros(1, ASK)
+        asks["k"], asks["top_p"], asks["trunk_size"] = size, top_p, 1
+        began = time.thread_time()
+        lists = select_rows([row], Batch(np.ones(1, np.int32), asks), BANNED, size)
+        spent, listed = time.thread_time() - began, lists.entries[: lists.ends[1]]
+        assert len(listed) > size / 2
+        assert (np.diff(listed) > 0).all()
+        return spent
+
+    assert min(cost(UNIT - 60) for _ in range(5)) < 20 * min(cost(UNIT) for _ in range(5))

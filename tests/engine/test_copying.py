@@ -1,5 +1,7 @@
 """With no setting and no drafter, a session guesses from its own text."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -51,3 +53,23 @@ def test_copying_takes_nothing_from_a_good_drafter_where_the_text_is_new():
 
 def test_no_guess_is_made_with_draft_tokens_at_0():
     assert rounds(Reviser, draft_tokens=0) > 140
+
+
+def test_a_text_of_one_token_costs_no_more_to_search_than_an_ordinary_one():
+    def cost(prompt):
+        model = MadeUp(0)
+        model.context = 20_000
+        rig = Rig([1], models=[model], answer_s=0.04)
+        for seed in range(20):
+            rig.engine.open(str(seed), prompt, 0, Settings(seed=seed, temperature=0, max_tokens=200), 0)
+        spent = 0.0
+        while not rig.written:
+            began = time.thread_time()
+            rig.step()
+            spent += time.thread_time() - began
+            rig.score(0)
+            rig.deliver(0)
+        return spent / rig.engine.counters["nodes"]
+
+    ordinary = np.random.default_rng(0).integers(3, 60, 200).tolist() * 80
+    assert min(cost([7] * 16_000) for _ in range(3)) < 3 * min(cost(ordinary) for _ in range(3))

@@ -149,9 +149,28 @@ def _likely_floor(peaks: I32, wanted: int, reach: int, folded: I32, spare: F64) 
     return (floor if above < wanted else int(nth_largest(spare, width, wanted))) - 3 * _SLACK
 
 
+@lean_kernel
+def _merge_sort(entries: I64, spare: I64) -> None:
+    """Runs that are in order already cost one comparison."""
+    width = 1
+    while width < len(entries):
+        for middle in range(width, len(entries), 2 * width):
+            if entries[middle - 1] < entries[middle]:
+                continue
+            for at in range(width):
+                spare[at] = entries[middle - width + at]
+            left, right, end = 0, middle, min(middle + width, len(entries))
+            while left < width:
+                if right < end and entries[right] < spare[left]:
+                    entries[left + right - width], right = entries[right], right + 1
+                else:
+                    entries[left + right - width], left = spare[left], left + 1
+        width *= 2
+
+
 @inline_kernel
 def _sort(entries: I64, spare: I64) -> None:
-    """A few distinct entries are ranked by counting, with no branch. Many are usually in order already."""
+    """A few distinct entries are ranked by counting, with no branch. Many are in order but for `top_p`."""
     if len(entries) <= _FEW:
         for at in range(len(entries)):
             spare[at] = entries[at]
@@ -160,12 +179,8 @@ def _sort(entries: I64, spare: I64) -> None:
             for other in range(len(entries)):
                 rank += spare[other] < spare[at]
             entries[np.uint32(rank)] = spare[at]
-        return
-    for at in range(len(entries)):
-        entry, place = entries[at], at
-        while place and entries[place - 1] > entry:
-            entries[place], place = entries[place - 1], place - 1
-        entries[place] = entry
+    else:
+        _merge_sort(entries, spare)
 
 
 @inline_kernel

@@ -22,6 +22,8 @@ _LEADING, _LISTED, _UNLISTED, _ALONE = range(4)
 """The token's place in the drafter's list. It is alone if there is no list."""
 _MEMORY = 4000
 """About how many verdicts each cell remembers."""
+_MOST_COMPARED = 2048
+"""The tokens that one search may compare. A text that repeats itself would match in full everywhere."""
 
 _CELL = np.dtype([(name, np.float64) for name in ("won", "lost", "due_to_win", "due_to_lose")])
 """How often the token was right and wrong, and how often it should have been by the drafter's chances."""
@@ -58,12 +60,13 @@ def _places(text: I32, first: int, token: int) -> int:
 @lean_kernel
 def _best_match(text: I32, recent: I32, known: int, belief: np.void) -> None:
     best, best_length, best_boost, best_score = NONE, 0, 0.0, 0.0
-    longest, longest_other, longest_token, last = 0, 0, NONE, recent[0]
+    longest, longest_other, longest_token, last, compared = 0, 0, NONE, recent[0], 0
     for first in range(0, len(text) - 1, LANES):
         lanes = _places(text[:-1], first, last)
-        while lanes:
+        while lanes and compared < _MOST_COMPARED:
             end, lanes = first + lowest_bit(lanes), lanes & lanes - 1
             length, token = _match_length(text, end, recent, known), text[end + 1]
+            compared += length
             if token != longest_token:
                 longest_other = max(longest_other, min(length, longest))
             if length > longest:
