@@ -4,10 +4,12 @@ import pytest
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.placement.room import DRAFTS
+from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
 from enbanc.wire.reuse import handle_of
 from enbanc.worker.budget import Budget
 from enbanc.worker.scorer import Scorer
+from tests.engine.rig import Rig
 from tests.engine.test_copies import PROMPT, Busy
 from tests.engine.test_homes import NO_COPIES, held, omit
 from tests.engine.test_room import Roomy, begin, limited, play, running, sizes_at
@@ -237,3 +239,24 @@ def test_a_server_that_is_reading_for_another_coordinator_is_not_taken_for_froze
     before = held(rig, 0)
     rig.rounds(26, without=[1])
     assert held(rig, 0) == before
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_lockstep_goes_on_after_a_server_is_lost_while_nothing_runs(lost):
+    rig = Rig((1, 1), servers=2, policy="lockstep")
+    for seed in range(24):
+        rig.engine.open(str(seed), [1, 7], 0, Settings(seed=seed, max_tokens=100), 0)
+    rig.run(steps=30)
+    for seed in range(24):
+        rig.engine.close(str(seed))
+    for _ in range(5):
+        for link in range(4):
+            rig.score(link)
+            rig.deliver(link)
+        rig.step()
+    rig.engine.detach(lost)
+    rig.step()
+    request = Settings(seed=99, max_tokens=5)
+    rig.engine.open("later", [1, 7], 0, request, rig.now)
+    rig.run(links=[1 - lost, 2, 3], steps=300)
+    assert rig.written["later"] == rig.expected([1, 7], request)

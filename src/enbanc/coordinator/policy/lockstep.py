@@ -21,6 +21,8 @@ class Lockstep(Policy):
         self.wanted = True
 
     def send_at(self, now: float) -> float:
+        if self.wanted and not self.setting.trees.slots["size"].any():
+            return now  # The parts are those of sessions that have ended, and of servers that may be gone.
         heard = [0.0] * len(self.setting.shares)
         for source in self.setting.sources:
             heard[source.firm] += source.part * (source.serial >= self._awaited)
