@@ -57,3 +57,19 @@ def test_what_is_withheld_has_no_entry_and_no_cut_off(terms):
     answer = ask(Scorer(max_entries=CAP, audits=False), terms)
     assert (answer.remarks.tolist(), len(answer.lists.entries)) == ([(scores.CAPPED, 0)], 0)
     assert answer.lists.cutoffs.tolist() == [0]
+
+
+def test_an_audit_shares_the_reserve_of_the_session_that_it_replays():
+    """It has a handle of its own, and room for only the tokens that were written."""
+    scorer, disclosed = Scorer(max_entries=CAP, audits=True), set()
+    for number, terms in enumerate([GREEDY, *(replace(GREEDY, audit=1, handle=n, room=n) for n in (5, 6))]):
+        named = list(range(100 * number + 2, 100 * number + 2 + MAX_NAMED))
+        disclosed.update(ask(scorer, terms, [FollowUp(0, LEVELS, named)]).lists.entries >> 16)
+    assert len(disclosed) == CAP
+
+
+def test_a_session_with_another_seed_has_a_reserve_of_its_own():
+    scorer = Scorer(max_entries=8, audits=True)
+    for key, named in (5, [10, 11]), (6, [12, 13]):
+        answer = ask(scorer, replace(GREEDY, key=key), [FollowUp(0, 2, named)])
+        assert set(named) <= set(answer.lists.entries >> 16)

@@ -4,10 +4,11 @@ The cap has two parts. The lists of one position are all heads of one ranking, s
 asked for, they disclose no more than the longest does, and nothing need be remembered. Tokens that a
 follow-up names beyond the list come out of a reserve, and those are remembered.
 
-A session here is its terms. A coordinator that invents sessions can still learn more, but pays a scored
-position for each `max_entries` tokens.
+A session here is its seed and settings, which an audit of it shares. A coordinator that invents sessions
+can still learn more, but pays a scored position for each `max_entries` tokens.
 """
 
+import hashlib
 from collections import OrderedDict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -31,13 +32,14 @@ _REMEMBERED = 1 << 16
 """The positions whose named tokens are remembered, newest first. Honest use adds one in some thousands."""
 _ROWS_AT_ONCE = 32
 """Bounds memory, since a whole row takes eight bytes for each token of the vocabulary."""
+_SETTINGS = "k", "top_p", "key", "heat", "rebuild", "top_k", "frequency", "presence", "prompt"
+"""The terms that an audit has in common with its session."""
 
 
 class _Special(NamedTuple):
     """A position whose answer is not simply the model's list."""
 
     place: int
-    digest: int
     slot: np.void
     named: list[int]
     cap: int
@@ -77,8 +79,8 @@ def reserve(cap: int, size: int) -> int:
 class Disclosure:
     def __init__(self, *, max_entries: int, audits: bool) -> None:
         self._caps = np.array([max_entries, max_entries if audits else 0])
-        self._named: OrderedDict[tuple[str, int], set[int]] = OrderedDict()
-        """For a model and a node's digest, the tokens that its reserve has gone to."""
+        self._named: OrderedDict[tuple[str, bytes], set[int]] = OrderedDict()
+        """For a model and a position, the tokens that its reserve has gone to."""
 
     def questions(self, forest: Forest, chosen: I64, size: int) -> Questions:
         """`size` is the vocabulary's."""
@@ -88,7 +90,7 @@ class Disclosure:
         for place in special.tolist():
             node = forest.nodes[chosen[place]]
             slot, named = forest.slots[node["slot"]].copy(), forest.named(chosen[place])
-            specials.append(_Special(place, int(node["digest"]), slot, named, int(self._caps[slot["audit"]])))
+            specials.append(_Special(place, slot, named, int(self._caps[slot["audit"]])))
         return Questions(batch, withheld, specials)
 
     def answer(self, model: Model, questions: Questions) -> tuple[Lists, Records]:
@@ -112,15 +114,15 @@ class Disclosure:
                 missing = missing_mass(_entries(row)) if row.cutoffs[0] else 0
                 listed = _rebuilt_list(model, codes, missing, special.slot, batch, place)
                 remarks["missing"][place] = missing
-            tokens = self._with_named(model, special, _entries(listed) >> 16)
+            tokens = self._with_named(model, batch, special, _entries(listed) >> 16)
             changed[place] = _one(tokens << 16 | codes[tokens], listed.cutoffs[0])
         return _replaced(lists, changed), remarks
 
-    def _with_named(self, model: Model, special: _Special, listed: I64) -> I64:
+    def _with_named(self, model: Model, batch: Batch, special: _Special, listed: I64) -> I64:
         """The listed tokens, and as many of the named ones as the position's reserve still covers."""
         if not (beyond := _beyond(special.named, listed)):
             return listed
-        key = model.fingerprint, special.digest
+        key = model.fingerprint, _position(batch, special)
         granted = self._named[key] = self._named.pop(key, set())
         if len(self._named) > _REMEMBERED:
             self._named.popitem(last=False)
@@ -129,6 +131,15 @@ class Disclosure:
             if len(granted) < room:
                 granted.add(token)
         return np.union1d(listed, np.array([token for token in beyond if token in granted], np.int64))
+
+
+def _position(batch: Batch, special: _Special) -> bytes:
+    """A digest of the session's settings and of the text so far."""
+    ask = batch.asks[special.place]
+    digest = hashlib.sha256(np.array([special.slot[name] for name in _SETTINGS], np.int64).tobytes())
+    for part in "trunk", "branch":
+        digest.update(batch.tokens[ask[part] :][: ask[f"{part}_size"]].tobytes())
+    return digest.digest()
 
 
 def _needs_row(special: _Special, lists: Lists) -> bool:
