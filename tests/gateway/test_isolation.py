@@ -34,3 +34,20 @@ def test_commits_that_go_on_without_it_settle_the_matter_sooner(beats: str, stra
         isolation.beat()
         verdicts.append(isolation.stranded)
     assert (verdicts.index(True) if any(verdicts) else None) == stranded_at
+
+
+@pytest.mark.parametrize(("dialled_after", "refusing_for"), [(0, 0), (3, 3), (99, 8)])
+def test_after_a_cut_it_waits_a_while_to_learn_which_sessions_are_paused(
+    dialled_after: int, refusing_for: int
+) -> None:
+    feeds = Mock(live={})
+    isolation = Isolation("g", Mock(), feeds, Mock())
+    while not isolation.cause:
+        isolation.beat()
+    refusals = []
+    for beat in range(12):
+        feeds.live = {Mock(): SimpleNamespace(counters={})} if beat >= dialled_after else {}
+        isolation.heard()
+        isolation.beat()
+        refusals.append(bool(isolation.cause))
+    assert refusals == [True] * refusing_for + [False] * (12 - refusing_for)

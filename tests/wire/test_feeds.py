@@ -21,3 +21,28 @@ def shares(**lags: float) -> Counter[str | None]:
 def test_new_sessions_go_evenly_to_coordinators_that_lag_alike_and_avoid_one_that_lags_more() -> None:
     assert shares(a=0.2, b=0.2, c=0.2) == {"a": 30, "b": 30, "c": 30}
     assert shares(a=0.01, b=0.01, c=0.03) == {"a": 40, "b": 40, "c": 10}
+
+
+def hearing(feeds: Feeds, *views: tuple[dict[str, int], list[str], list[str]]) -> list[str]:
+    """Each coordinator has sessions by roster, and firms that are absent and silent for the old roster."""
+    feeds.live = {
+        Feed(): Status("", sum(held.values()), {"old": absent}, {"old": silent}, {}, [], {}, rosters=held)
+        for held, absent, silent in views
+    }
+    feeds.review()
+    return feeds.waiting_for("session", "old")
+
+
+def test_a_coordinator_that_asks_a_firm_nothing_does_not_vouch_for_it() -> None:
+    feeds, waits = Feeds(lambda _: None, lambda: None, lambda: None), ({"old": 1}, ["a"], ["a"])
+    assert hearing(feeds, waits, ({"new": 5}, [], [])) == ["a"]
+    assert hearing(feeds, waits, ({"old": 5}, [], [])) == []
+
+
+def test_a_firm_stays_silent_through_a_coordinators_restart_until_one_has_it() -> None:
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    assert hearing(feeds, ({"old": 1}, ["a"], [])) == []
+    assert hearing(feeds, ({"old": 1}, ["a"], ["a"])) == ["a"]
+    assert hearing(feeds) == ["a"]
+    assert hearing(feeds, ({"old": 1}, ["a", "b"], [])) == ["a"]
+    assert hearing(feeds, ({"old": 1}, ["b"], [])) == []

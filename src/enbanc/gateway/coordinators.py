@@ -35,7 +35,7 @@ class Coordinators:
         self._catalog = catalog
         self._hub = hub
         self._roster = ""
-        self._silent: list[dict[str, list[str]]] = []
+        self._silent: dict[str, list[str]] = {}
         self._paused: dict[str, list[str]] = {}
         self._changed = asyncio.Event()
 
@@ -111,7 +111,7 @@ class Coordinators:
         self._changed.set()
         if any(not feed.quiet_s for feed in self.feeds.live):
             self.isolation.heard()
-        silent = [status.silent for status in self.feeds.statuses]
+        silent = {roster: firms for roster, firms in self.feeds.silent.items() if firms}
         paused = {name: firms for status in self.feeds.statuses for name, firms in status.paused.items()}
         if silent != self._silent:
             self._hub.wake_all()

@@ -16,6 +16,8 @@ BEAT_S = 0.25
 """Time is counted in beats, so that a freeze of this process is not the others' silence."""
 _ALONE_BEATS = 5
 """With no word from the store or from any coordinator."""
+_DIALLING_BEATS = 8
+"""After that, how long it waits for a coordinator too. Only they know which sessions are paused."""
 _STRANDED_BEATS = 7
 """With no answer from the store while a coordinator is fit. One stays fit for 1 s after the store stops."""
 _OVERTAKEN_BEATS = 4
@@ -35,7 +37,7 @@ class Isolation:
         self._database = store.database
         self._feeds = feeds
         self._on_isolated = on_isolated
-        self._alone = self._stranded = self._overtaken = self._answers = self._commits = 0
+        self._alone = self._dialling = self._stranded = self._overtaken = self._answers = self._commits = 0
         self._shared_outage = False
         """Whether the coordinators too have lacked the store since it last answered us. Their commits then
         prove little, since each node finds a new primary in its own time."""
@@ -64,6 +66,12 @@ class Isolation:
                 feed.send(Stranded(self._name))
         elif self._alone >= _ALONE_BEATS:
             cause = f"{self._name} cannot reach the store or any coordinator"
+            self._dialling = _DIALLING_BEATS
+        elif self._dialling and not self._feeds.live:
+            cause = f"{self._name} was cut off, and has yet to reach a coordinator"
+            self._dialling -= 1
+        else:
+            self._dialling = 0
         newly, self.cause = cause and not self.cause, cause
         if newly:
             structlog.get_logger().warning("sending clients elsewhere", cause=cause)

@@ -8,6 +8,7 @@ from functools import partial
 from typing import NoReturn
 
 import msgspec
+import structlog
 from msgspec.structs import replace
 
 from enbanc.domain.session import Session
@@ -33,6 +34,7 @@ from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
+_RETRY_S = 1.0
 
 
 class Feeds:
@@ -54,6 +56,8 @@ class Feeds:
         self.on_status = on_status
         self.on_gap = on_gap
         self.live: dict[_Feed, Status] = {}
+        self.silent: dict[str, list[str]] = {}
+        """For each roster, the firms that all its sessions wait for."""
         self.names: dict[str, str] = {}
         """Who was last heard at each address."""
         self.other_versions = OtherVersions()
@@ -67,7 +71,15 @@ class Feeds:
             self._dialers.pop(address).cancel()
             self.names.pop(address, None)
         for address in wanted - self._dialers.keys():
-            self._dialers[address] = asyncio.create_task(dial(address, partial(_Feed, self, address)))
+            self._dialers[address] = asyncio.create_task(self._dial(address))
+
+    async def _dial(self, address: str) -> NoReturn:
+        while True:
+            try:
+                await dial(address, partial(_Feed, self, address))
+            except Exception:
+                structlog.get_logger().exception("a coordinator cannot be dialled", to=address)
+                await asyncio.sleep(_RETRY_S)
 
     async def close(self) -> None:
         dialers = list(self._dialers.values())
@@ -92,11 +104,24 @@ class Feeds:
     def waiting_for(self, session: str, roster: str) -> list[str]:
         """The firms that an open session is paused for."""
         own = {firm for status in self.live.values() for firm in status.paused.get(session, ())}
-        # Sessions leave a coordinator that alone lacks a firm, and an idle one asks the firms nothing.
-        known = [status for status in self.live.values() if roster in status.silent]
-        busy = [status for status in known if status.sessions] or known
-        silent = min((status.silent[roster] for status in busy), key=len, default=[])
+        silent = self.silent.get(roster, [])
         return sorted(own.union(silent)) if own else silent
+
+    def review(self) -> None:
+        """Take in a status or a lost connection.
+
+        A firm stays silent until a coordinator has it: one that has just started has waited for nobody yet.
+        Sessions leave a coordinator that alone lacks a firm, and one with none of a roster asks it nothing.
+        """
+        statuses = self.statuses
+        for roster in {roster for status in statuses for roster in status.silent}:
+            known = [status for status in statuses if roster in status.silent]
+            busy = [status for status in known if status.rosters.get(roster)] or known
+            missed = set(self.silent.get(roster, ())).union(*(status.silent[roster] for status in known))
+            lacked = ([*status.absent.get(roster, ()), *status.silent[roster]] for status in busy)
+            views = ([firm for firm in dict.fromkeys(firms) if firm in missed] for firms in lacked)
+            self.silent[roster] = min(views, key=len)
+        self.on_status()
 
     def place(self, session: str) -> int | None:
         """Counted from 1 over all coordinators, or None if the session is in no queue."""
@@ -193,7 +218,7 @@ class _Feed(Channel[ToGateway]):
                 new = self not in feeds.live
                 feeds.live[self], self.chosen = message, 0
                 feeds.names[self._address] = message.coordinator
-                feeds.on_status()
+                feeds.review()
                 if new:
                     feeds.on_gap()
             case Finding(session) if session in self.audits:
@@ -210,5 +235,5 @@ class _Feed(Channel[ToGateway]):
         for number, loss in self.losses.items():
             loss.set_result(PassageLoss(number, refusal="firm_unavailable"))
         if self._feeds.live.pop(self, None):
-            self._feeds.on_status()
+            self._feeds.review()
             self._feeds.on_gap()
