@@ -141,10 +141,13 @@ def deserted() -> Bench:
     ("its_losses", "their_losses"),
     [([], []), (["north"], []), (["north"], ["north"]), (["north"], ["south"])],
 )
+@pytest.mark.parametrize("healed_for", [0, 1, CUT_ROUNDS, LONG])
 def test_sessions_leave_a_coordinator_cut_off_from_a_firm_and_do_not_bounce_back(
-    its_losses: list[str], their_losses: list[str]
+    its_losses: list[str], their_losses: list[str], healed_for: int
 ) -> None:
     bench = deserted()
+    bench.deafen("a")
+    assert "a" not in bench.rounds("abc", healed_for)
     bench.deafen("a", *its_losses)
     bench.deafen("bc", *their_losses)
     assert "a" not in bench.rounds("abc", LONG)

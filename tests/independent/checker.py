@@ -210,12 +210,10 @@ def removals_and_keys_last(record: Record) -> Iterator[str]:
 
 
 def answers_are_the_documented_ones(record: Record) -> Iterator[str]:
-    heavy = record.heavy()
     for entry in record.entries:
         if status := entry.get("status"):
             outage = {503} if entry["route"].startswith("GET ") else {503, 504}  # a read has no outcome
-            crowded = {429} if entry.get("session") in heavy else set()  # behind her own requests
-            if status not in STATUSES.get(entry["kind"], {200}) | outage | crowded:
+            if status not in STATUSES.get(entry["kind"], {200}) | outage:
                 yield f"{entry['route']} at {entry['sent']:.2f}: {status} {entry.get('body')}"
             elif status >= 400 and entry["body"]["error"].keys() != {"message", "type", "code", "param"}:
                 yield f"{entry['route']}: the error has the wrong shape"
