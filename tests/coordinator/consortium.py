@@ -67,9 +67,14 @@ class Consortium:
         assert expect in (None, process.returncode), output
         return output
 
-    async def start(self, name: str, *arguments: object) -> None:
+    async def start(self, name: str, *arguments: object, **env: str) -> None:
         with (self.folder / f"{name}.log").open("ab") as log:
-            self.nodes[name] = await self._spawn(arguments, log.fileno())
+            self.nodes[name] = await self._spawn(arguments, log.fileno(), **env)
+
+    async def start_node(self, name: str) -> None:
+        role = "gateway" if name == "gateway" else "coordinator"
+        flags = ["--store", self.store, "--identity", name, "--listen", f"127.0.0.1:{self.ports[name]}"]
+        await self.start(name, role, *flags, *["--drafter", self.standins.drafter] * (role != "gateway"))
 
     async def stop(self, name: str) -> None:
         self.nodes[name].terminate()
@@ -104,8 +109,7 @@ class Consortium:
         for name in (*COORDINATORS, "gateway"):
             role = "gateway" if name == "gateway" else "coordinator"
             await self.run("ca", "issue", role, name, "--out", name)
-            flags = ["--store", self.store, "--identity", name, "--listen", f"127.0.0.1:{self.ports[name]}"]
-            await self.start(name, role, *flags, *["--drafter", self.standins.drafter] * (role != "gateway"))
+            await self.start_node(name)
         for name in COORDINATORS:
             await self.logged(name, "event=listening")
         direct = [self.ports[name] for name in COORDINATORS]
@@ -124,14 +128,16 @@ class Consortium:
             _, user = await admin.call("POST", "/v1/admin/users", json={"name": "ada", "firm": FIRMS[0]})
         self.manifest.user_key = user["key"]
 
-    async def _spawn(self, arguments: tuple[object, ...], output: int) -> asyncio.subprocess.Process:
+    async def _spawn(
+        self, arguments: tuple[object, ...], output: int, **env: str
+    ) -> asyncio.subprocess.Process:
         command = [sys.executable, "-m", "enbanc", *map(str, arguments)]
         return await asyncio.create_subprocess_exec(
             *command,
             stdout=output,
             stderr=asyncio.subprocess.STDOUT,
             cwd=self.folder,
-            env=os.environ | self._env,
+            env=os.environ | self._env | env,
         )
 
 

@@ -112,6 +112,8 @@ async def test_a_contradiction_pauses_then_retries_from_the_last_decided_token(d
     assert desk.running_at(RETRY_S / 2) == {}
     assert desk.sessions.paused == {desk.id: ["b"]}
     assert desk.running_at(RETRY_S) == {desk.id: (PROMPT + WORDS[:2], 2)}
+    assert desk.sessions.paused == {desk.id: ["b"]}
+    desk.decide(2, 3)
     assert desk.sessions.paused == {}
 
 

@@ -174,11 +174,7 @@ def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothi
         rig.rounds(1)
     assert rig.engine.sessions == 2
     due_at = rig.engine.owed_since(0) + Tuning().overdue_server_s
-    step = rig.engine.step(rig.now)
-    if step.wake_at < due_at:  # the last batch set this alarm, and its answer has not put it back
-        step = rig.engine.step(step.wake_at)
-        assert not step.sends
-    assert step.wake_at == due_at
+    assert rig.engine.step(rig.now).wake_at == due_at
     assert set(Work.decode(dict(rig.engine.step(due_at).sends)[1]).roles) - {0} == {STAND_IN}
 
 

@@ -43,7 +43,7 @@ class Story:
         self.live = set(range(len(rig.scorers)))
         self.capped, self.unaudited = set(), set()
         """The firms that have ever had a server with a cap, or one that refused audits."""
-        self.expected, self.audits = {}, set()
+        self.requests, self.expected, self.audits = {}, {}, set()
         for name in "abc":
             request = Settings(
                 seed=rng.getrandbits(32),
@@ -52,7 +52,7 @@ class Story:
                 temperature=rng.choice([0, 0, 1]),
                 reconstruction=rng.choice([Reconstruction.EXACT, *Reconstruction]),
             )
-            self.expected[name] = rig.expected(PROMPT, request)
+            self.requests[name], self.expected[name] = request, rig.expected(PROMPT, request)
             self.audits |= {name} if rng.random() < 0.2 else set()
             rig.engine.open(name, PROMPT, 0, request, 0, audit=name in self.audits)
         rng.choice(models).breaks_one_in = rng.choice([0, 0, 15])
@@ -78,6 +78,14 @@ class Story:
             )
         for firm in set(range(len(rig.models))) - {link // rig.servers for link in self.live}:
             self.restart(firm * rig.servers)
+        rig.run(rng.random(), sorted(self.live), steps=2000)
+        # A session that lacked a server rests and tries again. Now that none comes or goes, once must do.
+        for halt in [halt for halt in rig.halted if halt.reason == "server_away"]:
+            assert halt.firm in self.capped | self.unaudited
+            rig.halted.remove(halt)
+            name, written = halt.session, rig.written[halt.session]
+            request, audit = self.requests[name], name in self.audits
+            rig.engine.open(name, PROMPT + written, len(written), request, rig.now, audit=audit)
         rig.run(rng.random(), sorted(self.live), steps=2000)
 
     def endings(self):

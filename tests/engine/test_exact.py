@@ -168,14 +168,35 @@ def test_a_twin_with_a_low_cap_answers_for_the_firm_once_the_generous_one_is_los
 
 
 def test_a_low_cap_fails_no_session_while_a_generous_twin_is_connected():
-    rig = Rig((1,), models=[Hostile(0, "flat")], servers=2)
-    rig.restart(0, 2)
+    rig = Rig((1, 1, 1), models=[Hostile(firm, "hidden winner") for firm in range(3)], servers=2)
+    for link in 0, 2, 4:
+        rig.restart(link, 2)
     rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=50), 0)
-    rig.run(links=[0], steps=100)
+    rig.run(links=[0, 2, 4], steps=100)
     assert (rig.halted, rig.decided) == ([], [])
-    rig.run(links=[1], steps=20)
-    assert set(rig.written["s"]) == {2}
-    rig.run(links=[0], steps=20)
+    rig.run(links=[1, 3, 5], steps=20)
+    assert set(rig.written["s"]) == {299}
+    rig.run(links=[0, 2, 4], steps=20)
+    for link in 1, 3, 5:
+        rig.engine.detach(link)
+    rig.run(links=[0, 2, 4], steps=100)
+    assert [halted.reason for halted in rig.halted] == ["disclosure_cap"]
+
+
+@pytest.mark.parametrize("back_after", range(12))
+def test_nor_does_one_fail_whenever_the_generous_server_returns(back_after):
+    """It may return between the capped twin's last answer and the verdict."""
+    rig = Rig((1, 1), models=close_call(rivals=5), servers=2)
+    rig.restart(0, 1)
+    rig.engine.count_on([(0, (300, 300))])
     rig.engine.detach(1)
-    rig.run(links=[0], steps=100)
-    assert rig.halted == [("s", 0, "disclosure_cap")]
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=1), 0)
+    for _ in range(back_after):
+        rig.step()
+        for link in 0, 2, 3:
+            rig.score(link)
+            rig.deliver(link)
+    rig.restart(1, 300)
+    rig.run(steps=200)
+    assert (rig.halted, rig.written["s"]) in (([("s", 0, "server_away")], []), ([], [4]))
+    assert rig.halted or back_after < 11

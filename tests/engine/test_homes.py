@@ -201,3 +201,23 @@ def test_a_list_that_a_server_omits_is_asked_of_another_or_halts_the_session(mon
     rig.rounds(12)
     assert rig.halted == [(session, 0, "omission")] * (servers == 1)
     assert (session in rig.rounds(3)) == (servers == 2)
+
+
+def test_no_list_of_a_distrusted_server_decides_a_token_of_any_session():
+    rig, faulty = Rig((1, 1), servers=2, tuning=NO_COPIES), MadeUp(7)
+    faulty.fingerprint = rig.models[0].fingerprint
+    rig.engine.detach(1)
+    rig.connect(1, faulty)
+    requests = {str(seed): Settings(seed=seed, max_tokens=3) for seed in range(homes.CHECK_EVERY + 20)}
+    for name, request in requests.items():
+        rig.engine.open(name, PROMPT, 0, request, 0)
+    rig.step()
+    for link in range(4):
+        rig.score(link)
+        rig.deliver(link)
+    assert rig.engine.disputes == {(0, frozenset({0, 1}))}
+    rig.engine.distrust(0, 1)
+    rig.engine.detach(1)
+    rig.run(links=[0, 2, 3])
+    assert len(rig.written) == len(requests) - len(rig.halted)
+    assert rig.written == {name: rig.expected(PROMPT, requests[name]) for name in rig.written}

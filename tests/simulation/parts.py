@@ -150,8 +150,6 @@ class Coordinator:
     panel: Panel
     sessions: Sessions = field(default_factory=Sessions)
     writing: bool = False
-    withholders: set[tuple[str, int]] = field(default_factory=set)
-    """Each session and firm for which an answer came while none of the firm's links disclosed everything."""
 
     @property
     def engine(self) -> Engine:

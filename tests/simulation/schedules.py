@@ -145,6 +145,20 @@ def beside_a_capped_twin(seed: int) -> Counter[str]:
     ]
     for coordinator, server in itertools.product(world.coordinators, world.servers):
         world.connect(coordinator, server)
+    seen = calm(world)
+    assert not seen["awaited a server"], "a server that discloses everything was awaited, though it was there"
+    return seen
+
+
+def while_the_generous_twin_restarts(seed: int) -> Counter[str]:
+    """As above, but for a while only the servers that disclose one token are there."""
+    world = World(seed)
+    generous = [Server(firm, 0, model, NO_CAP) for firm, model in enumerate(world.models)]
+    world.declared = dict.fromkeys(generous, NO_CAP)
+    world.servers = [Server(firm, 1, model, 1) for firm, model in enumerate(world.models)]
+    for _ in range(world.random.choice([200, 600])):
+        world.random.choice(world.moves())()
+    world.servers += generous
     return calm(world)
 
 

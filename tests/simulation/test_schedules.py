@@ -1,7 +1,10 @@
 """The session logic without sockets, under thousands of seeded schedules."""
 
 import itertools
+import os
 import re
+import subprocess
+import sys
 from collections import Counter
 
 import pytest
@@ -10,7 +13,14 @@ from enbanc.coordinator.placement import homes
 from enbanc.decoding.arrays import U8, Records
 from enbanc.wire.work import STAND_IN
 from tests.sabotage import builds
-from tests.simulation.schedules import CRASHES, Fault, beside_a_capped_twin, crash_at, storm
+from tests.simulation.schedules import (
+    CRASHES,
+    Fault,
+    beside_a_capped_twin,
+    crash_at,
+    storm,
+    while_the_generous_twin_restarts,
+)
 
 SHARD = 250
 STRIDE = 6
@@ -30,7 +40,23 @@ def storms(seeds: range) -> Counter[str]:
 def test_a_few_storms_reach_every_kind_of_refusal_and_every_limit() -> None:
     refusals = {"refused", "work refused", "answer refused", "in doubt", "stale receipt"}
     limits = {"held back", "waited for room", "capped"}
-    assert storms(range(60)).keys() == {"tokens", *refusals, *limits}
+    assert storms(range(60)).keys() - {"awaited a server"} == {"tokens", *refusals, *limits}
+
+
+@pytest.mark.heavy
+def test_a_seed_fixes_a_run() -> None:
+    code = f"from {__name__} import storm; print([sorted(storm(seed).items()) for seed in range(40)])"
+    first, second = (
+        subprocess.check_output([sys.executable, "-c", code], env=os.environ | {"PYTHONHASHSEED": hashes})
+        for hashes in "12"
+    )
+    assert first.splitlines()[-1] == second.splitlines()[-1]
+
+
+def test_no_session_fails_while_a_server_that_could_prove_its_token_is_away() -> None:
+    seen = sum(map(while_the_generous_twin_restarts, range(25)), Counter[str]())
+    assert seen["awaited a server"]
+    assert not seen["capped"]
 
 
 def test_work_that_is_lost_on_its_way_to_an_idle_server_gets_no_firm_blamed() -> None:

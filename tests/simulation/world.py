@@ -5,6 +5,7 @@ import itertools
 import random
 from collections import Counter
 from collections.abc import Callable, Sequence
+from unittest import mock
 
 from enbanc import reference
 from enbanc.coordinator.engine import Decided, Engine, Halted, Step
@@ -40,6 +41,10 @@ class World:
         self.random = choose = random.Random(seed)
         self.limits = limits = random.Random(f"limits/{seed}")
         """A generator of their own, so that a seed's firms and nodes do not depend on them."""
+        self._names = random.Random(f"names/{seed}")
+        """For sessions' ids, which choose their homes."""
+        self.declared: dict[Server, int] = {}
+        """The cap with which each server last connected to anybody, as the store would have it."""
         self.users = [f"lawyer-{n}" for n in range(limits.choice([1, 2, 3]))]
         self.tuning = limits.choice([Tuning(), _TIGHT_SHARES])
         self.rooms = limits.choice([[None], [None], [1], [20], [None, 1, 20, 60]])
@@ -115,7 +120,8 @@ class World:
         prompt = [1, *choose.choices(range(3, size), k=choose.randrange(4))]
         user = self.limits.choice([self.users[0], *self.users])
         new = NewSession(user=user, roster=self.roster.id, prompt=prompt, settings=settings)
-        session, _ = at_once(self.store.sessions.create(new, owner=choose.choice(self.coordinators).name))
+        with mock.patch("secrets.token_hex", lambda size: self._names.randbytes(size).hex()):
+            session, _ = at_once(self.store.sessions.create(new, owner=choose.choice(self.coordinators).name))
         self.unsubmitted -= 1
         self.sessions[session.id], self.clients[session.id] = session, Tail()
         self.expected[session.id] = reference.generate(
@@ -138,6 +144,7 @@ class World:
 
     def step(self, coordinator: Coordinator) -> None:
         self.now += self.random.choice([0.001, 0.01, 0.1])
+        coordinator.engine.count_on([(server.firm, (cap, cap)) for server, cap in self.declared.items()])
         step = coordinator.engine.step(self.now)
         connections = {connection.id: connection for connection in self.connections}
         for link, payload in step.sends:
@@ -204,6 +211,7 @@ class World:
     def connect(self, coordinator: Coordinator, server: Server) -> None:
         connection = Connection(next(self._ids), coordinator, server, server.cap)
         self.connections.append(connection)
+        self.declared[server] = server.cap
         server.scorer.attach(connection.id, server.model)
         coordinator.engine.attach(
             connection.id, server.firm, server.number, max_entries=server.cap, audits=True
@@ -239,7 +247,6 @@ class World:
         payload = connection.up.pop(0)
         try:
             if connection.coordinator_open:
-                self._note_cap(connection.coordinator, connection.server.firm)
                 connection.coordinator.engine.receive(connection.id, payload, self.now)
         except ProtocolError:
             assert connection.tampered, "a sound answer was refused"
@@ -289,23 +296,18 @@ class World:
 
     def check_step(self, coordinator: Coordinator, step: Step) -> None:
         for halted in step.halted:
-            self._check_halt(coordinator, halted)
+            self._check_halt(halted)
         for decided in step.decided:
             self._check_decision(decided)
 
-    def _note_cap(self, coordinator: Coordinator, firm: int) -> None:
-        links = [
-            each for each in self.connections if each.coordinator is coordinator and each.coordinator_open
-        ]
-        if max(each.cap for each in links if each.server.firm == firm) < self.roster.vocabulary.size:
-            coordinator.withholders.update((session, firm) for session in coordinator.sessions.held)
-
-    def _check_halt(self, coordinator: Coordinator, halted: Halted) -> None:
-        assert halted.reason == "disclosure_cap", "an honest firm was blamed"
-        withheld = (halted.session, halted.firm) in coordinator.withholders
-        assert withheld, "a firm that discloses everything was blamed"
-        self.capped.add(halted.session)
-        self.seen["capped"] += 1
+    def _check_halt(self, halted: Halted) -> None:
+        """A session may wait for a server that is away, but fail only if none of the firm's could help."""
+        assert halted.reason in ("disclosure_cap", "server_away"), "an honest firm was blamed"
+        if halted.reason == "disclosure_cap":
+            most = max(cap for server, cap in self.declared.items() if server.firm == halted.firm)
+            assert most < self.roster.vocabulary.size, "a firm that discloses everything was blamed"
+            self.capped.add(halted.session)
+        self.seen["capped" if halted.reason == "disclosure_cap" else "awaited a server"] += 1
 
     def _check_write(self, batch: Batch, saved: Sequence[Row]) -> None:
         for session, epoch, _, end, *_ in batch.rows:

@@ -38,6 +38,9 @@ def status(
     forget: Annotated[
         str | None, Option(metavar="FIRM/N", help="First stop missing this server, which is gone for good.")
     ] = None,
+    trust: Annotated[
+        str | None, Option(metavar="FIRM/N", help="First trust this disputed server, which was found sound.")
+    ] = None,
     url: remote.Url = None,
     key: remote.Key = None,
     ca_file: remote.CaFile = None,
@@ -46,16 +49,22 @@ def status(
     """Show each firm's health and the load. It needs the admin key, and exits with 1 on any problem."""
     client = remote.connect(url, key, ca_file, directory, admin=True, patience_s=2)
     if forget:
-        firm, _, number = forget.rpartition("/")
-        if not (firm and number.isdecimal()):
-            raise typer.BadParameter("name a server, such as firm-07/1", param_hint="--forget")
-        client.call("DELETE", f"/v1/admin/servers/{quote(firm, safe='')}/{quote(number)}", dict)
+        client.call("DELETE", f"/v1/admin/servers/{_path(forget, '--forget')}", dict)
+    if trust:
+        client.call("DELETE", f"/v1/admin/disputes/{_path(trust, '--trust')}", dict)
     report = client.call("GET", "/v1/admin/status", Report)
     if as_json:
         sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")
     else:
         _show(report)
     raise typer.Exit(1 if report.problems else 0)
+
+
+def _path(server: str, option: str) -> str:
+    firm, _, number = server.rpartition("/")
+    if not (firm and number.isdecimal()):
+        raise typer.BadParameter("name a server, such as firm-07/1", param_hint=option)
+    return f"{quote(firm, safe='')}/{quote(number)}"
 
 
 def _show(report: Report) -> None:

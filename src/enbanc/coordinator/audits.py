@@ -19,7 +19,7 @@ from enbanc.domain.session import Session
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import NoSuchSession, Store, Unavailable
-from enbanc.wire.feed import Finding
+from enbanc.wire.feed import Finding, Verdict
 
 _AT_ONCE = 4
 _PATIENCE_S = 5.0
@@ -32,6 +32,7 @@ _REFUSALS = {
     "disclosure_cap": "{firm} discloses too few scores for an audit of this session",
     "model_failed": "the model of {firm} cannot score this session's text",
     "contradiction": "{firm} gave two different answers for one position",
+    "server_away": "the server of {firm} that could answer this audit is away",
     "omission": "{firm} left one position out of its answer",
 }
 
@@ -77,8 +78,9 @@ class Audits:
         replay = self.replays[halted.session]
         firm = replay.panel.firms[halted.firm]
         if not replay.finding.done():
+            verdict: Verdict = "firm_absent" if halted.reason == "server_away" else "refused"
             detail = _REFUSALS[halted.reason].format(firm=firm)
-            replay.finding.set_result(Finding(replay.session, "refused", detail, replay.checked, [firm]))
+            replay.finding.set_result(Finding(replay.session, verdict, detail, replay.checked, [firm]))
 
     async def run(self, name: str) -> Finding:
         try:
@@ -144,9 +146,11 @@ class Audits:
             self._on_work()
 
     def _excuse(self, replay: _Replay, absent: list[str]) -> Finding:
-        """A firm that is connected but has no seat has moved on to another model."""
+        """A firm has moved on to another model if each of its servers, connected or not, has said so."""
+        held = {(server.firm, model) for server, cap in self._links.caps.items() for model in cap.models}
+        lacking = {each.firm for each in replay.panel.roster.members if (each.firm, each.model) not in held}
         connected = {firm for firm, _ in self._links.servers}
-        if moved_on := sorted(replay.panel.unseated() & connected):
+        if moved_on := sorted(replay.panel.unseated() & connected & lacking):
             detail = f"the model that wrote this session is no longer served by {', '.join(moved_on)}"
             return Finding(replay.session, "model_not_served", detail, replay.checked, moved_on)
         detail = f"there is no answer from {', '.join(absent)}"

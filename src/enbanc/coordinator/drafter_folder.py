@@ -82,7 +82,11 @@ class DrafterFolder:
 
     async def _run(self, process: DrafterProcess, on_guesses: Callable[[], None]) -> None:
         began = time.monotonic()
-        _log.error("the drafter's process will be started again", reason=await process.run(on_guesses))
+        try:
+            reason = await process.run(on_guesses)
+        except Exception as error:
+            reason = type(error).__name__
+        _log.error("the drafter's process will be started again", reason=reason)
         self._rest(time.monotonic() - began)
 
     def _rest(self, lived_s: float) -> None:

@@ -31,6 +31,8 @@ class _Poll:
     passage: Passage
     asked: dict[Line, int] = field(default_factory=dict)
     """Each server that was asked, and its firm."""
+    lanes: set[tuple[Line, int]] = field(default_factory=set)
+    """On which they were asked. A server drops the question with its lane."""
     answers: dict[int, Evaluated] = field(default_factory=dict)
     news: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -80,13 +82,14 @@ class Evaluations:
                 for seat in panel.seats.values()
                 if seat.firm == firm and now - seat.line.heard_at < SILENCE_S
             ]
-            if firm in poll.answers or any(seat.line in poll.asked for seat in seats):
+            if firm in poll.answers or any((seat.line, seat.lane) in poll.lanes for seat in seats):
                 continue
             if not seats:
                 absent.append(name)
                 continue
             seat = random.choice(seats)
             poll.asked[seat.line] = firm
+            poll.lanes.add((seat.line, seat.lane))
             seat.line.write(encode(Evaluate(number, seat.lane, passage.tokens)))
         return absent
 

@@ -11,6 +11,7 @@ from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.policy.drafting import Drafter
+from enbanc.coordinator.records import UNDECODABLE, Altered, require_resumable
 from enbanc.coordinator.sessions import Sessions
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session, Transcript
@@ -18,6 +19,7 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store import Store
 
 _BATCH = 128
+_DAMAGED = "the stored record of this session is damaged"
 _log = structlog.get_logger()
 
 
@@ -40,6 +42,8 @@ class Intake:
         self._sessions = sessions
         self._on_work = on_work
         self._wanted: dict[str, None] = {}
+        self._damaged: set[str] = set()
+        """The sessions whose records cannot be used, and that have yet to be failed in the store."""
         self._unusable: set[str] = set()
         self._asked = asyncio.Event()
 
@@ -51,13 +55,34 @@ class Intake:
 
     async def adopt(self) -> None:
         """Wait for wanted sessions and start on some. Those that an outage loses return in the next round."""
-        if not self._wanted:
+        if not (self._wanted or self._damaged):
             self._asked.clear()
             await self._asked.wait()
+        while self._damaged:
+            await self._store.ledger.fail(self._damaged.pop(), self._name, _DAMAGED)
         batch = list(self._wanted)[:_BATCH]
         for name in batch:
             del self._wanted[name]
-        self.take(await self._store.sessions.read_many(batch))
+        await self._load(batch)
+
+    async def _load(self, names: list[str]) -> None:
+        try:
+            transcripts = await self._store.sessions.read_many(names)
+        except UNDECODABLE as error:
+            if len(names) == 1:
+                self._condemn(names[0], error)
+            else:
+                await self._load(names[::2])
+                await self._load(names[1::2])
+        else:
+            self.take(transcripts)
+
+    def _condemn(self, session: str, error: Exception) -> None:
+        reason = str(error) if isinstance(error, Altered) else type(error).__name__
+        _log.error("a session's record is damaged, so it fails", session=session, reason=reason)
+        self._sessions.drop([session])
+        self._damaged.add(session)
+        self._asked.set()
 
     def take(self, transcripts: Iterable[Transcript]) -> None:
         """Start on those that are ours. If one is out of date, the store will refuse its first append."""
@@ -65,11 +90,18 @@ class Intake:
             session = transcript.session
             panel = self._links.panels.get(session.roster)
             if panel and session.open and session.owner == self._name:
-                self._sessions.adopt(transcript, panel, _started(session))
+                try:
+                    require_resumable(transcript, panel.roster)
+                    self._sessions.adopt(transcript, panel, _started(session))
+                except Exception as error:
+                    self._condemn(session.id, error)
         self._on_work()
 
     async def review_rosters(self, audited: Container[str]) -> None:
-        """Hold a panel for the current roster, and for each older one until its sessions have drained."""
+        """Hold a panel for the current roster, and for each older one until its sessions have drained.
+
+        `audited` must be a live view, since an audit may take a panel while the store is being read.
+        """
         records = await self._store.rosters.all()
         self._links.current = next((record.id for record in records if record.current), "")
         # A roster is named by its content, so one that was altered in the store is never put to use.

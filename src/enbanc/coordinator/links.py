@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import shlex
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Coroutine
@@ -16,6 +17,7 @@ from enbanc.coordinator.panel import Line, Panel
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Roster
 from enbanc.store import StoreError
+from enbanc.store.standing import Cap, ServerId
 from enbanc.wire import link
 from enbanc.wire.channel import BEAT_S, Channel, Guard
 from enbanc.wire.credentials import Role
@@ -60,6 +62,11 @@ class Links:
         self.on_change = on_change
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
+        self.on_dispute: Callable[[dict[ServerId, str]], None] = lambda _reasons: None
+        self.disputed: dict[ServerId, str] = {}
+        """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
+        self.caps: dict[ServerId, Cap] = {}
+        """Of every server that has connected to any coordinator, and was not forgotten."""
         self.panels: dict[str, Panel] = {}
         self.current = ""
         """The id of the roster that new sessions get."""
@@ -91,8 +98,38 @@ class Links:
 
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
+        panel.expect(self.caps)
         for server in list(self.servers.values()):
             server.review()
+
+    def expect(self, caps: dict[ServerId, Cap]) -> None:
+        if caps != self.caps:
+            self.caps = caps
+            for panel in self.panels.values():
+                panel.expect(caps)
+
+    def hear_disputes(self, panel: Panel) -> None:
+        """Nobody can tell which of two answers is the wrong one, so neither of their servers stays."""
+        reasons: dict[ServerId, str] = {}
+        while panel.engine.disputes:
+            firm, numbers = panel.engine.disputes.pop()
+            servers = [ServerId(panel.firms[firm], number) for number in sorted(numbers)]
+            story = f"{' and '.join(map(str, servers))} gave two different answers for one position"
+            _log.error("servers are in dispute", reason=story, roster=panel.id)
+            reasons |= dict.fromkeys(servers, story)
+        self.suspend(self.disputed | reasons)
+        self.on_dispute(reasons)
+
+    def suspend(self, disputed: dict[ServerId, str]) -> None:
+        """Unseat exactly these servers, and discard all that they have answered."""
+        before, self.disputed = self.disputed, disputed
+        for server in before.keys() ^ disputed.keys():
+            for panel in self.panels.values():
+                if server in disputed and server.firm in panel.firms:
+                    panel.engine.distrust(panel.firms.index(server.firm), server.number)
+            if server in self.servers:
+                self.servers[server].review()
+            self.on_change()
 
     def remove(self, roster: str) -> None:
         self._past.update(self.panels.pop(roster).engine.counters)
@@ -160,6 +197,8 @@ class Downlink(Channel[FromWorker]):
             panel, seat = self._answered = self._lanes[lane]
             if panel.receive(seat, payload, self.heard_at):
                 self._links.on_work()
+            if panel.engine.disputes:
+                self._links.hear_disputes(panel)
 
     def wants_echo(self) -> bool:
         """Any one link that works vouches for its firm, but one that owes an answer must vouch for itself."""
@@ -188,8 +227,10 @@ class Downlink(Channel[FromWorker]):
         """Sit on exactly the panels that this server may sit on."""
         assert self.hello is not None
         links, hello = self._links, self.hello
+        name = ServerId(hello.firm, hello.server)
+        disputed = name in links.disputed
         for lane, (panel, seat) in list(self._lanes.items()):
-            if links.panels.get(panel.id) is not panel or isinstance(panel.match(hello), str):
+            if disputed or links.panels.get(panel.id) is not panel or isinstance(panel.match(hello), str):
                 del self._lanes[lane]
                 panel.unseat(seat)
                 self.send(Release(lane))
@@ -205,11 +246,14 @@ class Downlink(Channel[FromWorker]):
             elif not links.probes[claim]:
                 differs = "scores the probes differently" + ", or is configured otherwise," * bool(claim[-1])
                 objections.append(f"model {offer.model} {differs} here than it first did")
-            elif panel.id not in seated:
+            elif not disputed and panel.id not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
                     return
                 self._sit(panel, hello, offer)
+        if disputed:
+            command = shlex.join(["enbanc", "status", "--trust", str(name)])
+            objections.append(f"{links.disputed[name]}. Once the firm has found this server sound: {command}")
         self._object("; ".join(objections), hello)
         links.on_change()
 
@@ -219,7 +263,12 @@ class Downlink(Channel[FromWorker]):
         well_at = [panel.well_at(seat) for panel, seat in self._lanes.values()]
         well = bool(well_at) and time.monotonic() - min(well_at) < SILENCE_S
         waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
-        offers = [offer for offer in hello.offers if not offer.successor]
+        offers = [  # from which the operator may make a roster
+            offer
+            for offer in hello.offers
+            if not (offer.successor or (hello.firm, hello.server) in self._links.disputed)
+            and self._links.probes.get((hello.firm, hello.server, offer.model, offer.probe, ""), True)
+        ]
         return ServerStatus(
             firm=hello.firm,
             server=hello.server,
@@ -297,7 +346,7 @@ class Downlink(Channel[FromWorker]):
         claim = firm, server, model, probe, successor
         try:
             self._links.probes[claim] = await self._links.notary.pin(*claim)
-        except StoreError as error:
+        except Exception as error:  # or the server would never be looked at again
             _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
             await asyncio.sleep(1.0)
         self._errand = None

@@ -6,13 +6,14 @@ import gc
 import socket
 import ssl
 import time
-from collections import Counter
+from collections import ChainMap, Counter
 from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
 import structlog
 
 from enbanc.config import ConfigError, CoordinatorConfig
+from enbanc.coordinator import vetting
 from enbanc.coordinator.audience import Audience, Follower
 from enbanc.coordinator.audits import Audits
 from enbanc.coordinator.caching import Caching
@@ -26,12 +27,12 @@ from enbanc.coordinator.repeating import repeat
 from enbanc.coordinator.sessions import Sessions
 from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
-from enbanc.store import Store, Unavailable
+from enbanc.store import Store, StoreError, Unavailable
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.credentials import Credentials
-from enbanc.wire.evaluation import Passage
-from enbanc.wire.feed import Audit, Cancel, Commits, Gone, Nudge, Spenders, Status, ToCoordinator
+from enbanc.wire.evaluation import Passage, PassageLoss
+from enbanc.wire.feed import Audit, Cancel, Commits, Finding, Gone, Nudge, Spenders, Status, ToCoordinator
 
 _TICK_S = 0.25
 _REVIEW_S = 0.5
@@ -63,6 +64,7 @@ class Coordinator:
         self._notary = Notary(store, credentials)
         self._links = links = Links(self._notary, config.link_timeout_s, self._work.set, self._change)
         self._audience = Audience(credentials, self._change, self._request)
+        self._vetting = vetting.Vetting(store, links)
         self._audits = Audits(store, links, self._work.set)
         self._evaluations = Evaluations(links)
         self._intake = Intake(name, config, store, links, sessions, self._work.set)
@@ -71,7 +73,7 @@ class Coordinator:
 
     async def run(self, stop: asyncio.Event) -> None:
         config, credentials = self._config, self._credentials
-        with contextlib.suppress(Unavailable):  # without the store, nobody is seated anyway
+        with contextlib.suppress(StoreError):  # without the store, nobody is seated anyway
             await self._notary.review_revocations()
         firms = await _listen("listen", config.listen, lambda: Downlink(self._links), credentials.for_firms)
         feed = await _listen("feed", config.feed, lambda: Follower(self._audience), credentials.for_gateways)
@@ -87,6 +89,7 @@ class Coordinator:
             if self._drafters:
                 self._start(self._drafters.watch(self._intake.use_drafter, self._work.set))
             self._start(repeat(0, self._intake.adopt))
+            self._start(repeat(vetting.PERIOD_S, self._vetting.review, self._vetting.hurry))
             self._start(repeat(_REVIEW_S, self._review))
             self._start(repeat(_REVIEW_S, self._caching.review_deletions))
             self._start(repeat(_REVIEW_S, self._caching.review_precedents, self._caching.hurry))
@@ -119,7 +122,8 @@ class Coordinator:
 
     async def _review(self) -> None:
         await self._notary.review_revocations()
-        await self._intake.review_rosters(self._audits.rosters + self._evaluations.rosters)
+        await self._vetting.informed.wait()
+        await self._intake.review_rosters(ChainMap(self._audits.rosters, self._evaluations.rosters))
         self._caching.notice_rosters()
 
     async def _steps(self) -> NoReturn:
@@ -200,10 +204,19 @@ class Coordinator:
                 self._start(self._evaluate(gateway, message))
 
     async def _evaluate(self, gateway: Follower, passage: Passage) -> None:
-        gateway.send(await self._evaluations.run(passage))
+        try:
+            loss = await self._evaluations.run(passage)
+        except Exception:
+            _log.exception("an evaluation failed")
+            loss = PassageLoss(passage.number, refusal="firm_unavailable")
+        gateway.send(loss)
 
     async def _audit(self, gateway: Follower, session: str) -> None:
-        finding = await self._audits.run(session)
+        try:
+            finding = await self._audits.run(session)
+        except Exception:
+            _log.exception("an audit failed", session=session)
+            finding = Finding(session, "unavailable", f"the audit failed; the log of {self._name} says why")
         _log.info("audited", session=session, verdict=finding.verdict, checked=finding.checked)
         gateway.send(finding)
 

@@ -6,7 +6,7 @@ import structlog
 
 from enbanc.store import Store
 from enbanc.wire.certificates import Identity, load_public, public_pem
-from enbanc.wire.credentials import FIRM_DAYS, REVOCATIONS_DOCUMENT, Credentials, Role
+from enbanc.wire.credentials import AUTHORITY_DOCUMENT, FIRM_DAYS, REVOCATIONS_DOCUMENT, Credentials, Role
 
 _RENEW_BELOW_S = 60 * 86400
 _log = structlog.get_logger()
@@ -21,6 +21,7 @@ class Notary:
     def __init__(self, store: Store, credentials: Credentials) -> None:
         self._store = store
         self.credentials = credentials
+        self._announced = False
 
     async def pin(self, firm: str, server: int, model: str, probe: str, successor: str = "") -> bool:
         """Whether these are what was first seen for a firm's model, by any coordinator at any time.
@@ -47,6 +48,10 @@ class Notary:
         return self._certify(firm, public_key) if firm.expires_at - time.time() < _RENEW_BELOW_S else None
 
     async def review_revocations(self) -> None:
+        self.credentials.refresh()  # No handshake would, if our certificate has expired.
+        if not self._announced:
+            await self._store.registry.put(AUTHORITY_DOCUMENT, self.credentials.trust)
+            self._announced = True
         if published := await self._store.registry.get(REVOCATIONS_DOCUMENT):
             self.credentials.learn(published)
 

@@ -2,13 +2,16 @@
 
 import math
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.verify.servers import caps_of
 from enbanc.coordinator.waits import Waits
 from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.store.standing import Cap, ServerId
 from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
 from enbanc.wire.link import Hello, Offer
@@ -73,6 +76,18 @@ class Panel:
     def unseat(self, link: int) -> None:
         del self.seats[link]
         self.engine.detach(link)
+
+    def expect(self, caps: Mapping[ServerId, Cap]) -> None:
+        """Count on those of these servers that hold the roster's models."""
+        firms = {(member.firm, member.model): at for at, member in enumerate(self.roster.members)}
+        self.engine.count_on(
+            [
+                (firms[server.firm, model], caps_of(cap.max_entries, audits=cap.audits))
+                for server, cap in caps.items()
+                for model in cap.models
+                if (server.firm, model) in firms
+            ]
+        )
 
     def send(self, link: int, payload: bytes, now: float) -> None:
         seat = self.seats[link]

@@ -19,6 +19,8 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.domain.turn import Turn
 from enbanc.store import NoSuchSession, Store
 
+UNDECODABLE = msgspec.DecodeError, struct.error, LookupError, ValueError, ArithmeticError
+"""What reading a damaged session can raise."""
 _UNKNOWABLE = (
     "who asked for the session and when, its matter, its parent, and where its precedent ends",
     "which of a firm's servers answered, since they all give the same scores",
@@ -55,10 +57,22 @@ async def examine(store: Store, name: str) -> Record:
     return Record(transcript, roster, tokenizer, unknown)
 
 
+def require_resumable(transcript: Transcript, roster: Roster) -> None:
+    """Raises Altered for an open session that would upset the engine or the firms."""
+    session, tokens = transcript.session, transcript.tokens
+    _check_settings(session, roster)
+    if not len(tokens) == session.count < session.settings.max_tokens:
+        raise Altered("its count does not fit its tokens")
+    if max(tokens, default=0) >= roster.vocabulary.size:
+        raise Altered("the output holds a token outside the vocabulary")
+    if len(transcript.servers) not in (0, len(roster.members)):
+        raise Altered("its provenance does not have one server for each firm")
+
+
 async def _read(store: Store, name: str) -> tuple[Transcript, list[Span]]:
     try:
         transcript, spans = await store.sessions.read(name), await store.sessions.provenance(name)
-    except (msgspec.DecodeError, struct.error, LookupError, ValueError):
+    except UNDECODABLE:
         raise Altered("the stored session cannot be decoded") from None
     if transcript is None:
         raise NoSuchSession(f"there is no session {name}")
@@ -94,7 +108,7 @@ def _check_settings(session: Session, roster: Roster) -> None:
         raise Altered("no session under rule 1 can have a penalty")
     if not 0 < len(session.prompt) <= roster.context - session.settings.max_tokens:
         raise Altered("the prompt and max_tokens do not fit the roster's context")
-    if not all(0 <= token < roster.vocabulary.size for token in session.prompt):
+    if min(session.prompt) < 0 or max(session.prompt) >= roster.vocabulary.size:
         raise Altered("the prompt holds a token outside the vocabulary")
     if not 0 <= session.cached_tokens <= len(session.prompt):
         raise Altered("cached_tokens is not a part of the prompt")

@@ -10,13 +10,14 @@ import structlog
 
 from enbanc.store import Unavailable
 
+_RETRY_S = 0.25
 _log = structlog.get_logger()
 
 
 async def repeat(
     period_s: float, job: Callable[[], Awaitable[None]], hurry: asyncio.Event | None = None
 ) -> NoReturn:
-    """Run `job` over and over, through any outage of the store."""
+    """Run `job` over and over, through any outage of the store and any error of its own."""
     complaint, hurry = "", hurry or asyncio.Event()
     while True:
         began = time.monotonic()
@@ -28,6 +29,11 @@ async def repeat(
             if str(error) != complaint:
                 _log.warning("the store is unavailable", reason=str(error))
             complaint = str(error)
+        except Exception as error:
+            if type(error).__name__ != complaint:
+                _log.exception("a chore failed, and will be tried again")
+            complaint = type(error).__name__
+            await asyncio.sleep(_RETRY_S)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(max(0.0, began + period_s - time.monotonic())):
                 await hurry.wait()

@@ -13,7 +13,7 @@ from weakref import WeakSet
 from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.kinship import Kinship
 from enbanc.coordinator.panel import Panel
-from enbanc.coordinator.placement.states import Event, State
+from enbanc.coordinator.placement.states import Event
 from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
@@ -47,7 +47,7 @@ class _Draft:
     finish_reason: FinishReason | None = None
     failure: str | None = None
     blamed: str = ""
-    """The firm that last made it rest."""
+    """The firm that has made it rest since its last token."""
 
     @property
     def size(self) -> int:
@@ -65,8 +65,8 @@ class Sessions:
 
     @property
     def paused(self) -> dict[str, list[str]]:
-        resting = (name for panel in self._panels for name in panel.engine.states[State.RESTING])
-        return {name: [self.held[name].blamed] for name in resting}
+        """Those that rest, or are trying again and have yet to get a token."""
+        return {name: [draft.blamed] for name, draft in self.held.items() if draft.blamed}
 
     def waiting(self, silent: Mapping[str, list[str]]) -> dict[str, list[str]]:
         """Those that are `paused`, and those that stand while a firm reads them again or is far behind.
@@ -135,6 +135,7 @@ class Sessions:
             raise AssertionError(f"tokens decided at {decided.start}, after {len(draft.tokens)}")
         taken = draft.stream.feed(tokens).taken
         draft.tokens += tokens[:taken]
+        draft.blamed = ""
         draft.servers += decided.servers[: taken * len(draft.panel.firms)]
         draft.dropped += sum(decided.dropped[:taken])
         self.unsaved[decided.session] = draft
@@ -150,7 +151,7 @@ class Sessions:
             return
         self.counters["halted"] += 1
         firm = draft.panel.firms[halted.firm]
-        if halted.reason in ("contradiction", "omission"):
+        if halted.reason not in _FAILURES:
             draft.blamed = firm
             self._open(draft)
             draft.panel.engine.notify(halted.session, Event.DISPUTED)
@@ -215,6 +216,6 @@ class Sessions:
         self.kinship.opened(session, draft.panel, tokens)
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
-        draft.finish_reason, draft.failure = reason, failure
+        draft.finish_reason, draft.failure, draft.blamed = reason, failure, ""
         draft.panel.engine.close(draft.session.id)
         self.unsaved[draft.session.id] = draft

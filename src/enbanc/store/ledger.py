@@ -96,6 +96,13 @@ class Ledger:
         )
         return [session for (session,) in rows]
 
+    async def fail(self, session: str, owner: str, failure: str) -> None:
+        """Ends an owner's session where it stands, without reading it."""
+        await self._database.write(
+            "UPDATE live SET finish_reason = 'failed', failure = $3 WHERE id = $1 AND owner = $2",
+            *(session, owner, failure),
+        )
+
     async def append(self, appends: Sequence[Append]) -> Receipt:
         """Saves at most one append a session, all in one write.
 

@@ -18,6 +18,7 @@ SILENCE_S = 2.0
 MAX_REQUEST = 1 << 15
 """The bytes in one message to a coordinator."""
 _MOST_SPENDERS = 8
+Verdict = Literal["verified", "altered", "model_not_served", "firm_absent", "refused", "unavailable"]
 
 
 class Commit(msgspec.Struct, array_like=True, gc=False):
@@ -150,7 +151,7 @@ class Finding(msgspec.Struct, tag=6):
     """The result of an audit. It holds no token, since the operator may read no session's text."""
 
     session: str
-    verdict: Literal["verified", "altered", "model_not_served", "firm_absent", "refused", "unavailable"]
+    verdict: Verdict
     """Only the first two say anything about the record."""
     detail: str
     checked: int = 0

@@ -18,8 +18,9 @@ from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
-from enbanc.coordinator.verify.events import Decided, Halted, Reason, Step
-from enbanc.coordinator.verify.servers import Server
+from enbanc.coordinator.verify.ceilings import Ceilings
+from enbanc.coordinator.verify.events import Decided, Dispute, Halted, Reason, Step
+from enbanc.coordinator.verify.servers import Caps, Server, caps_of
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
@@ -78,6 +79,9 @@ class Engine:
         self._admission = Admission(
             self.states, self._dispatch, self.fairness.must_wait, long_lists, self.counters
         )
+        self.disputes: set[Dispute] = set()
+        """Found by `receive`. Its caller must take those servers away, and `distrust` them."""
+        self._ceilings = Ceilings(roster.vocabulary.size)
         self._names: dict[int, str] = {}
         self._now, self._wake_at = 0.0, math.inf
         self._halted: list[Halted] = []
@@ -159,7 +163,18 @@ class Engine:
             self._move(entry, event)
 
     def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
-        self._dispatch.attach(link, Server(firm, server, (max_entries, max_entries if audits else 0)))
+        self._dispatch.attach(link, Server(firm, server, caps_of(max_entries, audits=audits)))
+
+    def count_on(self, servers: Sequence[tuple[int, Caps]]) -> None:
+        """The firm and caps of each server there is. No session fails for a cap while a higher is away."""
+        self._ceilings.expected = servers
+
+    def distrust(self, firm: int, server: int) -> None:
+        """Let none of the lists that a server has given decide a token."""
+        nodes, cells = self._editor.forest.nodes, self._editor.cells[:, firm]
+        tainted = (nodes["size"] > 0) & (cells["count"] >= 0) & (cells["server"] == server)
+        for slot in np.unique(nodes["slot"][tainted]).tolist():
+            self.notify(self._names[slot], Event.GAVE_WAY)
 
     def detach(self, link: int) -> None:
         self._dispatch.detach(link)
@@ -193,8 +208,11 @@ class Engine:
         self._dispatch.hear(link, taken, now)
         self._unverified |= taken.decisive
         self._policy.wanted |= bool(taken.referred)
-        for slot in taken.contradicted:
-            self._halt(slot, server.firm, "contradiction")
+        self._ceilings.note_answer(server.firm, twins, self._editor.serial)
+        for node in taken.contradicted:
+            rival = int(self._editor.cells[node, server.firm]["server"])
+            self.disputes.add(Dispute(server.firm, frozenset((server.server, rival))))
+            self._halt(self._editor.forest.nodes[node]["slot"], server.firm, "contradiction")
         if self._unverified or self._halted or now >= self._wake_at or now >= self._dispatch.inspect_at:
             return True
         return min(self._policy.send_at(now), self._drafts.report_at) < self._wake_at
@@ -272,8 +290,7 @@ class Engine:
         if self._editor.forest.slots[slot]["size"]:
             self._editor.close(slot)
 
-    def _verify(self, now: float) -> list[Decided]:
-        self._unverified, self._policy.wanted = False, True
+    def _advance(self, now: float) -> list[Decided]:
         decided, nodes = self._verdicts.advance(self._names)
         if decided:
             self._drafts.learn(nodes)
@@ -285,14 +302,31 @@ class Engine:
             entry.moved_at = now
             if not slots[entry.slot]["size"]:
                 self._move(entry, Event.CLOSED)
+        return decided
+
+    def _verify(self, now: float) -> list[Decided]:
+        self._unverified, self._policy.wanted = False, True
+        decided = self._advance(now)
+        while self._verdicts.break_ties():
+            decided += self._advance(now)
+        slots, entries = self._editor.forest.slots, self.states.entries
         for slot, firm, reason in self._verdicts.dead_ends():
             if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
                 entry = entries[self._names[slot]]
                 entry.needs_proofs = True
                 self._move(entry, Event.GAVE_WAY)
             else:
-                self._halt(slot, firm, reason)
+                self._halt(slot, *self._last_word(slot, firm, reason))
         return decided
+
+    def _last_word(self, slot: int, firm: int, reason: Reason) -> tuple[int, Reason]:
+        """A cap ends a session only if no server that discloses more was away when its root was answered."""
+        terms = self._editor.forest.slots[slot]
+        born = self._editor.marks[terms["root"]]["born"]
+        short = self._ceilings.short(born, terms["audit"], self._dispatch.connected)
+        if reason != "model_failed" and firm in short:
+            return firm, "server_away"
+        return (short[0], "server_away") if short and reason == "disclosure_cap" else (firm, reason)
 
     def _admit(self, now: float) -> None:
         for slot in self.fairness.review(now, self._policy.load):

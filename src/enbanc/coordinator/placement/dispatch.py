@@ -64,6 +64,8 @@ class Dispatch:
         self._retagged: set[int] = set()
         """By slot, and the slots whose tags have changed since the last work went."""
         self._debts: F64 | None = None
+        self._heard = False
+        """Whether an answer has come since `overdue_at` was worked out."""
         self._now = self._inspected_at = -math.inf
 
     def attach(self, link: int, server: Server, budget: float = math.inf) -> None:
@@ -87,6 +89,10 @@ class Dispatch:
         for twin, other in list(self._links.items()):
             if any(other.server.outranked([gone.server])):
                 self.attach(twin, other.server.afresh(), other.budget)
+
+    @property
+    def connected(self) -> list[Server]:
+        return [held.server for held in self._links.values()]
 
     def source(self, link: int) -> Source | None:
         return held.source if (held := self._links.get(link)) else None
@@ -133,7 +139,7 @@ class Dispatch:
         self._retagged.add(slot)
 
     def hear(self, link: int, taken: Taken, now: float) -> None:
-        held = self._links[link]
+        held, self._heard = self._links[link], True
         if taken.head.number == 1 and not taken.head.token_s:  # It has timed no passes yet.
             self._homes.note_restart(held.server.firm, held.server.server)
         held.source.lag.answered(taken.head, now)
@@ -167,15 +173,15 @@ class Dispatch:
         if self.pressing or due:  # before admission, which counts the room that the homes take
             self.pressing |= self._homes.replace_lost(self._servers)
         if not due:
+            if self._heard and all(source.lag.oldest[1] == math.inf for source in self.sources):
+                self._time_all(now)  # Nothing is in flight, so the alarm is all that may wake the engine.
             return []
-        self._inspected_at, self.overdue_at, servers = now, math.inf, self._servers
+        self._inspected_at, servers = now, self._servers
         self._debts, omitted = self._homes.debts(servers)
         self.pressing |= bool(len(omitted))
         lost = [(slot, firm) for slot, firm in omitted.tolist() if not self._homes.evict(slot, firm, servers)]
+        self._time_all(now)
         if servers.shape[1] > 1:
-            for link, held in self._links.items():
-                if held.holds or held.overdue or held.source.lag.oldest[1] < math.inf:
-                    self._time(link, held, now)
             self._homes.rebalance(servers)
         return lost
 
@@ -230,6 +236,12 @@ class Dispatch:
                 self.sources.append(source)
         if self._servers.shape[1] > 1:
             self.overdue_at = min(self.overdue_at, self._now + self._tuning.overdue_server_s)
+
+    def _time_all(self, now: float) -> None:
+        self.overdue_at, self._heard = math.inf, False
+        for link, held in self._links.items() if self._servers.shape[1] > 1 else ():
+            if held.holds or held.overdue or held.source.lag.oldest[1] < math.inf:
+                self._time(link, held, now)
 
     def _time(self, link: int, held: _Link, now: float) -> None:
         """Find whether a server is overdue, or else when it will be."""

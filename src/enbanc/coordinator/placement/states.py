@@ -7,7 +7,7 @@
 | Awaiting room | Does not fit, or is behind one that does not | Those that run end, or give way |
 | Running | Has a slot, and a home at each firm | It ends or gives way |
 | Awaiting the store | Has too many unsaved tokens | The store takes them |
-| Resting | Was answered wrongly by a firm | Time |
+| Resting | Was answered wrongly by a firm, or needs a server that is away | Time |
 | Leaving | Has another owner, but keeps its slot so that the firms keep its caches | Time |
 
 Only a session with a slot costs the firms anything. Any other is its settings and its tokens, from which it
@@ -24,7 +24,7 @@ from enbanc.domain.settings import Settings
 from enbanc.wire.work import Tagged
 
 RETRY_S = 5.0
-"""How long a session rests after a firm contradicted itself, or left out one of its lists."""
+"""How long a session rests after a firm contradicted itself, left out a list, or lacked the server for it."""
 LINGER_S = 1.0
 """Long enough for a new owner to open the session at the firms."""
 

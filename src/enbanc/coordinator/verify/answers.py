@@ -30,7 +30,7 @@ _FAULTS = {1: "a list is not part of a distribution", 2: "a list does not answer
 _AHEAD = 8
 _SPARE, _LEAST_ENTRIES = 4, 1 << 16
 """After a compaction there is room for this multiple of the entries that were kept, and this many more."""
-_NO_SLOTS = np.zeros(0, np.int64)
+_NO_NODES = np.zeros(0, np.int64)
 
 
 class Taken(NamedTuple):
@@ -43,7 +43,7 @@ class Taken(NamedTuple):
     decisive: bool
     """Whether any of its nodes now has every firm's list, or a refusal."""
     contradicted: I64
-    """The slots for which it contradicts the firm's earlier answer."""
+    """The nodes for which it contradicts the firm's earlier answer."""
     referred: list[int]
     """The slots for which the firm still owes a list that another of its servers may be allowed to give."""
 
@@ -253,7 +253,7 @@ class Answers:
         self._counters["entries"] += total
         self._counters["stale"] += stale
         if not (contradictions or any(limits[1])):
-            return Taken(head, scores, first, decisive, _NO_SLOTS, [])
+            return Taken(head, scores, first, decisive, _NO_NODES, [])
         slots = editor.forest.nodes["slot"][scores.nodes]
         referred = slots[(kinds == _INTERIM) | (kinds == _DECLINED)].tolist() if any(limits[1]) else []
-        return Taken(head, scores, first, decisive, slots[kinds == _CONTRADICTS], list(set(referred)))
+        return Taken(head, scores, first, decisive, scores.nodes[kinds == _CONTRADICTS], [*set(referred)])

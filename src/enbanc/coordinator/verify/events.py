@@ -2,7 +2,9 @@
 
 from typing import Literal, NamedTuple
 
-Reason = Literal["contradiction", "omission", "disclosure_cap", "audit_refused", "model_failed"]
+Reason = Literal[
+    "contradiction", "omission", "server_away", "disclosure_cap", "audit_refused", "model_failed"
+]
 
 
 class Decided(NamedTuple):
@@ -24,6 +26,13 @@ class Halted(NamedTuple):
     session: str
     firm: int
     reason: Reason
+
+
+class Dispute(NamedTuple):
+    """Two answers of a firm that cannot both be true. They may have come from one server."""
+
+    firm: int
+    servers: frozenset[int]
 
 
 class Step(NamedTuple):

@@ -4,13 +4,19 @@ import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+Caps = tuple[int, int]
+"""The most distinct tokens that a server discloses at one position: to a session, and to an audit."""
+
+
+def caps_of(max_entries: int, *, audits: bool) -> Caps:
+    return max_entries, max_entries if audits else 0
+
 
 @dataclass(slots=True, eq=False)
 class Server:
     firm: int
     server: int
-    caps: tuple[int, int]
-    """The most distinct tokens that it discloses at one position: to a session, and to an audit."""
+    caps: Caps
     mirror: int = field(default_factory=lambda: secrets.randbits(63))
     answers: int = 0
     """How many answers have come from this mirror."""

@@ -8,16 +8,17 @@ from enbanc.coordinator.verify.events import Decided, Reason
 from enbanc.coordinator.verify.follow_ups import INCONCLUSIVE, follow_up
 from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.states import FAILED, LISTED
-from enbanc.decoding.arrays import I64, U8, Records
+from enbanc.decoding.arrays import I64, U8, Flags, Records
 from enbanc.decoding.blend import EXACT, Blend, Sweep, decide, new_blend
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.penalties import Penalty
 from enbanc.decoding.proof import UNPROVEN, prove
+from enbanc.decoding.ties import prove_tie
 from enbanc.domain.roster import Roster
-from enbanc.jit import lean_kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.pinning import pinned
 from enbanc.wire.forest import NONE, child_of, following
-from enbanc.wire.work import ADVANCE, CLOSE, LEVELS
+from enbanc.wire.work import ADVANCE, CLOSE, LEVELS, MAX_NAMED
 
 _VERDICT = np.dtype(
     [
@@ -103,6 +104,20 @@ def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: R
     return count
 
 
+@kernel
+def _break_ties(trees: Trees, blend: Blend, entries: I64, roots: I64, named: I64) -> bool:
+    """`named` has a row for each root, filled up with NONE. Returns whether any root got its token."""
+    proven = False
+    for index, root in enumerate(roots):
+        slot, asked = trees.slots[trees.nodes[root]["slot"]], named[index][named[index] != NONE]
+        output = trees.tokens[slot["start"] + slot["prompt"] : slot["start"] + slot["size"]]
+        penalty = Penalty(slot["frequency"], slot["presence"], output)
+        token = prove_tie(blend, entries, trees.cells[root], slot, slot["size"], penalty, asked)
+        if token != UNPROVEN:
+            trees.marks[root]["verdict"], proven = token, True
+    return proven
+
+
 class Verdicts:
     def __init__(self, roster: Roster, editor: Editor, answers: Answers, counters: dict[str, int]) -> None:
         self._editor, self._answers, self._counters = editor, answers, counters
@@ -149,13 +164,27 @@ class Verdicts:
         """Ask for more wherever all the lists have come and prove nothing. Call it before each flush."""
         follow_up(self._editor, self.blend, self.entries)
 
+    def break_ties(self) -> bool:
+        """Just after `advance`: try the roots with no follow-up left. If one is proven, advance again."""
+        forest = self._editor.forest
+        roots = forest.slots["root"][forest.slots["size"] > 0]
+        roots = roots[self._spent(roots)].astype(np.int64)
+        named = np.full((len(roots), MAX_NAMED), NONE, np.int64)
+        for row, tokens in zip(named, map(forest.named, roots.tolist()), strict=True):
+            row[: len(tokens)] = tokens
+        return _break_ties(self._editor.trees(), self.blend, self.entries, roots, named)
+
     def dead_ends(self) -> list[tuple[int, int, Reason]]:
-        """Just after `advance`: each slot whose root can get no token on its terms, the firm, and why."""
+        """After `break_ties`: each slot whose root can get no token on its terms, the firm, and why."""
         forest, marks = self._editor.forest, self._editor.marks
         live = np.flatnonzero(forest.slots["size"])
         roots = forest.slots["root"][live]
-        spent = (marks["verdict"][roots] == INCONCLUSIVE) & (forest.nodes["level"][roots] == LEVELS)
-        return [(slot, *self._blame(slot)) for slot in live[spent | (marks["refusals"][roots] > 0)].tolist()]
+        dead = self._spent(roots) | (marks["refusals"][roots] > 0)
+        return [(slot, *self._blame(slot)) for slot in live[dead].tolist()]
+
+    def _spent(self, roots: I64) -> Flags:
+        inconclusive = self._editor.marks["verdict"][roots] == INCONCLUSIVE
+        return np.asarray(inconclusive & (self._editor.forest.nodes["level"][roots] == LEVELS))
 
     def _blame(self, number: int) -> tuple[int, Reason]:
         slot = self._editor.forest.slots[number]

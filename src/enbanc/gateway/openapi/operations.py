@@ -179,6 +179,7 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("PUT /v1/admin/retention", "Set how long sessions are kept.", Retention, Retention),
         Operation("GET /v1/admin/status", "See each firm's health, and the load.", Report),
         Operation("DELETE /v1/admin/servers/{firm}/{number}", "Stop missing a server.", views.Deleted),
+        Operation("DELETE /v1/admin/disputes/{firm}/{number}", "Trust a server again.", views.Deleted),
     ],
     "Monitoring": [
         Operation(

@@ -17,6 +17,7 @@ from enbanc.gateway.status.report import other_versions, report
 from enbanc.gateway.status.store import StoreWatch
 from enbanc.gateway.views import Deleted
 from enbanc.store import StoreError, Unavailable
+from enbanc.store.standing import ServerId, Standings
 
 routes = web.RouteTableDef()
 
@@ -57,6 +58,17 @@ async def forget(request: web.Request) -> web.Response:
     if not await servers.forget(store, firm, number):
         raise ApiError(404, "server_not_found", "no such server has served", "firm")
     return reply(Deleted(f"{firm}/{number}"))
+
+
+@routes.delete("/v1/admin/disputes/{firm}/{number}")
+async def trust(request: web.Request) -> web.Response:
+    standings = Standings((await require_admin(request)).store)
+    number = whole_number("number", request.match_info["number"], most=255)
+    server = ServerId(request.match_info["firm"], number)
+    if server not in (await standings.read()).disputes:
+        raise ApiError(404, "server_not_found", "no such server is in dispute", "firm")
+    await standings.settle(server)
+    return reply(Deleted(str(server)))
 
 
 async def recording(app: web.Application) -> AsyncIterator[None]:

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 import msgspec
 
 from enbanc.store import Store
+from enbanc.store.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
 _DOCUMENT = "servers"
@@ -26,9 +27,11 @@ async def expected(store: Store, statuses: Iterable[Status]) -> Servers:
 
 async def forget(store: Store, firm: str, number: int) -> bool:
     """Whether the server was expected. It is again if it comes back."""
-    known = await _load(store)
-    await _save(store, known - {(firm, number)})
-    return (firm, number) in known
+    known, standings, server = await _load(store), Standings(store), ServerId(firm, number)
+    counted_on = server in (await standings.read()).caps
+    await standings.forget_cap(server)
+    await _save(store, known - {server})
+    return counted_on or server in known
 
 
 async def _load(store: Store) -> Servers:

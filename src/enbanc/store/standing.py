@@ -1,0 +1,66 @@
+"""What is remembered of each server while it is away, so that all coordinators treat it alike."""
+
+import contextlib
+from typing import NamedTuple
+
+import msgspec
+
+from enbanc.store.base import Store
+
+_DISPUTE, _CAP = "standing/dispute/", "standing/cap/"
+
+
+class ServerId(NamedTuple):
+    firm: str
+    number: int
+
+    def __str__(self) -> str:
+        return f"{self.firm}/{self.number}"
+
+
+class Cap(msgspec.Struct, frozen=True):
+    """What a server said when it last connected."""
+
+    max_entries: int
+    audits: bool
+    models: frozenset[str]
+
+
+class Standing(NamedTuple):
+    disputes: dict[ServerId, str]
+    """The servers that must not be used, and why."""
+    caps: dict[ServerId, Cap]
+
+
+class Standings:
+    """Each fact is a document of its own, so no write can undo another."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def read(self) -> Standing:
+        standing = Standing({}, {})
+        rows = await self._store.database.read(
+            "SELECT name, content FROM documents WHERE name LIKE 'standing/%'"
+        )
+        for name, content in rows:
+            firm, _, number = name.split("/", 2)[2].rpartition("/")
+            server = ServerId(firm, int(number))
+            if name.startswith(_DISPUTE):
+                standing.disputes[server] = bytes(content).decode(errors="replace")
+            else:
+                with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
+                    standing.caps[server] = msgspec.json.decode(content, type=Cap)
+        return standing
+
+    async def dispute(self, server: ServerId, reason: str) -> None:
+        await self._store.registry.put(f"{_DISPUTE}{server}", reason.encode())
+
+    async def settle(self, server: ServerId) -> None:
+        await self._store.registry.delete(f"{_DISPUTE}{server}")
+
+    async def note_cap(self, server: ServerId, cap: Cap) -> None:
+        await self._store.registry.put(f"{_CAP}{server}", msgspec.json.encode(cap))
+
+    async def forget_cap(self, server: ServerId) -> None:
+        await self._store.registry.delete(f"{_CAP}{server}")

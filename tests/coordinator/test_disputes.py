@@ -1,0 +1,82 @@
+"""Two servers of a firm that have disagreed, on real processes."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.coordinator.consortium import COORDINATORS, FIRMS, Consortium, installed
+from tests.promises.witness import PATIENCE_S, Transcript, Witness, request
+
+pytestmark = pytest.mark.heavy
+ABEL, MULLER = FIRMS
+FAULTS = '''
+"""Faults of a worker that its probes do not show."""
+import os
+import time
+
+from enbanc.worker import containment
+
+sound = containment.score
+
+
+def score(model, batch):
+    while os.environ["FAULT"] == "hang" and os.path.exists("hang"):
+        time.sleep(0.01)
+    lists, failed = sound(model, batch)
+    if os.environ["FAULT"] == "skew":
+        entries = lists.entries[: lists.ends[-1]]
+        entries[entries & 0xFFFF > 2048] -= 2048
+    return lists, failed
+
+
+containment.score = score
+'''
+
+
+async def start_faulty(consortium: Consortium, name: str, number: int, fault: str) -> None:
+    flags = "--config", f"{name}/worker.toml", "--server", number
+    await consortium.start(name, "worker", *flags, PYTHONPATH=str(consortium.folder), FAULT=fault)
+
+
+async def assert_paused(consortium: Consortium, ada: Witness, session: Transcript, refusals: int) -> None:
+    for name in COORDINATORS:
+        await consortium.logged(name, f'event="server refused" server={MULLER}/0', refusals)
+    async with asyncio.timeout(PATIENCE_S):
+        while f"enbanc status --trust '{MULLER}/1'" not in await consortium.run("status", expect=None):
+            pass
+        while (await ada.session(session))["waiting_for"] != [MULLER]:
+            pass
+    status, refusal = await ada.call("POST", "/v1/sessions", json=request(2))
+    assert (status, MULLER in refusal["error"]["message"]) == (503, True)
+    assert (await ada.session(session))["count"] == 0
+
+
+async def test_neither_decides_a_token_anywhere_until_the_operator_trusts_one(tmp_path: Path) -> None:
+    async with installed(tmp_path) as consortium, Witness(consortium) as ada:
+        (tmp_path / "sitecustomize.py").write_text(FAULTS)
+        shutil.copytree(tmp_path / MULLER, tmp_path / "twin")
+        await start_faulty(consortium, "twin", 1, "skew")
+        await consortium.stop(ABEL)
+        await start_faulty(consortium, ABEL, 0, "hang")
+        await consortium.logged("twin", "event=attached", len(COORDINATORS))
+        await consortium.logged(ABEL, "event=attached", 2 * len(COORDINATORS))
+
+        (tmp_path / "hang").touch()  # so that no token is decided before both twins have answered
+        [session] = await ada.begin([request(1)])
+        await consortium.logged(MULLER, 'event="not in use"')
+        (tmp_path / "hang").unlink()
+        await assert_paused(consortium, ada, session, refusals=1)
+
+        for name in "twin", *COORDINATORS:
+            await consortium.stop(name)
+        await start_faulty(consortium, "twin", 1, "skew")
+        for name in COORDINATORS:
+            await consortium.start_node(name)
+        await assert_paused(consortium, ada, session, refusals=2)
+
+        await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
+        await ada.finish()
+        consortium.assert_right(session)
+        assert f"{MULLER}/1 is refused" in await consortium.run("status", expect=1)
