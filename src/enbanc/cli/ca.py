@@ -13,7 +13,7 @@ from enbanc.files import write_private
 from enbanc.store import StoreError, open_store
 from enbanc.wire import address
 from enbanc.wire.authority import KIT_DAYS, Authority
-from enbanc.wire.credentials import REVOCATIONS_DOCUMENT, Role
+from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT, Role
 
 app = typer.Typer(help="Issue and revoke the certificates of nodes and firms.", no_args_is_help=True)
 
@@ -82,19 +82,24 @@ def revoke(
 ) -> None:
     """Revoke certificates for good. Their connections end within seconds."""
 
-    async def publish(authority: Authority) -> None:
-        try:
-            async with await open_store(store) as opened:
-                if not await opened.rosters.all():
-                    raise StoreError("it holds no roster, so it is not the one that the cluster uses")
-                if published := await opened.registry.get(REVOCATIONS_DOCUMENT):
-                    authority.absorb(published)
-                await opened.registry.put(REVOCATIONS_DOCUMENT, authority.revocations())
-        except StoreError as error:
-            raise ConfigError(f"not in force yet; run this again. --store: {error}") from None
+    async def publish() -> bytes:
+        async with await open_store(store) as opened:
+            trusted = await opened.registry.get(AUTHORITY_DOCUMENT)
+            if trusted is None:
+                raise StoreError("no coordinator of this release has used it; check it, or start one")
+            if not authority.is_root(trusted):
+                raise ConfigError(f"nothing was revoked: this store's coordinators do not trust {folder}")
+            while True:
+                published = await opened.registry.get(REVOCATIONS_DOCUMENT)
+                listing = authority.listing(revoked, published)
+                if await opened.registry.replace(REVOCATIONS_DOCUMENT, published, listing):
+                    return listing
 
     authority = Authority(folder)
-    revoked = authority.revoke(which)
-    uvloop.run(publish(authority))
+    revoked = authority.find(which)
+    try:
+        authority.absorb(uvloop.run(publish()))
+    except StoreError as error:
+        raise ConfigError(f"not in force yet; run this again. --store: {error}") from None
     for grant in revoked:
         typer.echo(f"Revoked {f'{grant.grant:040x}'[:12]}, issued to {grant.name}.")

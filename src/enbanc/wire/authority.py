@@ -5,8 +5,10 @@ only firms, and coordinators hold it, so that firms can join and renew with nobo
 """
 
 import contextlib
+import fcntl
+import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -78,22 +80,45 @@ class Authority:
         file = self.folder / REVOCATIONS
         return file.read_bytes() if file.exists() else self._root.revocations([])
 
-    def revoke(self, which: str) -> list[Identity]:
-        """Revoke every grant made so far to a name, or the one whose number begins so."""
+    def is_root(self, pem: bytes) -> bool:
+        return x509.load_pem_x509_certificate(pem) == self._root.certificate
+
+    def find(self, which: str) -> list[Identity]:
+        """Every grant made so far to a name, or the one whose number begins so."""
         grants = self.grants()
         chosen = [grant for grant in grants if grant.name == which]
         chosen = chosen or [g for g in grants if len(which) >= 8 and f"{g.grant:040x}".startswith(which)]
         if not chosen:
             raise ConfigError(f"nothing was issued to {which}; `enbanc ca list` shows names and grants")
-        revoked = self.revoked() | {grant.grant for grant in chosen}
-        write_private(self.folder / REVOCATIONS, self._root.revocations(revoked))
         return chosen
 
-    def absorb(self, published: bytes) -> None:
-        """Add what an earlier list revoked, in case this folder has come back from an old backup."""
+    def listing(self, grants: Iterable[Identity], published: bytes | None = None) -> bytes:
+        """A signed list of these grants, of all that this folder knows as revoked, and of `published`.
+
+        The last matters if this folder has come back from an old backup, or is one of several copies.
+        """
+        revoked = self.revoked() | {grant.grant for grant in grants}
         with contextlib.suppress(ValueError):  # the list of an authority that this one has replaced
-            revoked = self.revoked() | revoked_grants(published, self._root.certificate)
-            write_private(self.folder / REVOCATIONS, self._root.revocations(revoked))
+            revoked |= revoked_grants(published or b"", self._root.certificate)
+        return self._root.revocations(revoked)
+
+    def revoke(self, which: str) -> None:
+        """In this folder only. No node knows of it until it is given the list."""
+        self.absorb(self.listing(self.find(which)))
+
+    def absorb(self, published: bytes) -> None:
+        """Note in this folder what a signed list revokes."""
+        with self._locked():
+            write_private(self.folder / REVOCATIONS, self.listing([], published))
+
+    @contextlib.contextmanager
+    def _locked(self) -> Iterator[None]:
+        handle = os.open(self.folder, os.O_RDONLY)
+        try:
+            fcntl.flock(handle, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(handle)
 
     def _grant(self, role: Role, name: str, days: float, hosts: Sequence[str] = ()) -> tuple[bytes, bytes]:
         if not (1 <= len(name.encode()) <= 64 and name.isprintable()):

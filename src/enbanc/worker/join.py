@@ -9,9 +9,9 @@ from cryptography import x509
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.wire import link
-from enbanc.wire.certificates import Identity, key_pem, load_key, new_key, public_pem
+from enbanc.wire.certificates import Identity, key_pem, load_key, new_key, public_pem, revoked_grants
 from enbanc.wire.channel import Channel, Guard, connect
-from enbanc.wire.credentials import CERTIFICATE, KEY, TRUST, Credentials, Role
+from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST, Credentials, Role
 from enbanc.wire.kit import Kit
 from enbanc.wire.link import Certificate, Enrol, Notice, ToWorker
 
@@ -34,6 +34,7 @@ async def enrol(kit: Kit, folder: Path) -> None:
             write_private(Path(scratch, file), text.encode())
         try:
             if _grant(folder) == _grant(Path(scratch)):
+                _drop_foreign_revocations(folder)
                 return
             invitation = Credentials(scratch, Role.INVITED)
         except (ConfigError, ValueError) as error:
@@ -50,7 +51,17 @@ async def enrol(kit: Kit, folder: Path) -> None:
         (CERTIFICATE, certificate),
     ):
         write_private(folder / file, content)
+    _drop_foreign_revocations(folder)
     pending.unlink()
+
+
+def _drop_foreign_revocations(folder: Path) -> None:
+    """The list of an authority that has been replaced would stop the worker from starting."""
+    root = x509.load_pem_x509_certificate((folder / TRUST).read_bytes())
+    try:
+        revoked_grants((folder / REVOCATIONS).read_bytes(), root)
+    except (FileNotFoundError, ValueError):
+        (folder / REVOCATIONS).unlink(missing_ok=True)
 
 
 def _grant(folder: Path) -> int | None:

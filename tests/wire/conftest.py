@@ -1,0 +1,1 @@
+from tests.coordinator.court import court as court

@@ -1,0 +1,75 @@
+"""`enbanc ca revoke` says "Revoked" only when it is in force, and renewals and new authorities work."""
+
+import asyncio
+import sys
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+
+from enbanc.wire import credentials
+from enbanc.wire.authority import Authority
+from enbanc.wire.certificates import revoked_grants
+from enbanc.wire.credentials import REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials, Role
+from enbanc.worker.join import enrol
+from tests.coordinator.court import Court
+
+
+async def revoke(name: str, authority: Authority, store: Path) -> str:
+    command = "-m", "enbanc", "ca", "revoke", name, "--dir", authority.folder, "--store", store
+    process = await asyncio.create_subprocess_exec(sys.executable, *command, stdout=-1, stderr=-2)
+    said = (await process.communicate())[0].decode()
+    assert ("Revoked" in said) == (process.returncode == 0)
+    return said
+
+
+async def published(court: Court) -> set[int]:
+    listing = await court.store.registry.get(REVOCATIONS_DOCUMENT)
+    return revoked_grants(listing, x509.load_pem_x509_certificate(court.credentials.trust))
+
+
+async def test_a_kit_is_revoked_before_the_first_roster_and_only_in_the_right_store(court: Court):
+    await court.links.notary.review_revocations()
+    court.authority.invite("a", [])
+    assert "no coordinator" in await revoke("a", court.authority, court.folder / "mistyped.db")
+    assert not court.authority.revoked()
+    assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
+    assert await published(court) == court.authority.revoked() == {court.authority.find("a")[0].grant}
+
+
+async def test_another_authority_revokes_nobody_and_wipes_nothing(court: Court):
+    await court.links.notary.review_revocations()
+    trial = Authority.create(court.folder / "trial")
+    for authority in (court.authority, trial):
+        authority.invite("a", [])
+    await revoke("a", court.authority, court.folder / "store.db")
+    assert "do not trust" in await revoke("a", trial, court.folder / "store.db")
+    assert (len(await published(court)), trial.revoked()) == (1, set())
+
+
+async def test_revocations_at_once_all_hold(court: Court):
+    await court.links.notary.review_revocations()
+    grants = {court.issue(Role.FIRM, name).identity.grant for name in "abcdefgh"}
+    said = await asyncio.gather(
+        *(revoke(name, court.authority, court.folder / "store.db") for name in "abcdefgh")
+    )
+    assert all("Revoked" in each for each in said)
+    assert await published(court) == court.authority.revoked() == grants
+
+
+async def test_a_firm_joins_a_new_authority_in_its_old_folder(court: Court):
+    folder = Authority.create(court.folder / "former").issue(Role.FIRM, "a", court.folder / "firm")
+    assert (folder / REVOCATIONS).exists()
+    await enrol(court.authority.invite("a", [court.address]), folder)
+    assert Credentials(folder, Role.FIRM).trust == court.credentials.trust
+
+
+async def test_a_coordinator_takes_up_a_renewal_with_no_handshake(
+    court: Court,
+    monkeypatch: pytest.MonkeyPatch,
+):
+    monkeypatch.setattr(credentials, "_REFRESH_S", 0)
+    before = court.credentials.identity
+    court.authority.issue(Role.COORDINATOR, "coordinator", court.credentials.folder, days=400)
+    await court.links.notary.review_revocations()
+    assert court.credentials.identity.expires_at > before.expires_at
