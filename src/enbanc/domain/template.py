@@ -2,7 +2,8 @@
 
 import datetime
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Sized
+from contextvars import ContextVar
 from typing import Any, NoReturn
 
 import jinja2
@@ -14,6 +15,10 @@ from enbanc.domain.turn import Turn
 
 _MOST_OWN_TEXT = 1 << 20
 """Characters that a template may write beyond twice those of the messages."""
+_MOST_STEPS = 300_000
+"""Turns of a loop that a template may take, beyond two for each pair of messages."""
+_CALL_STEPS = 10
+_steps_left: ContextVar[int] = ContextVar("steps left")
 _GOES_ON = "CONTINUE_FINAL_MESSAGE_TAG "
 """Put after the assistant's words to find their end. Its space shows whether the template trims them."""
 
@@ -36,10 +41,40 @@ def _to_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:
     return json.dumps(value, ensure_ascii=ensure_ascii, **options)
 
 
-_SANDBOX = jinja2.sandbox.ImmutableSandboxedEnvironment(
-    trim_blocks=True, lstrip_blocks=True, extensions=[_Generation, jinja2.ext.loopcontrols]
-)
+def _charge(steps: int) -> None:
+    _steps_left.set(left := _steps_left.get() - steps)
+    if left < 0:
+        _refuse("it takes too much work")
+
+
+@jinja2.pass_context  # type: ignore[untyped-decorator]
+def _counted(_: object, items: Iterable[object]) -> list[object]:
+    """It takes a context only so that Jinja does not run it while compiling."""
+    _charge(len(listed := list(items)))
+    return listed
+
+
+class _Sandbox(jinja2.sandbox.ImmutableSandboxedEnvironment):  # type: ignore[misc]
+    """It counts steps, not seconds, so that a busy machine refuses nothing that an idle one takes."""
+
+    intercepted_binops = frozenset({"*", "**"})
+
+    def call(self, context: Any, function: Any, /, *arguments: Any, **named: Any) -> Any:
+        _charge(_CALL_STEPS if isinstance(function, jinja2.runtime.Macro | jinja2.runtime.LoopContext) else 0)
+        return super().call(context, function, *arguments, **named)
+
+    def call_binop(self, context: Any, operator: str, left: Any, right: Any) -> Any:
+        for count, other in ((left, right), (right, left))[operator == "**" :]:
+            if isinstance(count, int) and isinstance(other, Sized):
+                _charge(max(count, 0) * len(other))
+            elif isinstance(count, int) and isinstance(other, int):
+                _charge(other.bit_length() * (max(count, 0) if operator == "**" else 1))
+        return super().call_binop(context, operator, left, right)
+
+
+_SANDBOX = _Sandbox(trim_blocks=True, lstrip_blocks=True, extensions=[_Generation, jinja2.ext.loopcontrols])
 _SANDBOX.filters["tojson"] = _to_json
+_SANDBOX.filters["counted"] = _counted
 _SANDBOX.globals["raise_exception"] = _refuse
 # The same messages must always give the same tokens.
 del _SANDBOX.filters["random"], _SANDBOX.globals["lipsum"]
@@ -54,7 +89,10 @@ class Template:
         """
         self._as_transformers = rendering > 1
         try:
-            self._template = _SANDBOX.from_string(source, globals=dict(names))
+            tree = _SANDBOX.parse(source)
+            for loop in list(tree.find_all(jinja2.nodes.For)):
+                loop.iter = jinja2.nodes.Filter(loop.iter, "counted", [], [], None, None, lineno=loop.lineno)
+            self._template = _SANDBOX.from_string(tree.set_environment(_SANDBOX), globals=dict(names))
         except (jinja2.TemplateError, RecursionError) as error:
             raise ValueError(f"the chat template does not compile: {error}") from None
 
@@ -82,6 +120,7 @@ class Template:
         if self._as_transformers:
             variables["strftime_now"] = date.strftime
         parts = []
+        _steps_left.set(_MOST_STEPS + 2 * len(messages) ** 2)
         try:
             for part in self._template.generate(variables, add_generation_prompt=generation_prompt):
                 parts.append(part)
