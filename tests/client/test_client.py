@@ -1,7 +1,9 @@
 """The client against a real gateway, over a line that fails."""
 
+import asyncio
 import subprocess
 import sys
+import threading
 from asyncio import create_task, to_thread
 
 import msgspec
@@ -141,3 +143,26 @@ async def test_an_address_with_a_wrong_path_is_named(rig: Rig) -> None:
 def test_a_number_that_json_cannot_hold_does_not_become_the_default() -> None:
     with pytest.raises(ClientError, match="temperature"):
         Client("http://127.0.0.1:1", "key", patience_s=0).start("The", temperature=float("nan"))
+
+
+async def test_threads_that_fail_together_move_on_to_the_same_gateway(rig: Rig) -> None:
+    session, arrived, both = await rig.user.create(), [], asyncio.Event()
+
+    async def failing(request: web.BaseRequest) -> web.Response:
+        arrived.append(request)
+        if len(arrived) == 2:
+            both.set()
+        await both.wait()
+        return web.Response(status=503)
+
+    async with RawTestServer(failing) as bad, line_to(rig.url) as good:
+        urls, retrying = [str(bad.make_url("")), good.url], threading.Barrier(2)
+        client = Client(urls, rig.user.key, on_retry=lambda _: len(arrived) > 2 or retrying.wait())
+        await asyncio.gather(*(to_thread(client.get, session) for _ in range(2)))
+        await to_thread(client.get, session)
+    assert len(arrived) == 2
+
+
+def test_an_idempotency_key_that_no_header_can_hold_is_named() -> None:
+    with pytest.raises(ClientError, match="idempotency key"):
+        Client("http://127.0.0.1:1", "key", patience_s=0).start("The", idempotency_key="契約")

@@ -10,10 +10,15 @@ from pathlib import Path
 
 import docx
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from enbanc.client import Client
+from enbanc.domain.layouts import lay_out
 from enbanc.lab.cluster import Cluster
+from tests.client.line import line_to
 from tests.gateway.rig import Rig
+from tests.store.samples import request
 
 ENBANC = sys.executable, "-m", "enbanc"
 PROMPT = "§ 4.2 “Énergie”\n\nThe Licensee shall"
@@ -105,3 +110,49 @@ async def test_a_pause_is_reported_and_an_interrupt_cancels(rig: Rig) -> None:
     process.send_signal(signal.SIGINT)
     assert await process.wait() != 0
     assert (await rig.user.get(f"/v1/sessions/{session}"))["state"] == "cancelled"
+
+
+async def generating(rig: Rig, urls: str, *arguments: object) -> asyncio.subprocess.Process:
+    command = *ENBANC, "generate", "The Licensee", "--url", urls, "--key", rig.user.key, *map(str, arguments)
+    return await asyncio.create_subprocess_exec(*command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
+async def test_ctrl_c_cancels_although_the_first_gateway_is_down(rig: Rig) -> None:
+    async with line_to(rig.url) as first:
+        first.down = True
+        process = await generating(rig, f"{first.url},{rig.url}")
+        session = await rig.puppet.next_session()
+        await process.stderr.readuntil(b"seed")
+        process.send_signal(signal.SIGINT)
+        await process.wait()
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["state"] == "cancelled"
+
+
+async def test_ctrl_c_before_the_answer_cancels_the_session_that_it_names(rig: Rig) -> None:
+    answer = asyncio.Event()
+
+    async def slow(request: web.BaseRequest) -> web.Response:
+        headers = {"Idempotency-Key": request.headers.get("Idempotency-Key", "none")}
+        async with rig.user.request(request.method, request.path, headers, data=await request.read()) as real:
+            await answer.wait()
+            return web.Response(status=real.status, body=await real.read())
+
+    async with RawTestServer(slow) as relay:
+        process = await generating(rig, str(relay.make_url("")))
+        session = await rig.puppet.next_session()
+        process.send_signal(signal.SIGINT)
+        await process.stderr.readline()
+        answer.set()
+        await process.wait()
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["state"] == "cancelled"
+
+
+async def test_a_revision_is_saved_with_tracked_changes(rig: Rig, tmp_path: Path) -> None:
+    user, messages = (await rig.user.get("/v1/me"))["id"], lay_out("revise", "The fee is due.", "Soften it")
+    new = request(user=user, roster=rig.puppet.roster.id, messages=tuple(messages))
+    session, _ = await rig.store.sessions.create(new, owner=rig.puppet.name)
+    await rig.puppet.commit(session.id, rig.spell("The fee may be due."))
+    await rig.store.sessions.cancel(session.id)
+    flags = "--resume", session.id, "--docx", tmp_path / "out.docx", "--url", rig.url, "--key", rig.user.key
+    await asyncio.to_thread(subprocess.run, [*ENBANC, "generate", *map(str, flags)], check=False)
+    assert "<w:ins " in docx.Document(str(tmp_path / "out.docx")).element.xml

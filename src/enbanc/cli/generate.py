@@ -2,6 +2,10 @@
 
 import re
 import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import quote
@@ -16,6 +20,7 @@ from enbanc.domain.layouts import lay_out
 
 app = typer.Typer()
 
+_LAST_WORDS_S = 10.0
 _CONTROL = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 _ENDINGS = {
     "stop": "finished",
@@ -78,7 +83,11 @@ def generate(
         raise typer.BadParameter("give the precedent with one of --precedent and --published")
     if resume is not None and (instruct or sources):
         raise typer.BadParameter("--resume takes no instruction or precedent")
-    client = remote.connect(url, key, ca_file, directory)
+    interrupted = threading.Event()
+    client = remote.connect(url, key, ca_file, directory, abandoned=interrupted.is_set)
+    canceller = remote.connect(
+        url, key, ca_file, directory, patience_s=_LAST_WORDS_S, timeout_s=_LAST_WORDS_S / 2
+    )
     if resume is not None:
         session = client.get(resume)
     else:
@@ -88,7 +97,8 @@ def generate(
         text, first = prompts.tidy(text) if tidy else text, _precedent(client, precedent, published)
         layout = "revise" if revise else "instruct" if instruct else None
         lead = f"{first.rstrip()}\n\n" if first and not layout else ""
-        session = client.start(
+        start = partial(
+            client.start,
             lay_out(layout, first, text) if layout else lead + text,
             clause_start=len(lead),
             max_tokens=max_tokens,
@@ -105,22 +115,49 @@ def generate(
             matter=matter,
             mask=mask or None,
         )
-    remote.note(f"session {session.id}, seed {session.seed}")
+        session = _start(start, interrupted, canceller)
     try:
+        remote.note(f"session {session.id}, seed {session.seed}")
         done = _follow(client, session, quiet=as_json)
-    except (KeyboardInterrupt, BrokenPipeError):
+    except (KeyboardInterrupt, OSError):
         if resume is None:
-            remote.connect(url, key, ca_file, directory, patience_s=0).cancel(session.id)
+            canceller.cancel(session.id)
         raise
     except ClientError as error:
         raise ClientError(f"{error}. To get its text later, use --resume {session.id}") from None
     if as_json:
         sys.stdout.buffer.write(msgspec.json.encode(client.get(session.id)) + b"\n")
     if docx is not None:
-        docx.write_bytes(client.export(session.id))
+        docx.write_bytes(client.export(session.id, tracked=True))
     reason = f": {done.error}" if done.error else ""
     remote.note(f"{done.count:,} tokens, {_ENDINGS[done.finish_reason]}{reason}")
     raise typer.Exit(0 if done.finish_reason in ("stop", "length") else 1)
+
+
+def _start(start: Callable[[], Session], interrupted: threading.Event, canceller: Client) -> Session:
+    """Ctrl-C cannot take back a request that is under way, so its answer is awaited and then cancelled."""
+    answer: Future[Session] = Future()
+
+    def ask() -> None:
+        try:
+            answer.set_result(start())
+        except Exception as error:
+            answer.set_exception(error)
+
+    try:
+        threading.Thread(target=ask, daemon=True).start()
+        return answer.result()
+    except KeyboardInterrupt:
+        interrupted.set()
+        remote.note("waiting for the gateway's answer, to cancel the session")
+        try:
+            remote.note(f"session {canceller.cancel(answer.result(_LAST_WORDS_S).id).id} is cancelled")
+        except (TimeoutError, ClientError) as error:
+            if answer.done() and answer.exception() and not getattr(error, "outcome_unknown", True):
+                remote.note("no session was started")
+            else:
+                remote.note("a session may have started and be running; look in your history")
+        raise
 
 
 def _read(prompt: str | None, file: Path | None) -> str:

@@ -1,5 +1,6 @@
 """What the commands that talk to a gateway share: where it is, and how to reach it."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
@@ -43,8 +44,9 @@ def connect(
     admin: bool = False,
     patience_s: float = 120,
     timeout_s: float = 45,
+    abandoned: Callable[[], bool] = lambda: False,
 ) -> Client:
-    """A client that says on stderr why it is waiting, once for each reason in a row."""
+    """A client that says on stderr why it waits, once for each reason in a row, until `abandoned`."""
     if directory is not None:
         try:
             local = msgspec.json.decode((directory / "cluster.json").read_bytes(), type=_Local)
@@ -57,6 +59,8 @@ def connect(
 
     def on_retry(error: ClientError) -> None:
         nonlocal said
+        if abandoned():
+            raise error
         if said != (said := str(error)):
             note(f"{error}; trying again")
 

@@ -74,6 +74,8 @@ class Client:
         except UnicodeEncodeError:
             raise ClientError("the request holds bytes that are not valid Unicode text") from None
         key = idempotency_key or secrets.token_hex(16)
+        if not key.isprintable() or max(key) > "\xff":
+            raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
         try:
             return _decode(self._retried("POST", "/v1/sessions", body, {"Idempotency-Key": key}), Session)
         except ClientError as error:
@@ -100,7 +102,7 @@ class Client:
                             yield event
                         if isinstance(event, Done):
                             return
-                raise Unreachable("the stream was cut")
+                    raise Unreachable("the stream was cut")
             except ClientError as error:
                 patience.endure(error)
 
@@ -114,9 +116,9 @@ class Client:
     def provenance(self, session: str) -> list[Span]:
         return self.call("GET", f"{_path(session)}/provenance", _Provenance).spans
 
-    def export(self, session: str) -> bytes:
-        """The clause and its provenance note, as a Word file."""
-        return self._retried("GET", f"{_path(session)}/export.docx")
+    def export(self, session: str, *, tracked: bool = False) -> bytes:
+        """The clause and its provenance note, as a Word file. `tracked` shows a revision as changes."""
+        return self._retried("GET", f"{_path(session)}/export.docx?tracked={tracked:d}")
 
     def history(self, search: str | None = None, matter: str | None = None) -> Iterator[Summary]:
         """Your sessions, newest first. Pages are fetched as they are needed."""
@@ -151,7 +153,7 @@ class Client:
                 patience.endure(error, unsettled)
 
     def _patience(self) -> Patience:
-        return Patience(self._transport, self._patience_s, self._on_retry)
+        return Patience(self._patience_s, self._on_retry)
 
 
 def _events(lines: Iterable[bytes]) -> Iterator[Event | None]:

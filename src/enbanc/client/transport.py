@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import itertools
 import os
 import random
 import re
@@ -57,8 +56,9 @@ class Transport:
             handlers.append(urllib.request.ProxyHandler({}))
         self._opener = urllib.request.build_opener(*handlers)
         # OpenAI's clients are given the same address with /v1, and people copy it from there.
-        self._urls = itertools.cycle([url.rstrip("/").removesuffix("/v1") for url in urls])
-        self._url = next(self._urls)
+        self._urls = [url.rstrip("/").removesuffix("/v1") for url in urls]
+        self._turn = 0
+        """How many gateways have been given up."""
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
 
     @contextlib.contextmanager
@@ -71,8 +71,31 @@ class Transport:
         *,
         timeout_s: float,
     ) -> Iterator[IO[bytes]]:
-        """One attempt. Any fault of the network, also while the answer is read, is `Unreachable`."""
-        url = self._url
+        """One attempt. Any fault of the network, also while the answer is read, is `Unreachable`.
+
+        If it is worth another try, that goes to the next gateway. Threads that fail together move on once.
+        """
+        turn = self._turn
+        try:
+            with self._open(
+                self._urls[turn % len(self._urls)], method, path, body, headers, timeout_s
+            ) as response:
+                yield response
+        except ClientError as error:
+            if _passes(error) and self._turn == turn:
+                self._turn = turn + 1
+            raise
+
+    @contextlib.contextmanager
+    def _open(
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: bytes | None,
+        headers: Mapping[str, str] | None,
+        timeout_s: float,
+    ) -> Iterator[IO[bytes]]:
         request = urllib.request.Request(
             url + path, body, {**self._headers, **(headers or {})}, method=method
         )
@@ -90,17 +113,11 @@ class Transport:
                 ) from None
             raise Unreachable(f"no answer from {url}: {reason}") from None
 
-    def switch(self) -> None:
-        self._url = next(self._urls)
-
 
 class Patience:
     """Paces the attempts at one request, and gives up after `limit_s` with no progress."""
 
-    def __init__(
-        self, transport: Transport, limit_s: float, on_retry: Callable[[ClientError], object] | None
-    ) -> None:
-        self._transport = transport
+    def __init__(self, limit_s: float, on_retry: Callable[[ClientError], object] | None) -> None:
         self._limit_s = limit_s
         self._on_retry = on_retry
         self.renew()
@@ -114,12 +131,9 @@ class Patience:
 
         `unsettled` is an attempt that may have taken effect. A later refusal does not undo that.
         """
-        if isinstance(error, ApiError) and error.status in _PASSING:
-            wait_s = max(self._delay_s, error.retry_after_s)
-        elif isinstance(error, Unreachable):
-            wait_s = self._delay_s
-        else:
+        if not _passes(error):
             raise error
+        wait_s = max(self._delay_s, error.retry_after_s if isinstance(error, ApiError) else 0)
         now = time.monotonic()
         if self._deadline is None:
             self._deadline = now + self._limit_s
@@ -129,7 +143,10 @@ class Patience:
             self._on_retry(error)
         time.sleep(wait_s * random.uniform(1, 1.3))
         self._delay_s = min(2 * self._delay_s, _LONGEST_DELAY_S)
-        self._transport.switch()
+
+
+def _passes(error: ClientError) -> bool:
+    return isinstance(error, Unreachable) or (isinstance(error, ApiError) and error.status in _PASSING)
 
 
 def _host(url: str) -> str:
