@@ -11,11 +11,14 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import aiohttp
 import openai
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import reference
@@ -51,8 +54,7 @@ def nginx(folder: Path, gateways: list[str], idle_s: int) -> Iterator[tuple[str,
         " 1h;": f" {idle_s}s;",
     }
     local |= {
-        f"127.0.0.1:{at};": url.removeprefix("http://") + ";"
-        for at, url in zip((8400, 8410), gateways, strict=True)
+        f"127.0.0.1:{at}": url.removeprefix("http://") for at, url in zip((8400, 8410), gateways, strict=True)
     }
     for shipped, ours in local.items():
         assert shipped in site
@@ -111,6 +113,48 @@ def test_a_stock_client_behind_nginx_sees_only_delays(
         assert not [
             secret for secret in (key, cluster.manifest.admin_key, "Quokka", text[:40]) if secret in log
         ]
+
+
+@pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
+@pytest.mark.parametrize("fault", ["frozen", "cut off", "restarted in turn", "hung up on an upload"])
+async def test_nginx_serves_everybody_while_one_gateway_is_sound(tmp_path: Path, fault: str) -> None:
+    troubles = ["", ""]
+
+    async def gateway(number: int, request: web.BaseRequest) -> web.Response:
+        if troubles[number] == "frozen":
+            await asyncio.Event().wait()
+        if request.path == "/malformed":
+            request.transport.abort()
+        return web.Response(status=503 if troubles[number] else 200, body=await request.read())
+
+    async def start(number: int, port: int = 0) -> RawTestServer:
+        await (server := RawTestServer(partial(gateway, number), port=port)).start_server()
+        return server
+
+    async def post(path: str = "/v1/sessions") -> tuple[int, bytes]:
+        async with http.post(url + path, data=b"a clause", ssl=trust) as response:
+            return response.status, await response.read()
+
+    async def all_are_served() -> None:
+        assert [await post() for _ in range(8)] == [(200, b"a clause")] * 8
+
+    servers = [await start(number) for number in range(2)]
+    with nginx(tmp_path, [f"http://127.0.0.1:{each.port}" for each in servers], idle_s=20) as (url, trust):
+        async with aiohttp.ClientSession() as http:
+            if fault == "restarted in turn":
+                for number, port in enumerate([each.port for each in servers]):
+                    await servers[number].close()
+                    await all_are_served()
+                    servers[number] = await start(number, port)
+            elif fault == "hung up on an upload":
+                assert [(await post("/malformed"))[0] for _ in range(4)] == [502] * 4
+            else:
+                troubles[0] = fault
+            await all_are_served()
+            troubles[:] = ["cut off"] * 2
+            assert await post() == (503, b"a clause")
+    for server in servers:
+        await server.close()
 
 
 async def test_each_session_follows_its_own_roster_through_a_change(
