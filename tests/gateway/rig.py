@@ -230,7 +230,8 @@ class Rig:
         url = await self.stack.enter_async_context(serving(config, self.store))
 
         async def ready() -> bool:
-            return (await Client(self.http, url, "").get("/health"))["ready"]
+            async with self.http.get(f"{url}/health") as response:
+                return (await response.json()).get("ready", False)
 
         await until(ready)
         return url

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.search import Match, first_match, query_words
+from enbanc.domain.turn import Turn
 from enbanc.gateway.context import Gateway
+from enbanc.store.migrations import strokes
 from tests.gateway.rig import Rig
 from tests.store.samples import request
 
@@ -87,3 +89,51 @@ async def test_pages_have_no_gap_and_no_repeat(rig: Rig, query: str) -> None:
 )
 def test_a_match_shows_the_text_as_it_was_written(text: str, query: str, match: Match | None) -> None:
     assert first_match(text, query_words(query)) == match
+
+
+@pytest.mark.parametrize("indexed", [False, True])
+async def test_marks_around_a_word_and_strokes_through_a_letter_make_no_difference(
+    rig: Rig, indexed: bool
+) -> None:
+    session = await rig.user.create("Søren Łukasiewicz pleads force majeure under 契約, at 15")
+    await rig.user.call("POST", f"/v1/sessions/{session}/cancel")
+    if indexed:
+        await index(rig)
+    for query in (
+        "majeure—",
+        "–majeure",
+        "¿majeure?",
+        "‹majeure›",
+        "「契約」",
+        "*majeure*",
+        "Soren Lukasiewicz",
+    ):
+        assert [each["id"] for each in (await rig.user.get("/v1/sessions", q=query))["data"]] == [session]
+    assert (await rig.user.get("/v1/sessions", q="15%"))["data"] == []
+
+
+async def test_a_search_reads_the_messages_and_not_their_template(rig: Rig) -> None:
+    user, text = (await rig.user.get("/v1/me"))["id"], "<role>user\nDraft a lease<role>assistant\n"
+    new = request(user=user, roster=rig.puppet.roster.id, prompt_text=text)
+    await rig.store.sessions.create(replace(new, messages=(Turn("user", "Draft a lease"),)))
+    assert (await rig.user.get("/v1/sessions", q="assistant"))["data"] == []
+    [found] = (await rig.user.get("/v1/sessions", q="lease"))["data"]
+    assert (found["match"]["before"], found["match"]["after"].strip()) == ("Draft a ", "")
+
+
+async def test_one_damaged_record_keeps_no_other_from_being_indexed_or_found(rig: Rig) -> None:
+    damaged, sound = [await rig.user.create("A lease") for _ in range(2)]
+    for session in (damaged, sound):
+        await rig.user.call("POST", f"/v1/sessions/{session}/cancel")
+    await rig.store.database.write("UPDATE sessions SET request = $2 WHERE id = $1", damaged, b"\xc1")
+    await Gateway(GatewayConfig(store="given"), rig.store).history.index_unread()
+    assert [each.session for each in await rig.store.search.unread(None, 9)] == [damaged]
+    assert [each["id"] for each in (await rig.user.get("/v1/sessions", q="lease"))["data"]] == [sound]
+
+
+async def test_words_that_were_indexed_with_their_strokes_are_read_again(rig: Rig) -> None:
+    session = await rig.user.create("Søren")
+    await rig.user.call("POST", f"/v1/sessions/{session}/cancel")
+    await rig.store.database.write("UPDATE search_words SET words = 'søren', block = 0")
+    await rig.store.database.define(strokes.STEPS)
+    assert [each["id"] for each in (await rig.user.get("/v1/sessions", q="soren"))["data"]] == [session]

@@ -124,7 +124,7 @@ async def test_a_gateway_cut_off_from_the_cluster_sends_clients_elsewhere(
         rig.puppet.crash()
         assert await stream.rest() == []
     assert (await rig.user.get(f"/v1/sessions/{session}/stream", 503))["error"]["code"] == "isolated"
-    await rig.user.get("/health")
+    await rig.user.get("/health", 503)
     monkeypatch.undo()
     await until(back)
 

@@ -1,10 +1,12 @@
 """What a search means: which spellings count as the same, and where a text matches."""
 
 import re
+import unicodedata
 
 import msgspec
 
 from enbanc.domain.normal_forms import decomposed
+from enbanc.domain.spelling import _STROKED
 
 MOST_WORDS = 16
 _LONGEST_WORD = 200
@@ -13,7 +15,8 @@ _CONTEXT = 80
 _IGNORED = re.compile("[\0\u00ad\u0300-\u036f\u200b-\u200f\u202a-\u202e\u2060-\u2069\ufe00-\ufe0f\ufeff]")
 """Accents, once decomposed, and characters that take no room on a page."""
 _PLAIN = {"'": "‘’‚‛ʼ′`", '"': "“”„‟«»", "-": "‐‒–—―−"}
-_AROUND_WORDS = ".,;:!?'\"()[]{}、。"
+_PART_OF_A_WORD = "#%&@§¶‰"
+"""Unicode calls these punctuation, but 15% is not 15."""
 
 
 class Match(msgspec.Struct, frozen=True):
@@ -27,6 +30,8 @@ class Match(msgspec.Struct, frozen=True):
 def fold(text: str) -> str:
     """One spelling for all that read alike. `fold(a + b)` is as long as `fold(a) + fold(b)`."""
     text = _IGNORED.sub("", decomposed(decomposed(text).casefold()))
+    for stroked, plain in _STROKED.items():
+        text = text.replace(stroked, plain)
     for plain, others in _PLAIN.items():
         for other in others:
             text = text.replace(other, plain)
@@ -36,7 +41,9 @@ def fold(text: str) -> str:
 def query_words(query: str) -> list[str]:
     """The folded words that a text must hold, each anywhere inside one of its own words."""
     words = fold(query).split()
-    bare = [stripped for word in words if (stripped := word.strip(_AROUND_WORDS))]
+    marks = {each for each in set("".join(words)) if unicodedata.category(each).startswith("P")}
+    around = "".join(marks.difference(_PART_OF_A_WORD))
+    bare = [stripped for word in words if (stripped := word.strip(around))]
     return list(dict.fromkeys(word[:_LONGEST_WORD] for word in bare or words))[:MOST_WORDS]
 
 

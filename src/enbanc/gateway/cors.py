@@ -16,10 +16,17 @@ def allow(app: web.Application, origins: list[str]) -> None:
         return
     options = aiohttp_cors.ResourceOptions(allow_headers="*", expose_headers=_EXPOSED, max_age=600)
     cors = aiohttp_cors.setup(app, defaults={_as_browsers_send(origin): options for origin in origins})
+    firsts: dict[str, web.Resource] = {}
     for route in list(app.router.routes()):
         path = route.resource.canonical if route.resource else ""
-        if path.startswith("/v1/") and not path.startswith(_CLOSED):
-            cors.add(route)
+        if (
+            isinstance(route.resource, web.Resource)
+            and path.startswith("/v1/")
+            and not path.startswith(_CLOSED)
+        ):
+            # Of a path's resources only the first gets a preflight, so it must know every method.
+            first = firsts.setdefault(path, route.resource)
+            cors.add(route if first is route.resource else first.add_route(route.method, route.handler))
 
 
 def _as_browsers_send(origin: str) -> str:

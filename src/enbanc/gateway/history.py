@@ -7,6 +7,9 @@ import time
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
+import structlog
+
+from enbanc.chores import describe
 from enbanc.domain.search import Match, distinct_words, first_match, fold, query_words
 from enbanc.domain.session import Session, Transcript
 from enbanc.gateway.limits.shares import visit
@@ -20,6 +23,7 @@ _AT_ONCE = 16
 _INDEX_EVERY_S = 5.0
 _REST = 4
 """The chore rests this many times as long as it worked."""
+_log = structlog.get_logger()
 
 
 class History:
@@ -67,28 +71,52 @@ class History:
         while unread := await self._store.search.unread(last, _AT_ONCE):
             began, last = time.monotonic(), unread[-1]
             by_id, read = {each.session: each for each in unread}, []
-            for transcript in await self._store.history.read_many(list(by_id)):
+            for transcript in await self._read(list(by_id)):
                 session = transcript.session
-                with contextlib.suppress(ApiError):  # another gateway may be able to load its tokenizer
-                    text = f"{session.matter} {session.prompt_text}{await self._sessions.text(transcript)}"
-                    read.append((by_id[session.id], distinct_words(text)))
+                # Another gateway may be able to load its tokenizer.
+                if (output := await self._output(transcript)) is not None:
+                    read.append(
+                        (by_id[session.id], distinct_words(f"{session.matter} {_asked(session)}{output}"))
+                    )
             await self._store.search.add(read)
             await asyncio.sleep(min(_REST * (time.monotonic() - began), _INDEX_EVERY_S))
 
     async def _confirm(self, candidates: list[str], words: list[str]) -> list[tuple[Session, Match | None]]:
-        transcripts = await self._store.history.read_many(candidates)
         hits = []
-        for transcript in sorted(transcripts, key=lambda each: candidates.index(each.session.id)):
-            session, text = transcript.session, await self._whole_text(transcript)
+        for transcript in sorted(
+            await self._read(candidates), key=lambda each: candidates.index(each.session.id)
+        ):
+            session = transcript.session
+            text = _asked(session) + (await self._output(transcript) or "")
             folded = fold(f"{session.matter} {text}")
             if all(word in folded for word in words):
-                hits.append(
-                    (session, first_match(text[session.clause_start :], words) or first_match(text, words))
-                )
+                own = text if session.messages else text[session.clause_start :]
+                hits.append((session, first_match(own, words) or first_match(text, words)))
         return hits
 
-    async def _whole_text(self, transcript: Transcript) -> str:
+    async def _read(self, sessions: list[str]) -> list[Transcript]:
+        """All but those whose records are damaged."""
         try:
-            return transcript.session.prompt_text + await self._sessions.text(transcript)
-        except ApiError:  # one tokenizer that will not load must not fail every search
-            return transcript.session.prompt_text
+            return await self._store.history.read_many(sessions)
+        except StoreError:
+            raise
+        except Exception as error:
+            if len(sessions) > 1:
+                return [found for each in sessions for found in await self._read([each])]
+            _log.error("a session's record cannot be read", session=sessions[0], error=describe(error))
+            return []
+
+    async def _output(self, transcript: Transcript) -> str | None:
+        """None if its tokenizer will not load, or lacks one of its tokens."""
+        try:
+            return await self._sessions.text(transcript)
+        except (ApiError, IndexError):
+            return None
+
+
+def _asked(session: Session) -> str:
+    """The user's own words, with none of a chat template's. An assistant's last message runs on."""
+    if not session.messages:
+        return session.prompt_text
+    text = "\n\n".join(message.content for message in session.messages)
+    return text if session.messages[-1].role == "assistant" else f"{text}\n\n"

@@ -41,18 +41,23 @@ class Health(msgspec.Struct):
 async def health(request: web.Request) -> web.Response:
     """Answers from memory, so that it tells of this process alone. `ready` tells of the rest.
 
-    Load balancers ask it. It fails only for a fault of this gateway's own, or they would drop every one.
+    Load balancers ask it. It fails only while this gateway is cut off, or they would drop every one.
     """
     coordinators = request.app[GATEWAY].coordinators
-    if coordinators.isolation.stranded:
+    if coordinators.isolated:
         raise coordinators.isolation.refusal()
-    return reply(Health(coordinators.able > 0 and not coordinators.isolated, coordinators.able))
+    return reply(Health(coordinators.able > 0, coordinators.able))
 
 
 @routes.get("/ready")
 async def ready(request: web.Request) -> web.Response:
-    if not (able := request.app[GATEWAY].coordinators.able):
+    gateway = request.app[GATEWAY]
+    if not (able := gateway.coordinators.able):
         raise ApiError(503, "not_ready", "no coordinator hears from every firm")
+    if not any(status.fit for status in gateway.coordinators.feeds.statuses):
+        raise ApiError(503, "not_ready", "every coordinator lacks the store or processor time")
+    if not gateway.admission.has_room(""):
+        raise ApiError(503, "not_ready", "the cluster has as many open sessions as it takes")
     return reply(Health(True, able))
 
 

@@ -8,11 +8,14 @@ import os
 import resource
 import socket
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 
 import structlog
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
+from enbanc.chores import persist
 from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
@@ -22,6 +25,7 @@ from enbanc.memory import collect_on_growth, return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
 
+_UNDER_WAY = web.AppKey("requests under way", set[int])
 _BACKLOG = 4096
 _ACCEPTS_A_TURN = 4
 """uvloop accepts one connection for each listening descriptor in each turn of the loop. A busy loop's turns
@@ -56,27 +60,27 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     asyncio.get_running_loop().set_default_executor(MeteredThreads())
     gateway = Gateway(config, store)
     runner = await _listen(gateway, secure)
-    chores = [
-        gateway.coordinators.discover(),
-        gateway.coordinators.beat(),
-        gateway.coordinators.affinities.follow(),
-        gateway.hub.sweep(),
-        gateway.hub.repair(),
-        gateway.admission.count(),
-        gateway.key_watch.poll(),
-        gateway.history.index(),
-        retention.count_minutes(store),
-        retention.enforce(store),
-        return_freed_memory(),
-        collect_on_growth(),
+    chores: list[Callable[[], Awaitable[object]]] = [
+        gateway.coordinators.discover,
+        gateway.coordinators.beat,
+        gateway.coordinators.affinities.follow,
+        gateway.hub.sweep,
+        gateway.hub.repair,
+        gateway.admission.count,
+        gateway.key_watch.poll,
+        gateway.history.index,
+        partial(retention.count_minutes, store),
+        partial(retention.enforce, store),
+        return_freed_memory,
+        collect_on_growth,
     ]
     if secure:
-        chores.append(secure.watch())
+        chores.append(secure.watch)
         gateway.metrics.expiries[f"{config.name} https"] = lambda: secure.expires_at
     if credentials := gateway.coordinators.feeds.credentials:
         gateway.metrics.expiries[config.name] = lambda: credentials.identity.expires_at
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(chore) for chore in chores]
+        tasks = [group.create_task(persist(chore)) for chore in chores]
         try:
             yield f"{'https' if secure else 'http'}://{address.join(*runner.addresses[0][:2])}"
         finally:
@@ -100,8 +104,11 @@ async def _wait_for_store(url: str, stop: asyncio.Event) -> Store | None:
 async def _listen(gateway: Gateway, secure: https.Https | None) -> web.AppRunner:
     # aiohttp logs a malformed request with the line at fault, which may hold a key.
     logging.getLogger("aiohttp.server").disabled = True
+    app = build(gateway)
+    app[_UNDER_WAY] = set()
+    app.middlewares.insert(0, _note_under_way)
     runner = web.AppRunner(
-        build(gateway),
+        app,
         access_log=None,
         handler_cancellation=True,
         auto_decompress=False,
@@ -124,8 +131,17 @@ async def _listen(gateway: Gateway, secure: https.Https | None) -> web.AppRunner
     return runner
 
 
+@web.middleware
+async def _note_under_way(request: web.Request, handler: Handler) -> web.StreamResponse:
+    request.app[_UNDER_WAY].add(id(request))
+    try:
+        return await handler(request)
+    finally:
+        request.app[_UNDER_WAY].remove(id(request))
+
+
 async def _drain(gateway: Gateway, runner: web.AppRunner) -> None:
-    """Free the port, send away the readers that can resume, and let those that cannot finish."""
+    """Free the port, send away the readers that can resume, and let all other requests finish."""
     hub = gateway.hub
     for site in runner.sites:
         await site.stop()
@@ -133,7 +149,7 @@ async def _drain(gateway: Gateway, runner: web.AppRunner) -> None:
     hub.draining = True
     hub.wake_all()
     deadline = time.monotonic() + gateway.config.drain_s
-    while hub.readers and gateway.coordinators.feeds.statuses and time.monotonic() < deadline:  # noqa: ASYNC110
+    while runner.app[_UNDER_WAY] and time.monotonic() < deadline:  # noqa: ASYNC110
         await asyncio.sleep(0.05)
     hub.closing = True
     hub.wake_all()

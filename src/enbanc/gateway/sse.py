@@ -15,6 +15,7 @@ from enbanc.gateway.replies import ApiError, draining
 HEARTBEAT = b": waiting\n\n"
 _Event = TypeVar("_Event")
 _NEVER_BLOCKS = 8192
+_LOOKS = 12
 _MOST_UNSENT = 32768
 """Bytes in the kernel. Left alone, it takes megabytes for a client that does not read."""
 _HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
@@ -48,7 +49,7 @@ async def send(
         if transport.get_write_buffer_size() + len(frame) < _NEVER_BLOCKS:
             await response.write(frame)
         else:
-            async with asyncio.timeout(patience_s):
+            async with _while_read(transport, patience_s):
                 await response.write(frame)
 
     with contextlib.suppress(ConnectionError):
@@ -63,7 +64,7 @@ async def send(
                         await mine.pace()
             except ApiError as error:
                 reason = error
-            async with asyncio.timeout(patience_s):
+            async with _while_read(transport, patience_s):
                 await response.write_eof(farewell(reason))
         except TimeoutError:
             transport.abort()
@@ -71,6 +72,28 @@ async def send(
             transport.abort()
             raise
     return response
+
+
+@contextlib.asynccontextmanager
+async def _while_read(transport: asyncio.Transport, patience_s: float) -> AsyncIterator[None]:
+    """Raises TimeoutError once the client has taken nothing for `patience_s`."""
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def look(before: int, idle: int) -> None:
+        nonlocal timer
+        unsent = transport.get_write_buffer_size()
+        if (idle := idle + 1 if unsent >= before else 0) < _LOOKS:
+            timer = loop.call_later(patience_s / _LOOKS, look, unsent, idle)
+        else:
+            limit.reschedule(0)
+
+    async with asyncio.timeout(None) as limit:
+        timer = loop.call_later(patience_s / _LOOKS, look, 0, 0)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 def _escaped(frame: bytes) -> bytes:

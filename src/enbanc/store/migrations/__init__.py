@@ -7,7 +7,16 @@ Backups, restores and moves carry the new columns and tables by themselves: see 
 from collections.abc import Sequence
 
 from enbanc.store.database import Migration
-from enbanc.store.migrations import choices, initial, installation, prefix_cache, search, sign_in, terms
+from enbanc.store.migrations import (
+    choices,
+    initial,
+    installation,
+    prefix_cache,
+    search,
+    sign_in,
+    strokes,
+    terms,
+)
 
 MIGRATIONS: Sequence[Migration] = (
     initial.STEPS,
@@ -15,6 +24,6 @@ MIGRATIONS: Sequence[Migration] = (
     search.STEPS,
     terms.STEPS,
     prefix_cache.STEPS,
-    (*installation.STEPS, *choices.STEPS),
+    (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
     # The next one goes above this line.
 )
