@@ -105,9 +105,10 @@ async def test_a_repeated_roll_out_does_not_go_back(rig: Rig) -> None:
         return "firm-01" in (await rig.admin.get("/v1/admin/rosters"))["offers"]
 
     await until(offered)
-    assert "has model newer" in await enbanc(rig, "rosters", "roll-out", "firm-01")
+    first = await enbanc(rig, "rosters", "roll-out", "firm-01")
     assert "name it: model-1" in await enbanc(rig, "rosters", "roll-out", "firm-01", status=1)
     assert (await rig.store.rosters.current()).members[1].model == "newer"
+    assert "has model newer" in first
     assert "has model model-1" in await enbanc(rig, "rosters", "roll-out", "firm-01", "model-1")
 
 

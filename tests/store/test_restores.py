@@ -19,8 +19,9 @@ from enbanc.store.database import Trigger
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
-from enbanc.store.sqlite.database import SqliteDatabase
+from enbanc.store.sqlite.database import SqliteDatabase, _Child
 from tests.store.samples import ROSTER, append, create, roster, tokens
+from tests.store.server import Server
 
 Step = Callable[[], Awaitable[object]]
 
@@ -39,13 +40,25 @@ def _in_its_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
 
 
-def after(monkeypatch: pytest.MonkeyPatch, name: str, step: Step, *, once: bool = True) -> None:
-    """Runs `step` when this function of `copying` has done its work."""
+def drafted(monkeypatch: pytest.MonkeyPatch, words: str, step: Step, *, once: bool = True) -> None:
+    """Runs `step` after a write with these words to the draft of a backup."""
+    real, steps = _Child.ask, [step]
+
+    async def ask(child: _Child, request: object, *patience: float) -> object:
+        reply = await real(child, request, *patience)
+        if steps and child._path.name == "backup" and words in repr(request):
+            await (steps.pop() if once else step)()
+        return reply
+
+    monkeypatch.setattr(_Child, "ask", ask)
+
+
+def after(monkeypatch: pytest.MonkeyPatch, name: str, step: Step) -> None:
+    """Runs `step` when this function of `copying` has next done its work."""
     real = getattr(copying, name)
 
     async def then_step(*arguments: object, **options: object) -> object:
-        if once:
-            monkeypatch.setattr(copying, name, real)
+        monkeypatch.setattr(copying, name, real)
         result = await real(*arguments, **options)
         await step()
         return result
@@ -109,7 +122,7 @@ async def test_a_slow_backup_does_not_replace_one_that_overtook_it(
         await old.ledger.append([append(session, 0, [7])])
         await backups.back_up("old.db", Path("backup"))
 
-    after(monkeypatch, "copy_all", overtake)
+    drafted(monkeypatch, "backup taken at", overtake)
     with pytest.raises(StoreError, match="newer backup"):
         await backups.back_up("old.db", Path("backup"))
     await backups.restore(Path("backup"), "new.db", removals=None)
@@ -131,22 +144,21 @@ async def test_a_backup_writes_nothing_to_its_source(store: Store, address: str)
 async def test_a_backup_ends_and_is_one_moment_while_sessions_keep_starting_and_ending(
     store: Store, address: str, monkeypatch: pytest.MonkeyPatch, removals_only: bool
 ) -> None:
-    """After each read of the backup's, the open session is cancelled and another starts."""
+    """Whenever the backup has copied some sessions, the oldest open one is cancelled and another starts."""
     monkeypatch.setattr(copying, "_ROWS_AT_ONCE", 2)
     chain, cancelled_at = [await create(store) for _ in range(6)], {}
     await backups.back_up(address, Path("first"))
     waiting = [session.id for session in chain]
 
     async def go_on() -> None:
-        assert len(chain) < 200, "the backup follows the store for ever"
+        assert len(chain) < 50, "the backup follows the store for ever"
         await store.sessions.cancel(session := waiting.pop(0))
         cancelled_at[session] = time.time()
         chain.append(await create(store))
         waiting.append(chain[-1].id)
 
     with monkeypatch.context() as patch:
-        for name in "_copy_some", "_write":
-            after(patch, name, go_on, once=False)
+        drafted(patch, "INSERT INTO sessions (", go_on, once=False)
         await backups.back_up(address, Path("later"), removals_only=removals_only)
     done = await backups.restore(Path("first"), "new.db", removals="later")
     async with await open_store("new.db") as restored:
@@ -168,9 +180,9 @@ async def test_a_backup_holds_a_session_that_committed_after_one_with_a_higher_n
     late, early = [await store.sessions.cancel((await create(store)).id) for _ in range(2)]
     await store.database.define(["CREATE TABLE uncommitted AS SELECT * FROM sessions WHERE number = 1"])
     await store.database.write("DELETE FROM sessions WHERE number = 1")
-    after(
+    drafted(
         monkeypatch,
-        "_copy_some",
+        "INSERT INTO sessions (",
         lambda: store.database.write("INSERT INTO sessions SELECT * FROM uncommitted"),
     )
     await backups.back_up(address, Path("backup"))
@@ -187,10 +199,11 @@ async def test_a_retirement_ends_only_the_sessions_that_it_ended(old: Store, rec
     await old.rosters.add(roster("b"))
     await old.rosters.retire(ROSTER.id)
     await backups.back_up("old.db", Path("removals"), removals_only=True)
-    assert (await backups.restore(Path("backup"), "new.db", removals=record)).reopened_rosters == [ROSTER.id]
+    done = await backups.restore(Path("backup"), "new.db", removals=record)
     async with await open_store("new.db") as restored:
         ends = [(await restored.sessions.get(each.id)).finish_reason for each in (finished, retired)]
         assert ends == [None, "roster_retired"]
+        assert done.reopened_rosters == [ROSTER.id]
         assert [each.retired_at for each in await restored.rosters.all()] == [
             each.retired_at for each in await old.rosters.all()
         ]
@@ -208,13 +221,13 @@ async def test_one_wrong_bit_is_found_before_anything_is_restored(
     await backups.back_up("old.db", Path("removals"), removals_only=True)
     with contextlib.closing(sqlite3.connect(file)) as harmless:
         harmless.execute("VACUUM")
-    assert not (await backups.restore(Path("backup"), "good.db", removals="removals")).unsealed
+    good = await backups.restore(Path("backup"), "good.db", removals="removals")
     damaged = bytearray(content(file))
     damaged[damaged.index(victim)] ^= 1
     await asyncio.to_thread(Path(file).write_bytes, damaged)
     with pytest.raises(StoreError, match="damaged"):
         await backups.restore(Path("backup"), "new.db", removals="removals")
-    assert not await asyncio.to_thread(Path("new.db").exists)
+    assert not (good.unsealed or await asyncio.to_thread(Path("new.db").exists))
 
 
 async def test_a_record_of_removals_holds_nothing_that_was_typed(store: Store, address: str) -> None:
@@ -391,3 +404,42 @@ async def test_writers_take_turns_whatever_name_they_reach_the_file_by(old: Stor
     await alias.write("UPDATE uptime SET minutes = 1")
     await alias.close()
     assert await asyncio.to_thread(lambda: [lock.name for lock in tmp_path.glob("*-lock")]) == ["old.db-lock"]
+
+
+_STOPPED_ON_A_BAD_DISK = """
+set -e; mkdir disk; mount -t tmpfs -o size=4m none disk; cp old.db disk
+if [ $1 = full ]; then cat /dev/zero > disk/filler || true; else mount -o remount,ro disk; fi
+"$0" -m enbanc store backup backup --store disk/old.db
+"$0" -m enbanc store restore backup --store new.db --removals disk/old.db
+"""
+
+
+@pytest.mark.parametrize("fault", ["full", "read-only"])
+def test_a_stopped_store_is_backed_up_from_a_disk_that_takes_no_write(fault: str) -> None:
+    async def furnish() -> None:
+        async with await open_store("old.db") as store:
+            await store.rosters.add(ROSTER)
+            await create(store)
+
+    own_mounts = ["unshare", "--map-root-user", "--mount"]
+    if not shutil.which("unshare") or subprocess.run([*own_mounts, "true"]).returncode:
+        pytest.skip("it needs a mount namespace")
+    asyncio.run(furnish())
+    said = subprocess.check_output([*own_mounts, "sh", "-c", _STOPPED_ON_A_BAD_DISK, sys.executable, fault])
+    assert b"Restored 1 sessions" in said
+
+
+@pytest.mark.heavy
+async def test_a_backup_begins_again_when_it_loses_its_moment(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def crash() -> None:
+        await asyncio.to_thread(server.crash)
+        await asyncio.to_thread(server.start)
+        sessions.append(await create(store))
+
+    with Server() as server:
+        async with await open_store(server.address()) as store:
+            await store.rosters.add(ROSTER)
+            sessions = [await create(store)]
+            drafted(monkeypatch, "INSERT INTO sessions (", crash)
+            await backups.back_up(server.address(), Path("backup"))
+    assert (await backups.restore(Path("backup"), "new.db", removals=None)).sessions == len(sessions) == 2

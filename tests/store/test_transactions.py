@@ -1,11 +1,13 @@
 """Several statements as one step, on both databases."""
 
 import asyncio
+import sys
 
 import pytest
 
 from enbanc.store import Store, StoreError, open_store
 from enbanc.store.database import Batch, Statement
+from tests.replica.trio import Trio
 
 _PUT = "INSERT INTO documents (name, content) VALUES ($1, $2) RETURNING name"
 
@@ -43,3 +45,35 @@ async def test_transactions_with_one_lock_see_each_other(store: Store, address: 
             )
         )
     assert sum(outcome is not None for outcome in outcomes) == 3
+
+
+_FREEZE_INSIDE = """
+import asyncio, sys, time
+import asyncpg.prepared_stmt
+from enbanc.store import open_store
+from enbanc.store.database import Statement
+
+async def freeze(*_):
+    print("frozen", flush=True)
+    time.sleep(3600)
+
+async def main():
+    store = await open_store(sys.argv[1])
+    asyncpg.prepared_stmt.PreparedStatement.fetch = freeze
+    await store.database.transact(Statement("SELECT 1"), lock="held")
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.heavy
+async def test_a_node_that_freezes_in_a_transaction_loses_its_lock(replicated: Trio) -> None:
+    command = sys.executable, "-c", _FREEZE_INSIDE, replicated.address
+    node = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
+    try:
+        assert await node.stdout.readline() == b"frozen\n"
+        async with await open_store(replicated.address) as store:
+            assert await store.database.transact(Statement("SELECT 1"), lock="held")
+    finally:
+        node.kill()
+        await node.wait()

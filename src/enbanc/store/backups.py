@@ -22,7 +22,7 @@ from enbanc.store.address import shown, sqlite_path
 from enbanc.store.copying import Progress
 from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.drafts import draft_beside
-from enbanc.store.errors import SnapshotLost, StoreError
+from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
 from enbanc.store.filling import filling
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
@@ -41,6 +41,7 @@ from enbanc.store.stamps import (
     Fork,
     Stamp,
     stamp_of,
+    why_closed,
 )
 
 _TRIES = 3
@@ -100,7 +101,7 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
     with draft_beside(file) as draft:
         async with closing(connect(draft)) as target:
             await migrate(target, migrations)
-            stamp = await _take(address, target, migrations, kind, progress, in_use=not stamp.closed)
+            stamp = await _take(address, target, migrations, kind, progress)
         await asyncio.to_thread(seal.seal, draft)
         with locked(file.parent, fcntl.LOCK_EX):
             found = await _replaceable(file, kind, stamp)
@@ -111,18 +112,14 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
 
 
 async def _take(
-    address: str,
-    target: Database,
-    migrations: Sequence[Migration],
-    kind: bytes,
-    progress: Progress,
-    in_use: bool,
+    address: str, target: Database, migrations: Sequence[Migration], kind: bytes, progress: Progress
 ) -> Stamp:
     """A store slows down while a moment of it is held. So the sessions that have ended are copied before."""
     tables = layout(migrations)
-    if kind == FULL and in_use:
-        async with closing(connect(address)) as store:
-            await copying.copy_sessions(store, target, tables, progress, ended_only=True)
+    if kind == FULL:
+        with contextlib.suppress(StoreError):  # Whatever this leaves is copied below.
+            async with closing(connect(address)) as store:
+                await copying.copy_sessions(store, target, tables, progress, ended_only=True)
     taken_at = time.time()
     async with _existing(address) as source:
         stamp = _in_use(await stamp_of(source), address)._replace(taken_at=taken_at)
@@ -266,6 +263,16 @@ def _another_installation(file: Path) -> StoreError:
     )
 
 
+async def _is_closed(path: Path) -> bool:
+    try:
+        async with _existing(path) as file:
+            return bool((await file.read("PRAGMA user_version"))[0][0] or await why_closed(file))
+    except StoreError as error:
+        if isinstance(error, Unavailable) or not path.is_file():  # noqa: ASYNC240
+            raise
+        raise seal.damaged(path, error) from None
+
+
 async def _migrations_of(database: Reader) -> Sequence[Migration]:
     return MIGRATIONS[: await version(database, MIGRATIONS)]
 
@@ -283,12 +290,10 @@ async def _existing(address: str | Path) -> AsyncIterator[Reader]:
 async def _checked(address: str | Path) -> AsyncIterator[_Source]:
     """A store or a backup that is not damaged. One with an older schema is copied, and the copy migrated."""
     path = sqlite_path(address)
-    sealed = bool(path and path.is_file() and await asyncio.to_thread(seal.check, path, always=False))
+    sealed = bool(path and await _is_closed(path) and await asyncio.to_thread(seal.check, path))
     async with contextlib.AsyncExitStack() as stack:
         database = await stack.enter_async_context(_existing(address))
         migrations, stamp = await _migrations_of(database), await stamp_of(database)
-        if path and stamp.closed and not sealed:
-            sealed = await asyncio.to_thread(seal.check, path, always=True)
         if len(migrations) < len(MIGRATIONS):
             draft = stack.enter_context(draft_beside(Path(tempfile.gettempdir(), "enbanc")))
             copy = await stack.enter_async_context(closing(connect(draft)))

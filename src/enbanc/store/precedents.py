@@ -51,7 +51,13 @@ class Precedents:
         return await self.get(name)
 
     async def withdraw(self, precedent: str) -> None:
-        await self._database.write("DELETE FROM precedents WHERE id = $1 RETURNING 1", precedent)
+        """Only the publication that it has seen, so that it spares a later one if it lands late."""
+        for (created_at,) in await self._database.read(
+            "SELECT created_at FROM precedents WHERE id = $1", precedent
+        ):
+            await self._database.write(
+                "DELETE FROM precedents WHERE id = $1 AND created_at = $2 RETURNING 1", precedent, created_at
+            )
 
     async def get(self, precedent: str) -> Precedent | None:
         rows = await self._database.read(

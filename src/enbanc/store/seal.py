@@ -25,15 +25,15 @@ def seal(file: Path) -> None:
         connection.execute(f"PRAGMA user_version = {_SEALED}")
 
 
-def check(file: Path, *, always: bool) -> bool:
-    """Raises if the file is damaged, and says whether it has a seal. With none, only `always` looks at it."""
+def check(file: Path) -> bool:
+    """Raises if the file is damaged, and says whether it has a seal. One with none may hide wrong words."""
     try:
         with contextlib.closing(sqlite3.connect(file, isolation_level=None)) as connection:
             connection.execute("BEGIN")
             sealed = connection.execute("PRAGMA user_version").fetchone() == (_SEALED,) or bool(
                 connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'seal'").fetchone()
             )
-            if (sealed or always) and connection.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+            if connection.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
                 raise sqlite3.DatabaseError("its structure is broken")
             if sealed and connection.execute("SELECT digest FROM seal").fetchall() != [
                 (_digest(connection),)
@@ -41,8 +41,12 @@ def check(file: Path, *, always: bool) -> bool:
                 raise sqlite3.DatabaseError("its content is not what was written")
             return sealed
     except (sqlite3.Error, UnicodeError) as error:
-        reason = str(error).partition(" with text ")[0]  # the rest would quote it
-        raise StoreError(f"{file} is damaged, or is no backup: {reason}; nothing was changed") from None
+        raise damaged(file, error) from None
+
+
+def damaged(file: Path, error: Exception) -> StoreError:
+    reason = str(error).removeprefix(f"{file}: ").partition(" with text ")[0]  # the rest would quote it
+    return StoreError(f"{file} is damaged, or is no backup: {reason}; nothing was changed")
 
 
 def _digest(connection: sqlite3.Connection) -> bytes:

@@ -39,10 +39,12 @@ _DIALECT = {
 }
 _BARRIER = "SELECT pg_logical_emit_message(true, 'enbanc', '')"
 """The smallest write. It commits only once a standby holds everything that came before it."""
-_BEGIN = "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s'"
-"""The server undoes the transaction of a node that has frozen, so that its locks hold nobody for longer."""
+_FROZEN_S = 5.0
+"""The server undoes a transaction whose node has been silent so long, so that its locks hold nobody up."""
+_SLOWEST_BYTES_PER_S = 100_000
+"""The time in which a large statement is sent counts as silence."""
 _SNAPSHOT = """BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-    SET LOCAL idle_in_transaction_session_timeout = '1h'; SELECT 1"""
+    SET LOCAL idle_in_transaction_session_timeout = '12h'; SELECT 1"""
 _SNAPSHOT_PATIENCE_S = 120.0
 _OWN_SCHEMA = "DO $$ BEGIN IF to_regnamespace('enbanc') IS NULL THEN CREATE SCHEMA enbanc; END IF; END $$"
 """IF NOT EXISTS would need the right to create schemas even when an administrator has made this one."""
@@ -97,6 +99,8 @@ class PostgresDatabase:
         self, *statements: Statement, lock: str | None = None, repeatable: bool = True
     ) -> list[Sequence[Row]] | None:
         queries = [(_query(sql, arguments, batch), guard) for sql, arguments, batch, guard in statements]
+        silence_s = min(_FROZEN_S + _size(queries) / _SLOWEST_BYTES_PER_S, self._patience_s)
+        begin = f"BEGIN; SET LOCAL idle_in_transaction_session_timeout = {round(1000 * silence_s)}"
         # A statement sees what was committed when it began, so the lock needs one of its own.
         locking = f"; SELECT pg_advisory_xact_lock(1, {zlib.crc32(lock.encode()) >> 1})" if lock else ""
 
@@ -105,7 +109,7 @@ class PostgresDatabase:
             prepared = [await connection.prepare(sql) for (sql, _), _ in queries]
             results = []
             try:
-                await connection.execute(_BEGIN + locking)
+                await connection.execute(begin + locking)
                 for statement, ((_, values), guard) in zip(prepared, queries, strict=True):
                     results.append(await statement.fetch(*values))
                     self.answers += 1
@@ -309,6 +313,12 @@ def _query(sql: str, arguments: Sequence[Value], batch: Batch | None) -> Query:
     if batch:
         values += zip(*batch.rows, strict=True) if batch.rows else [()] * len(batch.columns.split(","))
     return _translate(sql, len(arguments), batch.columns if batch else ""), values
+
+
+def _size(value: object) -> int:
+    if isinstance(value, list | tuple):
+        return sum(map(_size, value))
+    return len(value) if isinstance(value, str | bytes) else 0
 
 
 def _without_nul(value: Value) -> Value:

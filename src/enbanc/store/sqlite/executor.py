@@ -15,6 +15,7 @@ import struct
 import sys
 from collections.abc import Iterator, Sequence
 from typing import Any
+from urllib.parse import quote
 
 LENGTH = struct.Struct("<I")
 OLDEST_SQLITE = (3, 35)
@@ -56,12 +57,9 @@ class Executor:
             raise sqlite3.NotSupportedError(f"SQLite {sqlite3.sqlite_version} is too old; 3.35 is needed")
         self._role, writes = role, role == "write"
         self._turns = os.open(f"{path}-lock" if writes else os.devnull, os.O_CREAT | os.O_RDWR, 0o600)
-        self._connection = sqlite3.connect(path, timeout=5, isolation_level=None)
-        self._connection.executescript("PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16000")
+        self._connection = _snapshot(path) if role == "snapshot" else _connect(path)
         if writes:
             self._prepare_to_write()
-        elif role == "snapshot":
-            self._connection.executescript("BEGIN; SELECT count(*) FROM sqlite_master")
 
     def _prepare_to_write(self) -> None:
         with self._turn():
@@ -121,6 +119,33 @@ class Executor:
             yield
         finally:
             fcntl.flock(self._turns, fcntl.LOCK_UN)
+
+
+def _connect(path: str, first: str = "", options: str = "") -> sqlite3.Connection:
+    connection = sqlite3.connect(
+        f"file:{quote(os.fsencode(path))}{options}", 5, isolation_level=None, uri=True
+    )
+    try:
+        connection.executescript(f"{first}; PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16000")
+    except sqlite3.Error:
+        connection.close()
+        raise
+    return connection
+
+
+def _snapshot(path: str) -> sqlite3.Connection:
+    """A store that no node has open needs files beside it, which a full or read-only disk cannot take."""
+    try:
+        connection = _connect(path)
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorname == "SQLITE_IOERR_SHMSIZE":
+            connection = _connect(path, first="PRAGMA locking_mode = EXCLUSIVE")
+        elif os.statvfs(path).f_flag & os.ST_RDONLY and not os.path.exists(f"{path}-wal"):
+            connection = _connect(path, options="?immutable=1")
+        else:
+            raise
+    connection.executescript("BEGIN; SELECT count(*) FROM sqlite_master")
+    return connection
 
 
 def perform(connection: sqlite3.Connection, request: Sequence[Statement]) -> list[list[Any]] | None:
