@@ -188,7 +188,7 @@ async def test_retention_is_for_ever_until_set_and_spares_open_sessions(rig: Rig
 async def test_a_date_that_is_wrong_by_years_deletes_nothing(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    await retention.save(rig.store, retention.Retention(1))
+    await retention.save(rig.store, retention.Retention(1), "a change")
     await rig.store.uptime.advance(10_000_000)
     monkeypatch.setattr("time.time", lambda: 0.0)
     await rig.store.sessions.cancel(await rig.user.create())

@@ -9,7 +9,7 @@ import pytest
 
 from enbanc.client import Client as Caller
 from enbanc.client import ClientError
-from enbanc.store import StoreError
+from enbanc.store import StoreError, Unavailable
 from enbanc.store.accounts import key_id
 from tests.gateway.rig import Client, Rig, until
 from tests.gateway.test_admin import enbanc
@@ -96,6 +96,40 @@ async def test_a_change_that_was_given_up_on_cannot_land_over_a_later_one(
     before = await rig.admin.get(path)
     await stuck[0]()
     assert await rig.admin.get(path) == before
+
+
+@pytest.mark.parametrize("by_the_store", [False, True])
+@pytest.mark.parametrize(
+    ("method", "path", "words", "first", "later"),
+    [
+        ("PUT", "/v1/admin/retention", "'retention'", {"days": 1}, {"days": None}),
+        ("POST", "/v1/admin/rosters", "SET adopted", weighing(9), weighing(1)),
+    ],
+)
+async def test_a_change_whose_answer_was_lost_is_not_made_again_over_a_later_one(
+    rig: Rig,
+    monkeypatch: pytest.MonkeyPatch,
+    by_the_store: bool,
+    method: str,
+    path: str,
+    words: str,
+    first: dict,
+    later: dict,
+) -> None:
+    """The store sends a write again after a lost connection, and the gateway runs a handler again."""
+    status, seen = 200 if method == "PUT" else 201, []
+
+    async def lose_the_answer(write: Write) -> object:
+        await write()
+        await rig.admin.call(method, path, status, json=later)
+        seen.append(await rig.admin.get(path))
+        if by_the_store:
+            return await write()
+        raise Unavailable("the answer was lost")
+
+    intercept(rig, monkeypatch, words, lose_the_answer)
+    await rig.admin.call(method, path, status, json=first)
+    assert [await rig.admin.get(path)] == seen
 
 
 async def test_a_repeated_roll_out_does_not_go_back(rig: Rig) -> None:

@@ -20,7 +20,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
-from tests.store.samples import ROSTER, append, create, roster, tokens
+from tests.store.samples import ROSTER, append, create, request, roster, tokens
 from tests.store.server import Server
 
 Step = Callable[[], Awaitable[object]]
@@ -189,6 +189,23 @@ async def test_a_backup_holds_a_session_that_committed_after_one_with_a_higher_n
     await backups.restore(Path("backup"), "new.db", removals=None)
     async with await open_store("new.db") as restored:
         assert await ids(restored) == [early.id, late.id]
+
+
+async def test_an_idempotency_key_can_pass_to_a_new_session_during_a_backup(
+    old: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sessions = [(await old.sessions.create(request(), idempotency_key="once"))[0]]
+    await old.sessions.cancel(sessions[0].id)
+
+    async def send_again() -> None:
+        await old.sessions.delete(sessions[0].id)
+        sessions.append((await old.sessions.create(request(), idempotency_key="once"))[0])
+
+    drafted(monkeypatch, "INSERT INTO sessions (", send_again)
+    await backups.back_up("old.db", Path("backup"))
+    await backups.restore(Path("backup"), "new.db", removals=None)
+    async with await open_store("new.db") as restored:
+        assert await ids(restored) == [sessions[1].id]
 
 
 @pytest.mark.parametrize("record", ["old.db", "removals"])

@@ -39,6 +39,8 @@ class _Edit:
         record = self._client.call(
             "POST", _ROSTERS, RosterRecord, NewRoster(list(self.seats.values()), before, tokenizer)
         )
+        if not record.current:
+            raise ClientError(f"roster {record.id} was adopted, but another has replaced it since")
         typer.echo(f"New sessions get roster {record.id}. Running sessions keep theirs.")
 
 

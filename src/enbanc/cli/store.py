@@ -99,6 +99,9 @@ def restore(
         typer.echo(f"Repeat any deletion, cancellation or revocation made after {_when(done.removals_at)}.")
     else:
         typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
+        typer.echo(
+            "The roster, the retention period and the revoked certificates are as they were then: check them."
+        )
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
     typer.echo(

@@ -1,5 +1,6 @@
 """The routes under /v1/admin. None of them shows a session's text."""
 
+import secrets
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -17,6 +18,9 @@ from enbanc.store.accounts import key_id, new_key
 from enbanc.store.errors import KeyRevoked, LastAdminKey
 
 routes = web.RouteTableDef()
+
+_CHANGE = web.RequestKey("change", str)
+"""Names a request's change, which stays the same when its handler runs again."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=ONE_LINE)]
 
@@ -132,7 +136,7 @@ async def show_retention(request: web.Request) -> web.Response:
 @routes.put("/v1/admin/retention")
 async def set_retention(request: web.Request) -> web.Response:
     store, period = (await require_admin(request)).store, await body(request, retention.Retention)
-    await retention.save(store, period)
+    await retention.save(store, period, request.setdefault(_CHANGE, secrets.token_hex(8)))
     return reply(period)
 
 

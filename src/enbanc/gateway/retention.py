@@ -10,6 +10,7 @@ import structlog
 from enbanc.store import Store, StoreError
 
 _DOCUMENT = "retention"
+_CHANGES_KEPT = 100
 _MINUTE_S = 60.0
 _RETRY_S = 1.0
 _BETWEEN_BATCHES_S = 0.1
@@ -24,20 +25,19 @@ class Retention(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class _Stored(Retention):
-    revision: int = 0
+    changes: tuple[str, ...] = ()
+    """The ids of the latest."""
 
 
 async def load(store: Store) -> Retention:
     return Retention(_decode(await store.registry.get(_DOCUMENT)).days)
 
 
-async def save(store: Store, retention: Retention) -> None:
-    """Each write names the one before it, so one that was given up on cannot land over a later one."""
-    while True:
-        old = await store.registry.get(_DOCUMENT)
-        new = msgspec.json.encode(_Stored(retention.days, _decode(old).revision + 1))
-        if await store.registry.replace(_DOCUMENT, old, new):
-            return
+async def save(store: Store, retention: Retention, change: str) -> None:
+    """The change with this id is made once. A write that is repeated, or lands late, spares a later one."""
+    while change not in (stored := _decode(old := await store.registry.get(_DOCUMENT))).changes:
+        new = _Stored(retention.days, (*stored.changes, change)[-_CHANGES_KEPT:])
+        await store.registry.replace(_DOCUMENT, old, msgspec.json.encode(new))
 
 
 def _decode(document: bytes | None) -> _Stored:

@@ -4,7 +4,6 @@ One absent firm stops everyone, so a model joins a roster only while a server is
 """
 
 import asyncio
-import contextlib
 from collections import defaultdict
 from typing import Annotated
 
@@ -25,6 +24,8 @@ from enbanc.wire.link import Offer
 routes = web.RouteTableDef()
 
 _MAX_TOKENIZER = 1 << 26
+_PLAN = web.RequestKey("adoption", tuple[Roster, int])
+"""Kept for when the handler runs again, so that a change which has landed is not made a second time."""
 _Offers = dict[str, dict[str, Offer]]
 
 
@@ -77,26 +78,15 @@ async def list_rosters(request: web.Request) -> web.Response:
 @routes.post("/v1/admin/rosters")
 async def adopt(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
-    new, rosters = await body(request, NewRoster), gateway.store.rosters
+    new = await body(request, NewRoster)
     while True:
-        adoptions, records = await rosters.adoptions(), await rosters.all()
-        current = next((record.roster for record in records if record.current), None)
-        changed = None
-        if new.replaces and current and current.id != new.replaces:
-            changed = ApiError(409, "roster_changed", f"the current roster is now {current.id}", "replaces")
+        roster, adoptions = request[_PLAN] = request.get(_PLAN) or await _plan(gateway, new)
         try:
-            roster = await _compose(gateway, new, current)
-        except ApiError as error:
-            raise changed or error from None
-        retired = {record.id for record in records if record.retired_at is not None}
-        while roster.id in retired:
-            roster = msgspec.structs.replace(roster, edition=roster.edition + 1)
-        if changed and current and roster.id != current.id:  # or else this is a repeat
-            raise changed
-        with contextlib.suppress(RosterChanged, RosterRetired):  # Another change came first, so look again.
-            await rosters.add(roster, after=adoptions)
-            break
-    return reply(await _record(gateway, roster.id), 201)
+            await gateway.store.rosters.add(roster, after=adoptions)
+        except (RosterChanged, RosterRetired):  # Another change came first, so look again.
+            del request[_PLAN]
+        else:
+            return reply(await _record(gateway, roster.id), 201)
 
 
 @routes.post(f"/v1/admin/rosters/{ID}/retire")
@@ -131,6 +121,25 @@ async def _record(gateway: Gateway, roster: str) -> RosterRecord:
         if record.id == roster:
             return record
     raise ApiError(404, "roster_not_found", "no roster has this id", "id")
+
+
+async def _plan(gateway: Gateway, new: NewRoster) -> tuple[Roster, int]:
+    """The roster to adopt, and the count of adoptions that it was worked out from."""
+    adoptions, records = await gateway.store.rosters.adoptions(), await gateway.store.rosters.all()
+    current = next((record.roster for record in records if record.current), None)
+    changed = None
+    if new.replaces and current and current.id != new.replaces:
+        changed = ApiError(409, "roster_changed", f"the current roster is now {current.id}", "replaces")
+    try:
+        roster = await _compose(gateway, new, current)
+    except ApiError as error:
+        raise changed or error from None
+    retired = {record.id for record in records if record.retired_at is not None}
+    while roster.id in retired:
+        roster = msgspec.structs.replace(roster, edition=roster.edition + 1)
+    if changed and current and roster.id != current.id:  # or else this is a repeat
+        raise changed
+    return roster, adoptions
 
 
 def _offers(gateway: Gateway) -> _Offers:

@@ -30,7 +30,10 @@ class Rosters:
         return int((await self._database.read(_ADOPTIONS))[0][0])
 
     async def add(self, roster: Roster, *, current: bool = True, after: int | None = None) -> None:
-        """With `after`, it raises `RosterChanged` unless `adoptions` is still that, however late it lands."""
+        """With `after`, it changes nothing unless `adoptions` is still that, however late or often it lands.
+
+        It then raises `RosterChanged`, unless this roster is among those that were adopted since.
+        """
         insert = Statement(
             "INSERT INTO rosters (id, content, created_at) VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
             (roster.id, msgspec.json.encode(roster), time.time()),
@@ -82,14 +85,18 @@ class Rosters:
     async def _adopt(self, roster: str, after: int | None, *first: Statement) -> None:
         adoption = Statement(
             f"""UPDATE rosters SET adopted = ({_ADOPTIONS}) + 1 WHERE id = $1 AND retired_at IS NULL
-                AND (coalesce($2, ({_ADOPTIONS})) = ({_ADOPTIONS}) OR id IN ({CURRENT})) RETURNING 1""",
+                AND (coalesce($2, ({_ADOPTIONS})) = ({_ADOPTIONS})) RETURNING 1""",
             (roster, after),
             guard=True,
         )
-        if not await self._database.transact(*first, adoption, lock=_LOCK):
-            if after not in (None, await self.adoptions()):
-                raise RosterChanged("another roster has become current")
+        if await self._database.transact(*first, adoption, lock=_LOCK):
+            return
+        if after in (None, await self.adoptions()):
             raise RosterRetired(f"roster {roster} is retired or unknown")
+        if not await self._database.read(
+            "SELECT 1 FROM rosters WHERE id = $1 AND adopted > $2", roster, after
+        ):
+            raise RosterChanged("another roster has become current")
 
     async def _read_current(self, _: list[None]) -> dict[None, Roster]:
         rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({CURRENT})")
