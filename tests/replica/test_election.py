@@ -1,12 +1,9 @@
 """The rule that picks a primary, against a model of three logs."""
 
-import random
-from dataclasses import dataclass, field
-
 import pytest
 
-from enbanc.replica import election
 from enbanc.replica.election import EMPTY, Position, Term, Vote, all_empty, winners
+from tests.replica.model import Rules, first_fault
 
 RECESS = Term("now", True, appointee=0, timeline=1)
 
@@ -52,59 +49,32 @@ def test_a_damaged_disk_counts_as_empty_only_while_no_other_is_lost() -> None:
     assert not all_empty(RECESS, {0: empty, 1: empty, 2: damaged})
 
 
-@dataclass
-class Node:
-    log: list[tuple[int, float]] = field(default_factory=lambda: [(1, 0.0)])
-    """Each record's timeline, and something unique."""
-    proven: bool = True
+def test_a_database_that_was_given_up_is_no_lost_disk_and_no_new_one() -> None:
+    empty, surplus = Vote("now", EMPTY, proven=False), Vote("now", EMPTY, proven=False, surplus=True)
+    damaged = Vote("now", EMPTY, proven=False, damaged=True)
+    assert winners(RECESS, {0: surplus, 1: vote(2, 10), 2: damaged}) == {1}
+    assert not all_empty(RECESS, {0: empty, 1: empty, 2: surplus})
 
 
-def loses_a_commit(seed: int) -> bool:
-    """Writes, partial replication, old disks and elections at random. One node at a time is unproven."""
-    rng, nodes, old_disks = random.Random(seed), [Node() for _ in range(3)], []
-    term, acknowledged = Term("", False, 0, 0), []
-    for step in range(80):
-        primary, index = term.primary, rng.randrange(3)
-        node, action = nodes[index], rng.choice(["write", "follow", "follow", "restore", "elect", "elect"])
-        if action == "write" and primary is not None:
-            nodes[primary].log += [
-                (nodes[primary].log[-1][0], rng.random()) for _ in range(rng.randint(1, 4))
-            ]
-            old_disks.append((index, list(node.log)))
-        elif action == "follow" and primary not in (None, index):
-            node.log, node.proven = list(nodes[primary].log), True
-            acknowledged = node.log[:]
-        elif action == "restore" and all(each.proven for each in nodes):
-            disks = [log for owner, log in old_disks if owner == index and log == acknowledged[: len(log)]]
-            node.log, node.proven = list(rng.choice([[], *disks])), False
-            term = Term("", True, term.appointee, term.timeline) if index == primary else term
-        elif action == "elect":
-            term = Term(str(step), True, term.appointee, term.timeline)
-            ballots = {
-                n: Vote(term.id, Position(each.log[-1][0], len(each.log)) if each.log else EMPTY, each.proven)
-                for n, each in rng.sample(list(enumerate(nodes)), rng.choice([2, 2, 3]))
-            }
-            if chosen := sorted(winners(term, ballots)):
-                winner = nodes[index := rng.choice(chosen)]
-                if winner.log[: len(acknowledged)] != acknowledged:
-                    return True
-                term, winner.proven = Term("", False, index, winner.log[-1][0]), True
-                winner.log.append((term.timeline + 1, rng.random()))
-    return False
+SEEDS = range(3000)
 
 
-def test_no_schedule_elects_a_node_that_lacks_an_acknowledged_commit() -> None:
-    assert not any(map(loses_a_commit, range(3000)))
+def test_no_schedule_loses_a_commit_or_fails_to_heal() -> None:
+    assert {first_fault(seed, Rules()) for seed in SEEDS} == {None}
 
 
 @pytest.mark.parametrize(
-    "weaker",
+    ("rules", "fault"),
     [
-        lambda recess, votes, best: recess.appointee in votes or best.timeline > recess.timeline,
-        lambda recess, votes, best: sum(vote.proven for vote in votes.values()) > 1,
+        (Rules(trusts_restarted=True), "a commit is lost"),
+        (Rules(rewinds_at_once=True, votes_as="new"), "a commit is lost"),
+        (Rules(rewinds_at_once=True, votes_as="new"), "a second database is created"),
+        (Rules(rewinds_at_once=True), "a commit is lost"),
+        (Rules(votes_as="damaged"), "nobody can be elected"),
+        (Rules(promises=False), "two histories share a number"),
+        (Rules(deposed_may_lead=True), "a commit is lost"),
     ],
-    ids=["trusts restarted nodes", "ignores unseen timelines"],
+    ids=str,
 )
-def test_the_model_catches_a_weaker_rule(weaker: object, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(election, "_majority_suffices", weaker)
-    assert any(map(loses_a_commit, range(3000)))
+def test_the_model_catches_a_weaker_rule(rules: Rules, fault: str) -> None:
+    assert any(first_fault(seed, rules) == fault for seed in SEEDS)

@@ -13,6 +13,7 @@ from enbanc.replica.status import survey
 from enbanc.store.postgres.servers import LOST, dial
 from enbanc.wire.credentials import Role
 from tests.replica.load import loaded
+from tests.replica.test_rejoining import depose, hold_rewind
 from tests.replica.trio import Trio
 
 pytestmark = pytest.mark.heavy
@@ -121,19 +122,12 @@ async def _ailing(trio: Trio, index: int) -> None:
 async def test_a_rewind_whose_source_is_lost_is_given_up(trio: Trio) -> None:
     """The rewind never ends, as when its source vanishes without a word."""
     first, *_ = await trio.healthy()
-    script, marker = trio.folder(first) / "run" / "pg_rewind", trio.folder(first) / "rewinding"
-    sound = script.read_text()
-    script.write_text(sound.replace("export PG", "sleep 3600; export PG"))
     async with loaded(trio.address) as load:
-        trio.signal(first, signal.SIGSTOP)
-        second = (await trio.wait_for(lambda roles: "primary" in roles)).index("primary")
+        second, _ = await depose(trio, first)
         await load.advance()
         trio.signal(first, signal.SIGCONT)
-        await trio.wait_for(lambda roles: marker.exists() and roles[first] == "catching up")
+        await hold_rewind(trio, first)
         await load.advance(30)
-        (spare := script.with_name("sound")).write_text(sound)
-        spare.chmod(0o755)
-        spare.replace(script)
         trio.signal(second, signal.SIGSTOP)
         await trio.wait_for(lambda roles: "voting" in roles)
         trio.signal(second, signal.SIGCONT)

@@ -26,6 +26,12 @@ from enbanc.wire.credentials import Role
 HOST = "127.0.0.1"
 
 
+async def until(reached: Callable[[], object], every_s: float = 0.02) -> None:
+    async with asyncio.timeout(120):
+        while not reached():  # noqa: ASYNC110
+            await asyncio.sleep(every_s)
+
+
 class Trio:
     def __init__(self, root: Path, **settings: Any) -> None:
         require_programs()
@@ -56,6 +62,9 @@ class Trio:
     def logs(self) -> str:
         return "".join(log.read_text(errors="replace") for log in sorted(self.root.glob("*.log")))
 
+    def log(self, index: int) -> str:
+        return (self.root / f"{index}.log").read_text(errors="replace")
+
     def start(self, *indexes: int) -> None:
         for index in indexes or range(NODES):
             command = sys.executable, "-m", "enbanc", "store", "node", "--config", self.root / f"{index}.toml"
@@ -64,6 +73,9 @@ class Trio:
 
     def tree(self, index: int) -> list[psutil.Process]:
         return processes.family(self._processes[index].pid)
+
+    def ended(self, index: int) -> bool:
+        return self._processes[index].poll() is not None
 
     def program(self, index: int, part_of_command: str) -> psutil.Process:
         for process in self.tree(index):
@@ -134,6 +146,9 @@ class Trio:
             while not condition(roles := await self.roles()):  # noqa: ASYNC110
                 await asyncio.sleep(0.1)
         return roles
+
+    async def logged(self, index: int, words: str, since: int = 0) -> None:
+        await until(lambda: words in self.log(index)[since:])
 
     async def healthy(self) -> tuple[int, ...]:
         """Waits for a primary and two standbys that have caught up, and returns them in that order."""

@@ -50,6 +50,9 @@ class StoreConfig(Config, frozen=True, kw_only=True):
     failover_after_s: Annotated[
         float, Meta(description="Seconds of silence after which the primary is replaced.", ge=0.5)
     ] = 1.5
+    check_pages: Annotated[
+        bool, Meta(description="Look for damaged pages. Turn it off only to rescue data from such disks.")
+    ] = True
 
     def __post_init__(self) -> None:
         places = [endpoint(node, port) for node in self.nodes for port in Port]

@@ -38,6 +38,7 @@ async def examine(disk: Disk, node: str) -> Damage | None:
         await disk.programs.run(postgres, "-C", "data_checksums", "-D", disk.data, "--config-file=/dev/null")
     except ProgramFailed as error:
         return None if "lock file" in str(error) else Damage(str(error))
+    await disk.forget_unentered_timelines()
     with log.open("ab") as output:
         server = disk.programs.start(postgres, "-D", disk.data, disk.config, _PREFIX, output=output.fileno())
     found = await _verdict(disk, node, server, log)

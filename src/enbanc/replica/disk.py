@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import shlex
 import shutil
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -14,11 +16,18 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from enbanc.files import sync_folder
 from enbanc.replica.installed import postgres_for
 from enbanc.replica.programs import Process, ProgramFailed, Programs
+from enbanc.replica.timelines import Timelines
 from enbanc.wire import address
 
 _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
 """Left alone, a program that only reads takes two hours to learn that its server has gone."""
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
+_TIMELINES = re.compile(r"(?:checkpoint's TimeLineID|loc's timeline):\s+(\d+)")
+
+
+class Lineage(NamedTuple):
+    system: str
+    timeline: int
 
 
 class Disk:
@@ -34,69 +43,83 @@ class Disk:
         self.revoked_pem = self.run / "crl.pem"
         self.revoked_der = self.run / "crl.der"
         """The same list for etcd, which since 3.6 reads no PEM."""
-        self.careful_rewind = self.run / "pg_rewind"
+        self.rewind_request = self.run / "pg_rewind"
+        """Patroni's pg_rewind, which only says that the log has diverged."""
         self.pulse = self.run / "pulse"
         self.permit = scratch / "permit"
         """Patroni must remove this file to promote, and only winning an election creates it."""
         self.set_aside = folder / "postgres.damaged"
         """The last database that was found damaged. Nothing reads it again."""
         self._incoming = folder / "postgres.new"
+        self._complete = folder / "postgres.ready"
         self._rewinding = folder / "rewinding"
-        self._rewind_failed = self.run / "rewind-failed"
+        self._surplus = folder / "surplus"
+        self._held = folder / "held"
+        self._diverged = scratch / "diverged"
+        self._lock = folder / "lock"
         self.run.mkdir(parents=True, exist_ok=True)
         folder.chmod(0o700)
+        with self._lock.open("a") as lock:
+            self._origin = os.fstat(lock.fileno())
+        self.surplus = self._surplus.exists()
+        """Whether the database has been given up. It counts again once it is a copy of the primary's."""
+        self.timelines = Timelines(folder, self.data)
         self.programs = Programs(self.run, self.data)
+
+    def witness(self, name: str) -> str:
+        """The node's name together with this folder's, which is when it was first used."""
+        return f"{name}-{self._origin.st_mtime_ns:x}"
+
+    @property
+    def swapped(self) -> bool:
+        """Whether the folder is no longer the one that the node started with, as after a late mount."""
+        try:
+            return not os.path.samestat(self._origin, self._lock.stat())
+        except FileNotFoundError:
+            return True
 
     @property
     def exists(self) -> bool:
         return (self.data / "global" / "pg_control").exists()
 
     @property
-    def has_remains(self) -> bool:
-        return any(self.data.glob("*"))
-
-    @property
-    def rewinding(self) -> bool:
+    def whole(self) -> bool:
         """A rewind that was interrupted, or failed, leaves files that are neither old nor new."""
-        return self._rewinding.exists()
+        return self.exists and not (self.surplus or self._rewinding.exists())
 
     @property
-    def rewind_failed(self) -> bool:
-        return self._rewind_failed.exists()
+    def lost(self) -> bool:
+        """Whether it has had a database, which it did not give up and cannot start."""
+        held = self._held.exists() or self.set_aside.exists() or any(self.data.glob("*"))
+        return held and not (self.whole or self.surplus)
+
+    @property
+    def diverged(self) -> bool:
+        return self._diverged.exists()
 
     def prepare(self, identity: Path) -> None:
         shutil.rmtree(self.run, ignore_errors=True)
-        shutil.rmtree(self._incoming, ignore_errors=True)
+        if self._complete.exists() and not self.data.exists():
+            self._install()
+        for unused in self._incoming, self._complete:
+            shutil.rmtree(unused, ignore_errors=True)
+        if self.exists:
+            with contextlib.suppress(OSError):  # a full disk must not keep it from voting
+                self._held.touch()
         self.identity.mkdir(parents=True)
         self.settings.mkdir(parents=True, exist_ok=True)
         self.programs.hand_over(self.scratch)
         for name in "ca.pem", "cert.pem", "key.pem":
             Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
         self.write_revocations((identity / "crl.pem").read_bytes())
-        self._write_rewind()
+        request = f'[ "$1" = --help ] && exit\ntouch {shlex.quote(str(self._diverged))}; exec sleep 60'
+        self.write(self.rewind_request, f"#!/bin/sh\n{request}\n").chmod(0o700)
         self.programs.hand_over(self.run.parent)
 
     def write_revocations(self, pem: bytes) -> None:
         der = x509.load_pem_x509_crl(pem).public_bytes(Encoding.DER)
         for path, content in (self.revoked_pem, pem), (self.revoked_der, der):
             self.write("crl.new", content).replace(path)
-
-    def _write_rewind(self) -> None:
-        defaults = self.write(
-            "service.conf", "[rewind]\n" + "".join(f"{k}={v}\n" for k, v in _LIVENESS.items())
-        )
-        rewind, marker, failed, service = (
-            shlex.quote(str(path))
-            for path in (self.programs.postgres / "pg_rewind", self._rewinding, self._rewind_failed, defaults)
-        )
-        script = f"""#!/bin/sh
-            [ "$1" = --help ] && exec {rewind} --help
-            touch {marker} && sync {marker} "$(dirname {marker})" || exit
-            export PGSERVICEFILE={service} PGSERVICE=rewind
-            {rewind} "$@" && rm {marker} && exec sync "$(dirname {marker})"
-            touch {failed}; exit 1
-        """
-        self.write(self.careful_rewind.name, script).chmod(0o700)
 
     def write(self, name: str | Path, content: str | bytes) -> Path:
         """A relative name is in `run`."""
@@ -129,6 +152,7 @@ class Disk:
         """
         self.data.chmod(0o700)
         (self.data / "postmaster.pid").unlink(missing_ok=True)
+        await self.forget_unentered_timelines()
         was_primary = _LEFT_BY_A_PRIMARY.search(await self._postgres("pg_controldata", self.data))
         await self.programs.run("touch", self.data / "standby.signal")
         start = "start", "-D", self.data, "-t", "3600" if was_primary else "5", "-o", shlex.quote(self.config)
@@ -141,6 +165,19 @@ class Disk:
         else:
             if "FATAL" in (refusal := await self.refusal(node)) and "the database system is" not in refusal:
                 raise ProgramFailed(refusal)
+
+    async def lineage(self) -> Lineage | None:
+        """What the control file says, if it can be believed."""
+        try:
+            text = await self._postgres("pg_controldata", self.data)
+        except ProgramFailed:
+            return None
+        system, timelines = re.search(r"system identifier:\s+(\d+)", text), _TIMELINES.findall(text)
+        return Lineage(system[1], max(map(int, timelines))) if system and "WARNING" not in text else None
+
+    async def forget_unentered_timelines(self) -> None:
+        if lineage := await self.lineage():
+            self.timelines.forget_unentered(lineage.timeline)
 
     async def refusal(self, node: str) -> str:
         """Why the node's PostgreSQL lets nobody in, if it does not."""
@@ -155,6 +192,7 @@ class Disk:
         self.programs.kill_started(sparing=sparing)
         await self._stop_postgres()
         await self.programs.kill_all(sparing=sparing)
+        self._diverged.unlink(missing_ok=True)
 
     async def _stop_postgres(self) -> None:
         for mode in "fast", "immediate":
@@ -176,27 +214,79 @@ class Disk:
             await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
             await self._postgres("initdb", "--sync-only", folder)
 
-    async def copy(self, primary: str, *, damaged: bool) -> None:
-        async with self._replacing(self.set_aside if damaged else None) as folder:
+    async def copy(self, primary: str, *, keep: bool) -> None:
+        """`keep` sets the old database aside."""
+        async with self._replacing(keep=keep) as folder:
             options = "--checkpoint=fast", "--no-manifest", "--no-password"
             await self._postgres("pg_basebackup", *options, "-d", self.login(primary), "-D", folder)
 
+    async def give_up(self) -> None:
+        """Only after this may the database be changed in place, or removed."""
+        self.surplus = True
+        await asyncio.to_thread(self._mark, self._surplus, present=True)
+
+    async def reclaim(self) -> None:
+        """Once a rewound database has opened, and before it may confirm a commit."""
+        await asyncio.to_thread(self._mark, self._surplus, present=False)
+        self.surplus = False
+
+    async def clear(self, *, set_aside_too: bool = False) -> None:
+        assert self.surplus
+        for folder in [self.data, self.set_aside] if set_aside_too else [self.data]:
+            await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+
+    async def rewind(self, primary: str) -> None:
+        assert self.surplus
+        source = self.login(primary)
+        await self._postgres("psql", "-Xw", "-c", "CHECKPOINT", source)  # pg_rewind goes by the last one
+        await asyncio.to_thread(self._mark, self._rewinding, present=True)
+        await self._postgres("pg_rewind", "-D", self.data, "--source-server", source)
+        if not self._log_is_unbroken():
+            raise ProgramFailed("the primary no longer has the log that a rewound database needs")
+        await asyncio.to_thread(self._mark, self._rewinding, present=False)
+
+    def _log_is_unbroken(self) -> bool:
+        """From where a rewound database starts, if it was rewound at all, to the last file."""
+        label = self.data / "backup_label"
+        if not (start := label.exists() and re.search(r"\(file (\w{24})\)", label.read_text())):
+            return True
+        first, *rest = (
+            int(name[8:16], 16) << 8 | int(name[16:], 16)
+            for name in [start[1], *(path.name for path in self.data.glob("pg_wal/" + "[0-9A-F]" * 24))]
+        )
+        return set(rest) >= set(range(first, max([first, *rest]) + 1))
+
+    def _mark(self, marker: Path, *, present: bool) -> None:
+        marker.touch() if present else marker.unlink(missing_ok=True)
+        sync_folder(marker.parent)
+
     @contextlib.asynccontextmanager
-    async def _replacing(self, set_aside: Path | None = None) -> AsyncIterator[Path]:
-        """What was there stays until its replacement is complete."""
-        await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
-        yield self._incoming
-        if set_aside:
-            await asyncio.to_thread(shutil.rmtree, set_aside, ignore_errors=True)
+    async def _replacing(self, *, keep: bool = False) -> AsyncIterator[Path]:
+        """What was there stays until its replacement is complete, and a crash leaves one or the other."""
+        discarded = self.run / "discarded"
+        for unused in self._incoming, self._complete, discarded:
+            await asyncio.to_thread(shutil.rmtree, unused, ignore_errors=True)
+        try:
+            yield self._incoming
+        except ProgramFailed:
+            await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
+            raise
+        if keep and self.data.exists():
+            await asyncio.to_thread(shutil.rmtree, self.set_aside, ignore_errors=True)
+        self._incoming.rename(self._complete)
+        self._mark(self._held, present=True)
         if self.data.exists():
-            self.data.rename(set_aside or self.run / "discarded")
-        self._incoming.rename(self.data)
-        self._rewinding.unlink(missing_ok=True)
-        self._rewind_failed.unlink(missing_ok=True)
+            self.data.rename(self.set_aside if keep else discarded)
+        self._install()
+        await asyncio.to_thread(shutil.rmtree, discarded, ignore_errors=True)
+
+    def _install(self) -> None:
+        self._complete.rename(self.data)
         sync_folder(self.data.parent)
-        await asyncio.to_thread(shutil.rmtree, self.run / "discarded", ignore_errors=True)
+        self._rewinding.unlink(missing_ok=True)
+        self._mark(self._surplus, present=False)
+        self.surplus = False
         self.programs.postgres = postgres_for(self.data)  # a copy has the primary's version
-        self._write_rewind()
 
     async def _postgres(self, program: str, *arguments: str | Path) -> str:
         return await self.programs.run(self.programs.postgres / program, *arguments)

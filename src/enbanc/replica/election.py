@@ -32,10 +32,22 @@ class Term(msgspec.Struct, frozen=True):
     """The node that was last made primary."""
     timeline: int = 0
     """The appointee's timeline before its promotion."""
+    number: int = 0
+    """The timeline that the winner of this recess begins."""
 
     @property
     def primary(self) -> int | None:
         return None if self.in_recess else self.appointee
+
+
+class Promise(NamedTuple):
+    """The highest timeline that a disk knows of, and the recess to which it has promised that, if any."""
+
+    number: int = 1
+    recess: str = ""
+
+    def allows(self, recess: Term) -> bool:
+        return recess.number > self.number or self == (recess.number, recess.id)
 
 
 class Vote(msgspec.Struct, frozen=True):
@@ -46,7 +58,17 @@ class Vote(msgspec.Struct, frozen=True):
     system: str = ""
     """The identifier that a database gets when it is created."""
     damaged: bool = False
-    """Whether it votes as empty because its database does not open."""
+    """Whether it votes as empty although it had a database, which may have held the last commits."""
+    surplus: bool = False
+    """Whether it votes as empty because it gave its database up, having seen both others hold all of it."""
+
+
+def others_suffice(primary: Position, third: Position) -> bool:
+    """Whether a node that has stopped may give its database up, given what the others say after that.
+
+    Every acknowledged commit is then on both of them, and so is each later one until this node is back.
+    """
+    return third.timeline == primary.timeline and third.lsn >= primary.lsn
 
 
 def winners(recess: Term, ballots: Mapping[int, Vote | None]) -> set[int]:
@@ -61,7 +83,13 @@ def winners(recess: Term, ballots: Mapping[int, Vote | None]) -> set[int]:
 
 
 def all_empty(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
-    return [vote.position for vote in _counted(recess, ballots).values()] == [EMPTY] * NODES
+    """Whether no node has ever had a database."""
+    votes = _cast(recess, ballots).values()
+    return [(vote.position, vote.damaged or vote.surplus) for vote in votes] == [(EMPTY, False)] * NODES
+
+
+def all_lost(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
+    return [vote.position for vote in _cast(recess, ballots).values()] == [EMPTY] * NODES
 
 
 def rival_databases(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
@@ -71,7 +99,8 @@ def rival_databases(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
 def _majority_suffices(recess: Term, votes: Mapping[int, Vote], best: Position) -> bool:
     """Two proven nodes do, unless the absent one may have begun a timeline that neither has seen.
 
-    The winner would then number its own timeline the same, and two histories could not be told apart.
+    It may have done so without a promise, if it runs 0.2.0 during an upgrade, and the winner would then
+    number its own timeline the same.
     """
     proven = {node for node, vote in votes.items() if vote.proven}
     return len(proven) > NODES // 2 and (recess.appointee in proven or best.timeline > recess.timeline)
@@ -82,9 +111,9 @@ def too_much_damage(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
 
 
 def _counted(recess: Term, ballots: Mapping[int, Vote | None]) -> dict[int, Vote]:
-    """A damaged disk counts as empty only if no other is. Giving up two disks is the operator's decision."""
+    """A damaged disk counts as empty only if no other is lost. Giving up two is the operator's decision."""
     votes = _cast(recess, ballots)
-    several = sum(vote.position == EMPTY for vote in votes.values()) > 1
+    several = sum(vote.position == EMPTY and not vote.surplus for vote in votes.values()) > 1
     return {node: vote for node, vote in votes.items() if not (vote.damaged and several)}
 
 

@@ -103,9 +103,11 @@ class Etcd:
         agreed = [leader["value"] for leader in leaders] == [_encode(_holder(term))]
         return Record(term, int(terms[0]["mod_revision"]), agreed)
 
-    async def call_recess(self, after: Record) -> None:
+    async def call_recess(self, after: Record, promised: int) -> None:
+        """`promised` is the highest timeline that any node is known to have promised."""
         last = after.term or Term("", True)
-        recess = msgspec.structs.replace(last, id=secrets.token_hex(8), in_recess=True)
+        number = max(last.number, promised) + 1
+        recess = msgspec.structs.replace(last, id=secrets.token_hex(8), in_recess=True, number=number)
         await self.begin(recess, after)
 
     async def begin(self, term: Term, after: Record) -> None:

@@ -31,8 +31,8 @@ class Ailment(NamedTuple):
 
 
 def ailment(node: int, statuses: Statuses) -> Ailment | None:
+    name = member_name(node)
     if node not in statuses:
-        name = member_name(node)
         if any(node in status.hears for status in statuses.values()):
             return Ailment(
                 "silent", f"The other store nodes hear {name}, but it cannot be reached from here."
@@ -40,17 +40,17 @@ def ailment(node: int, statuses: Statuses) -> Ailment | None:
         return Ailment("silent", f"There is no word from {name}: it is down or cut off.")
     own, others = statuses[node], [status for index, status in statuses.items() if index != node]
     if own.disk != "sound":
-        return Ailment("disk", f"The disk of {own.name} is {own.disk}.")
+        return Ailment("disk", f"The disk of {name} is {own.disk}.")
     sought = {role for other in others for role in other.seekers}
     if own.callers is not None and (roles := sorted(sought.difference(own.callers))):
-        return Ailment("shut out", f"No {' or '.join(roles)} can reach {own.name}.")
+        return Ailment("shut out", f"No {' or '.join(roles)} can reach {name}.")
     if len(statuses) == NODES:
         one, another = statuses.keys() - {node}
         loss = min(_loss(statuses, node, one), _loss(statuses, node, another))
         if loss > _LOSSY and _loss(statuses, one, another) < _CLEAN:
-            return Ailment("lossy", f"The network of {own.name} loses packets: {loss:.0%} are sent again.")
+            return Ailment("lossy", f"The network of {name} loses packets: {loss:.0%} are sent again.")
     if is_slow(node, statuses):
-        return Ailment("slow", f"The disk of {own.name} is slow: a flush takes {own.flush_s * 1000:,.0f} ms.")
+        return Ailment("slow", f"The disk of {name} is slow: a flush takes {own.flush_s * 1000:,.0f} ms.")
     return None
 
 

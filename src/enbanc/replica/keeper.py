@@ -3,36 +3,43 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Coroutine
 from typing import Literal
 
 import structlog
 
-from enbanc.replica import damage, patroni
+from enbanc.replica import damage, pages, patroni
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.disk import Disk
-from enbanc.replica.member import Member
+from enbanc.replica.election import Term
+from enbanc.replica.member import RIVALS, Member
 from enbanc.replica.probe import Probe
 from enbanc.replica.programs import Process, ProgramFailed
 from enbanc.replica.settings import Settings
 from enbanc.replica.status import POLL_S
+from enbanc.store.postgres.servers import LOST
 
 _STUCK_S = 20.0
 """How long a running standby may neither receive nor replay, while there is a primary."""
 _STARTING_S = 300.0
 _MUTE_S = 10.0
 """How long the database may keep an election waiting before it is examined."""
+_INSPECT_EVERY_S = 60.0
+_REST = 50.0
+"""After the first, an inspection rests this many times as long as it works."""
+_NO_ROOM = "No space left on device", "Disk quota exceeded"
 
-_Ending = Literal["restart", "useless", "failed", "mute"]
+_Ending = Literal["restart", "diverged", "useless", "failed", "mute"]
 
 log = structlog.get_logger()
 
 
 async def recover(config: StoreConfig, bind: str, disk: Disk) -> Process:
     """Starts the database as a standby that follows nobody. Returns a Patroni that waits to be released."""
-    process = patroni.load(disk)
+    process = patroni.load(config, disk)
     Settings(config, bind, disk).reset()
-    await disk.start_as_standby(config.node)
+    if not disk.surplus:  # one that has just been rewound cannot open without the primary
+        await disk.start_as_standby(config.node)
     return process
 
 
@@ -47,26 +54,90 @@ class Keeper:
         self._settings = Settings(config, bind, disk)
         self._examined_in = ""
         """The recess for which the database was last examined. A long recovery is interrupted only once."""
+        self._copied = False
+        """Whether the database is a copy that has not started yet."""
 
     async def run(self, recovery: Awaitable[Process] | None) -> None:
         """`recovery` is one that has already begun."""
+        rewound = False
         while True:
-            begun, recovery = recovery, None
+            begun, recovery, usable, rewound = recovery, None, rewound or self._disk.whole, False
             try:
-                if self._disk.has_remains and not (self._disk.exists or self._member.damaged):
-                    self._condemn("it has no control file")
-                if not self._disk.exists or self._disk.rewinding or self._member.damaged:
+                if self._disk.lost and not self._member.damaged:
+                    self._condemn("its files are incomplete")
+                if not usable or self._member.damaged:
                     await self._obtain()
                     continue
                 ending = await self._serve(begun or recover(self._config, self._bind, self._disk))
+                if self._disk.surplus:
+                    continue
                 if ending in ("failed", "mute"):
                     await self._examine()
-                if ending in ("failed", "useless") and not self._member.damaged:
-                    await self._copy()
+                if not self._member.damaged:
+                    rewound = await self._mend(ending)
             except (ProgramFailed, OSError) as error:
                 log.error("the database is not running", reason=str(error))
                 await self._stop()
                 await asyncio.sleep(1)
+
+    async def inspect(self) -> None:
+        """Checks every page before the node may vote, and then at leisure, over and over."""
+        member, due, led, excuse = self._member, 0.0, False, ""
+        while self._config.check_pages:
+            await asyncio.sleep(POLL_S)
+            if not (reading := member.reading) or member.damaged:
+                continue
+            due, led = 0.0 if reading.primary and not led else due, reading.primary
+            if member.inspected and (time.monotonic() < due or member.duty() == "slow standby"):
+                continue
+            try:
+                found = await pages.damage(self._config.node, self._disk, _REST if member.inspected else 0)
+            except pages.NoInspector:
+                log.error("damaged pages go unnoticed: install PostgreSQL's contrib modules, for pageinspect")
+                break
+            except LOST as error:
+                if excuse != (excuse := str(error)):
+                    log.info("the check of the pages was interrupted", reason=excuse)
+                await asyncio.sleep(1)
+                continue
+            if found:
+                self._condemn(found)
+            member.inspected, due = not found, time.monotonic() + _INSPECT_EVERY_S
+        member.inspected = True
+
+    async def _mend(self, ending: _Ending) -> bool:
+        """True if the database was rewound. It is changed in place only while both others hold all of it.
+
+        Otherwise it stays as it is, able to vote, until a complete copy is ready beside it.
+        """
+        if ending == "diverged" and await self._dispensable():
+            await self._disk.give_up()
+            if (primary := self._member.working_primary()) is not None:
+                log.info("rewinding the database", source=self._config.nodes[primary])
+                return await self._during(self._member.term, self._disk.rewind(self._config.nodes[primary]))
+        elif ending in ("diverged", "useless"):
+            await self._copy()
+        elif ending == "failed":
+            if self._copied or not await self._dispensable():
+                await asyncio.sleep(1)  # no copy frees a port that is in use
+            else:
+                await self._copy()
+        return False
+
+    async def _dispensable(self) -> bool:
+        return await self._kinship() == "behind" and await self._member.others_hold_everything()
+
+    async def _kinship(self) -> Literal["behind", "ahead", "rival"] | None:
+        """How this database stands to the primary's, if there is one. One that cannot say is behind.
+
+        It is ahead only if both other disks were lost or old, and the store went on without it.
+        """
+        ours, primary = await self._disk.lineage(), self._member.working_primary()
+        if primary is None or not (theirs := self._member.primarys_lineage(primary)):
+            return None
+        if ours and ours.system != theirs.system:
+            return "rival"
+        return "ahead" if ours and ours.timeline > theirs.timeline else "behind"
 
     async def _examine(self) -> None:
         self._examined_in = self._member.term.id if self._member.term else ""
@@ -82,7 +153,7 @@ class Keeper:
         self._member.damaged = True
 
     async def _obtain(self) -> None:
-        """Only when all three nodes say they have no database is a new one created."""
+        """Only when all three nodes say they have never had a database is a new one created."""
         self._member.empty = True
         while self._member.working_primary() is None and not self._may_create():  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
@@ -99,24 +170,43 @@ class Keeper:
         return self._config.index == 0 and not self._disk.data.exists() and self._member.all_empty()
 
     async def _copy(self) -> None:
-        """Replaces the database with the primary's, and gives up if that one's term ends."""
-        term, primary = self._member.term, self._member.working_primary()
-        if primary is None:
+        """Replaces the database with the primary's. Short of room, it removes the old one if it may."""
+        disk, member, term = self._disk, self._member, self._member.term
+        if disk.surplus:
+            await disk.clear()
+        kinship, primary = await self._kinship(), member.working_primary()
+        if kinship == "rival":
+            log.error(RIVALS)
+        if kinship in (None, "rival") or primary is None or not await member.term_lasts(term):
             await asyncio.sleep(1)
             return
         log.info("copying the database", source=self._config.nodes[primary])
-        copy = asyncio.create_task(self._disk.copy(self._config.nodes[primary], damaged=self._member.damaged))
         self.copying = True
         try:
-            while not copy.done() and self._member.term == term:
-                await asyncio.wait([copy], timeout=POLL_S)
-            if copy.done():
-                copy.result()
-                self._member.damaged = False
+            copy = disk.copy(self._config.nodes[primary], keep=member.damaged or kinship == "ahead")
+            if await self._during(term, copy):
+                member.damaged, self._copied = False, True
+        except ProgramFailed as error:
+            if not (any(words in str(error) for words in _NO_ROOM) and await self._dispensable()):
+                raise
+            log.warning("there is no room for a copy, so what this node kept is removed", reason=str(error))
+            await disk.give_up()
+            await disk.clear(set_aside_too=True)
         finally:
             self.copying = False
-            copy.cancel()
-            await asyncio.wait([copy])
+
+    async def _during(self, term: Term | None, work: Coroutine[None, None, None]) -> bool:
+        """Whether it finished. It is given up if the primary's term ends."""
+        task = asyncio.create_task(work)
+        try:
+            while not task.done() and self._member.term == term:
+                await asyncio.wait([task], timeout=POLL_S)
+            if finished := task.done():
+                task.result()
+            return finished
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
 
     async def _serve(self, recovery: Awaitable[Process]) -> _Ending:
         """Runs Patroni until it ends, or this copy proves useless or suspect."""
@@ -127,6 +217,7 @@ class Keeper:
             log.error("the database does not recover", reason=str(error))
             await self._stop()
             return "failed"
+        self._copied = False
         while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
         patroni.release(self._config, self._bind, self._disk)
@@ -136,28 +227,23 @@ class Keeper:
         return ending
 
     async def _watch(self, process: Process) -> _Ending:
-        moved_at, lsn, rewinding_in = time.monotonic(), 0, None
+        moved_at, lsn, began_in = time.monotonic(), 0, self._member.term
         excused_at = moved_at
-        while process.poll() is None and self._disk.exists and not self._disk.rewind_failed:
-            if not self._disk.rewinding:
-                rewinding_in = None
-            elif rewinding_in is None and self._member.working_primary() is not None:
-                rewinding_in = self._member.term
-            elif rewinding_in not in (None, self._member.term):
-                log.warning("the primary was lost during a rewind")
-                return "useless"
+        while process.poll() is None and self._disk.exists and not self._member.damaged:
+            if self._disk.diverged:
+                return "diverged"
             reading, term = self._member.reading, self._member.term
-            if (
-                reading
-                or self._disk.rewinding
-                or not (term and term.in_recess)
-                or term.id == self._examined_in
-            ):
+            if self._disk.surplus and reading:
+                await self._disk.reclaim()
+            elif self._disk.surplus and (term != began_in or not term or term.in_recess):
+                log.warning("the primary was lost before the rewound database had opened")
+                return "useless"
+            if reading or not (term and term.in_recess) or term.id == self._examined_in:
                 excused_at = time.monotonic()
             elif time.monotonic() - excused_at > _MUTE_S:
                 return "mute"
             following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
-            if following or self._disk.rewinding or self._member.working_primary() is None:
+            if following or self._member.working_primary() is None:
                 moved_at, lsn = time.monotonic(), reading.lsn if reading else lsn
             if time.monotonic() - moved_at > (_STUCK_S if reading else _STARTING_S):
                 log.warning("the database cannot follow the primary")

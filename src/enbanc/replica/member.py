@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from enbanc.replica import election, fitness, relay, witnesses
 from enbanc.replica.config import NODES, StoreConfig, member_name
-from enbanc.replica.disk import Disk
+from enbanc.replica.disk import Disk, Lineage
 from enbanc.replica.election import EMPTY, Position, Term, Vote
 from enbanc.replica.etcd import Etcd, EtcdError, Record
 from enbanc.replica.losses import Losses
@@ -22,8 +22,11 @@ from enbanc.replica.status import POLL_S, Peers, Role, Status
 _PROMOTION_S = 30.0
 _ESTRANGED_S = 10.0
 _HURRY_S = 3.0
+_CATCHING_UP_S = 5.0
 _MENDED_S = 60.0
 """How long a disk must have been well before its relay goes. Each change restarts the log's receiver."""
+
+RIVALS = "the store nodes hold different databases; empty the data_dir of the one that is wrong"
 
 log = structlog.get_logger()
 
@@ -42,9 +45,12 @@ class Member:
         """Set by the keeper of the database while there is none, and none is on its way."""
         self.damaged = False
         """Set by the keeper from when the database is found damaged until it has been replaced."""
+        self.inspected = False
+        """Set by the keeper once the database's pages have been checked. Until then it does not vote."""
         self.released_in: Term | None = None
         """Set by the keeper as it lets Patroni start, which will therefore never see an earlier term."""
         self._config = config
+        self._name = disk.witness(config.name)
         self._disk = disk
         self._etcd = etcd
         self._peers = peers
@@ -63,9 +69,9 @@ class Member:
     def _condition(self) -> Status:
         term, reading = self.term, self.reading
         return Status(
-            name=self._config.name,
+            name=self._name,
             role=self._role(),
-            position=reading.position if reading else EMPTY,
+            position=reading.position if reading and not self._disk.surplus else EMPTY,
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
             disk="damaged" if self.damaged else self._pulse.state,
@@ -90,6 +96,36 @@ class Member:
         theirs = None if primary is None else self._peers.current().get(primary)
         return bool(self.reading and theirs and self.reading.timeline == theirs.position.timeline)
 
+    def primarys_lineage(self, primary: int) -> Lineage | None:
+        peer = self._peers.current().get(primary)
+        return Lineage(peer.vote.system, peer.position.timeline) if peer and peer.vote else None
+
+    async def term_lasts(self, term: Term | None) -> bool:
+        """By a majority's word now, since `term` may be what this node last heard."""
+        try:
+            return (await self._etcd.read()).term == term
+        except EtcdError:
+            return False
+
+    async def others_hold_everything(self) -> bool:
+        """Asks both other databases, after this one has stopped. So of two that ask, one is refused.
+
+        It waits a little for a third node that is catching up.
+        """
+        term, primary = self.term, self.working_primary()
+        if primary is None:
+            return False
+        [third] = self._peers.nodes.keys() - {primary}
+        goal, until = await self._read(primary), time.monotonic() + _CATCHING_UP_S
+        while goal and goal.primary and self.term == term and time.monotonic() < until:
+            if not (peer := self._peers.current().get(third)):
+                break
+            theirs = await self._read(third) if peer.role == "standby" else None
+            if theirs and election.others_suffice(goal.position, theirs.position):
+                return True
+            await asyncio.sleep(POLL_S)
+        return False
+
     def duty(self) -> Duty:
         if self._leads():
             return "primary"
@@ -104,7 +140,7 @@ class Member:
 
     def distrust_disk(self) -> None:
         self._proven, self._target, self._vote, self._won = False, None, None, ""
-        self.released_in = None
+        self.released_in = self.reading = None
         self._disk.permit.unlink(missing_ok=True)
 
     async def run(self) -> None:
@@ -166,10 +202,16 @@ class Member:
             self._disk.permit.unlink(missing_ok=True)
         self._note_primary()
         winners = election.winners(term, self._ballots()) if term else set()
-        if term is None or not record.agreed or self._deposed(term):
-            await self._etcd.call_recess(record)
+        timelines = self._disk.timelines
+        taken = term and term.in_recess and not timelines.promise.allows(term)
+        if term is None or not record.agreed or taken or self._deposed(term):
+            promised = [timelines.promise.number, *(peer.promised for peer in self._peers.current().values())]
+            await self._etcd.call_recess(record, max(promised))
         elif self._vote and self._config.index in winners and not self._yields_to(winners):
-            reign = Term(f"{term.id}+{self._config.index}", False, self._config.index, self._vote.position[0])
+            index, own = self._config.index, self._vote.position.timeline
+            reign = Term(f"{term.id}+{index}", False, index, own, term.number)
+            for gap in timelines.gaps(own, term.number):
+                self._disk.write(gap, "")
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
             await self._etcd.begin(reign, record)
@@ -180,7 +222,8 @@ class Member:
             while True:
                 term = self.term
                 if term and term.in_recess:
-                    await self._cast(term, probe)
+                    if await self._pledge(term):
+                        await self._cast(term, probe)
                 elif not self._proven:
                     await self._prove()
                 else:
@@ -237,15 +280,33 @@ class Member:
                         log.warning("a store node is unwell", cause=cause)
                 seen[node] = kind
 
+    async def _pledge(self, recess: Term) -> bool:
+        timelines = self._disk.timelines
+        if timelines.promise == (recess.number, recess.id):
+            return True
+        try:
+            return await asyncio.to_thread(timelines.pledge, recess)
+        except OSError as error:
+            log.error("this node cannot vote, since its disk takes no write", reason=str(error))
+            await asyncio.sleep(1)
+            return False
+
     async def _cast(self, recess: Term, probe: Probe) -> None:
         if self.empty:
-            self._vote = Vote(recess.id, EMPTY, proven=False, damaged=self.damaged)
-            if self.damaged and election.too_much_damage(recess, self._ballots()):
-                log.error(
+            surplus = self._disk.surplus
+            self._vote = Vote(recess.id, EMPTY, False, damaged=self.damaged and not surplus, surplus=surplus)
+            if self._vote.damaged and election.too_much_damage(recess, self._ballots()):
+                await self._implore(
                     "another store node has lost its database too, so the last commits may be only here; "
                     "repair this one and restart it, or give them up by emptying its data_dir"
                 )
-                await asyncio.sleep(5)
+            elif surplus and election.all_lost(recess, self._ballots()):
+                await self._implore(
+                    "both nodes that held the database have lost it; bring one's disk back, "
+                    "or empty every data_dir and restore a backup"
+                )
+        elif not self._fit_to_vote:
+            return
         elif self._vote is None or self._vote.recess != recess.id:
             proven = [node for node, peer in self._peers.current().items() if peer.proven]
             if len(proven) == NODES - 1 and self._yields_to(proven):
@@ -254,8 +315,18 @@ class Member:
                 self._vote = Vote(recess.id, found[1], self._proven, found[0])
                 log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=self._proven)
         elif election.rival_databases(recess, self._ballots()):
-            log.error("the store nodes hold different databases; empty the data_dir of the one that is wrong")
-            await asyncio.sleep(5)
+            await self._implore(RIVALS)
+
+    async def _implore(self, advice: str) -> None:
+        """Says what only the operator can mend, and waits for 5 s or the next term."""
+        log.error(advice)
+        term, until = self.term, time.monotonic() + 5
+        while self.term == term and time.monotonic() < until:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+
+    @property
+    def _fit_to_vote(self) -> bool:
+        return self.inspected and not (self.damaged or self._disk.surplus)
 
     async def _cover_torn_record(self, probe: Probe) -> None:
         """A log may end in part of a record, as when its disk filled, and promotion drops that part.
@@ -267,11 +338,16 @@ class Member:
             await probe.pad_log(vote.position.lsn - reading.lsn)
 
     async def _prove(self) -> None:
-        """Whatever this node acknowledged before it restarted, the primary has by now."""
-        if self._target is None and (primary := self.working_primary()) is not None:
-            with contextlib.closing(self._probe(primary)) as probe:
-                term, theirs = self.term, await probe.read()
-            if theirs and theirs.primary and term == self.term:
+        """Whatever this node acknowledged before it restarted, the primary has by now.
+
+        A machine that this one has replaced can go on acknowledging until the primary admits this one.
+        """
+        if not self._fit_to_vote:
+            return
+        primary = self.working_primary()
+        if self._target is None and primary is not None and self.streams_from_primary():
+            term, theirs = self.term, await self._read(primary)
+            if theirs and theirs.primary and f'"{self._name}"' in theirs.witnesses and term == self.term:
                 self._target = theirs.position
         ours, target = self.reading, self._target
         if ours and ours.primary and self._leads():
@@ -347,6 +423,10 @@ class Member:
         if self.term and self.term.in_recess:
             return "voting"
         return "standby" if self._proven and self.streams_from_primary() else "catching up"
+
+    async def _read(self, index: int) -> Reading | None:
+        with contextlib.closing(self._probe(index)) as probe:
+            return await probe.read()
 
     def _probe(self, index: int) -> Probe:
         return Probe(self._config.nodes[index], self._disk, self._config.failover_after_s)

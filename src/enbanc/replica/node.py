@@ -49,11 +49,15 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
             raise StoreError(f"another store node is using {folder}") from None
         except OSError as error:
             raise StoreError(f"cannot start as {config.node} in {folder}: {error}") from None
-        async with asyncio.TaskGroup() as tasks:
-            running = [tasks.create_task(peers.poll()), tasks.create_task(node.run(credentials))]
-            await stop.wait()
-            for task in running:
-                task.cancel()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                jobs = peers.poll(), node.run(credentials), node.tend()
+                running = [tasks.create_task(job) for job in jobs]
+                await stop.wait()
+                for task in running:
+                    task.cancel()
+        except* StoreError as failure:
+            raise StoreError(_first_cause(failure)) from None
 
 
 class Node:
@@ -68,31 +72,34 @@ class Node:
 
     def status(self, expires_at: float) -> Status:
         status = self._serving() if self._serving else self._seat
-        return replace(status, founders=self._seat.founders, expires_at=expires_at)
+        promised = self._disk.timelines.promise.number
+        return replace(status, founders=self._seat.founders, promised=promised, expires_at=expires_at)
 
     async def run(self, credentials: Credentials) -> None:
         """Whatever goes wrong with etcd, the cure is to start afresh."""
-        reaping = asyncio.create_task(self._reap())
-        try:
-            while True:
-                began = time.monotonic()
-                try:
-                    self._disk.prepare(credentials.folder)
-                    await self._live(credentials)
-                except* (Estranged, ProgramFailed, OSError) as failure:
-                    log.warning("starting afresh", reason=_first_cause(failure))
-                finally:
-                    self._seat, self._serving = Status(name=self._config.name), None
-                    await self._disk.shut_down()
-                await asyncio.sleep(began + 1 - time.monotonic())
-        finally:
-            reaping.cancel()
+        while True:
+            began = time.monotonic()
+            try:
+                self._disk.prepare(credentials.folder)
+                await self._live(credentials)
+            except* (Estranged, ProgramFailed, OSError) as failure:
+                log.warning("starting afresh", reason=_first_cause(failure))
+            finally:
+                self._seat, self._serving = Status(name=self._config.name), None
+                await self._disk.shut_down()
+            await asyncio.sleep(began + 1 - time.monotonic())
+
+    async def tend(self) -> None:
+        """Ends the node if it loses its hold on its programs or its folder. A new start trusts neither."""
+        while not self._disk.swapped:
+            self._disk.programs.reap()
+            await asyncio.sleep(POLL_S / 2)
+        raise StoreError(f"{self._disk.data.parent} was emptied or mounted over; start the node again")
 
     async def _live(self, credentials: Credentials) -> None:
         """The database recovers while the node waits for the others, since an election needs both."""
         config, disk = self._config, self._disk
-        whole = disk.exists and not disk.rewinding
-        recovery = asyncio.create_task(recover(config, self._bind, disk)) if whole else None
+        recovery = asyncio.create_task(recover(config, self._bind, disk)) if disk.whole else None
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(revocations.enforce(config.node, credentials, disk))
@@ -134,6 +141,7 @@ class Node:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
             tasks.create_task(keeper.run(recovery))
+            tasks.create_task(keeper.inspect())
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))
             while etcd.poll() is None:
                 tickets = {peer.ticket for peer in self._peers.current().values()}
@@ -141,11 +149,6 @@ class Node:
                     raise Estranged("both other store nodes have restarted")
                 await asyncio.sleep(POLL_S / 2)
             raise ProgramFailed(f"etcd ended with status {etcd.returncode}")
-
-    async def _reap(self) -> None:
-        while True:
-            self._disk.programs.reap()
-            await asyncio.sleep(POLL_S / 2)
 
 
 def _first_cause(error: BaseException) -> str:

@@ -1,4 +1,4 @@
-"""Patroni's configuration. It starts, promotes, demotes and rewinds PostgreSQL, but never picks a primary."""
+"""Patroni's configuration. It starts, promotes and demotes PostgreSQL, but never elects or rewinds."""
 
 import json
 import shlex
@@ -16,9 +16,23 @@ KEYS = f"{_NAMESPACE}/{SCOPE}"
 RECESS = "recess"
 """The member that holds the leader key between primaries."""
 _SETTINGS = "patroni.yaml"
+# Patroni has no setting for these. Only an election may write the leader key, but a deposed primary would
+# take a vacant one, either outright or in tying it to its lease. A standby confirms under its disk's name.
 _LAUNCH = """
-import os, sys, time
-import patroni.__main__, patroni.api, patroni.config, patroni.dcs.etcd3, patroni.ha, patroni.validator
+import logging, os, sys, time
+from unittest.mock import ANY, patch
+import patroni.__main__, patroni.api, patroni.config, patroni.ha, patroni.validator
+from patroni.dcs.etcd3 import Etcd3
+from patroni.postgresql.config import ConfigHandler
+renew, link, name = Etcd3._update_leader, ConfigHandler.primary_conninfo_params, os.environ["WITNESS"]
+patch.multiple(
+    Etcd3,
+    attempt_to_acquire_leader=lambda self: False,
+    take_leader=lambda self: False,
+    _update_leader=lambda self, leader: renew(self, leader._replace(session=ANY)),
+).start()
+logging.getLogger(Etcd3.__module__).addFilter(lambda said: "not owner of the lease" not in str(said.msg))
+ConfigHandler.primary_conninfo_params = lambda *a: (found := link(*a)) and {**found, "application_name": name}
 while not os.path.exists(sys.argv[1]):
     time.sleep(0.01)
 patroni.__main__.main()
@@ -55,10 +69,11 @@ def relay_member(disk: Disk) -> dict[str, object]:
     return {"conn_url": "postgres://relay", "conn_kwargs": {"host": str(disk.scratch), "port": relay.PORT}}
 
 
-def load(disk: Disk) -> Process:
+def load(config: StoreConfig, disk: Disk) -> Process:
     """Starts Patroni's imports, which take most of a second. It does nothing else until `release`."""
     (disk.run / _SETTINGS).unlink(missing_ok=True)
-    return disk.programs.start(sys.executable, "-c", _LAUNCH, disk.run / _SETTINGS)
+    witness = {"WITNESS": disk.witness(config.name)}
+    return disk.programs.start(sys.executable, "-c", _LAUNCH, disk.run / _SETTINGS, env=witness)
 
 
 def release(config: StoreConfig, bind: str, disk: Disk) -> None:
@@ -100,7 +115,7 @@ def release(config: StoreConfig, bind: str, disk: Disk) -> None:
             "data_dir": str(disk.data),
             "config_dir": str(disk.settings),
             "bin_dir": str(disk.programs.postgres),
-            "bin_name": {"pg_rewind": str(disk.careful_rewind)},
+            "bin_name": {"pg_rewind": str(disk.rewind_request)},
             "pgpass": str(disk.scratch / "pgpass"),
             "authentication": {"superuser": login, "replication": login},
             "pre_promote": shlex.join(["rm", str(disk.permit)]),

@@ -27,6 +27,7 @@ Role = Literal["starting", "waiting", "copying", "catching up", "standby", "voti
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):
     name: str
+    """Under which it confirms commits. It differs from that of any machine that it has replaced."""
     role: Role = "starting"
     position: Position = EMPTY
     proven: bool = False
@@ -51,6 +52,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     seekers: tuple[str, ...] = ()
     """As a standby, the roles of callers that stay. A client does so only while it lacks a primary."""
     vote: Vote | None = None
+    promised: int = 0
+    """The highest timeline that its disk knows of."""
     expires_at: float = 0.0
     """When the certificate that it started with runs out."""
 

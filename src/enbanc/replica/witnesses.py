@@ -12,22 +12,23 @@ async def admit(probe: Probe, latest: Callable[[], Reading | None], peers: Peers
     """As primary, admits only those that have been seen on its timeline. As standby, admits none.
 
     PostgreSQL believes whatever position a standby reports, even one on a branch that was abandoned.
+    Each node has one name at a time, so a machine that was replaced but still runs confirms nothing.
     """
-    admitted: set[str] = set()
+    admitted: dict[int, str] = {}
     timeline = 0
     while True:
         if (reading := latest()) and reading.primary:
             if reading.timeline != timeline:
-                admitted, timeline = set(), reading.timeline
-            for peer in peers.current().values():
+                admitted, timeline = {}, reading.timeline
+            for index, peer in peers.current().items():
                 if peer.position.timeline == reading.timeline:
-                    admitted.add(peer.name)
+                    admitted[index] = peer.name
                 elif not peer.proven:
-                    admitted.discard(peer.name)
-            if reading.witnesses != any_one_of(admitted):
+                    admitted.pop(index, None)
+            if reading.witnesses != any_one_of(admitted.values()):
                 now = await probe.read()
                 if now and now.primary and now.timeline == timeline:
-                    await probe.accept_witnesses(admitted)
+                    await probe.accept_witnesses(admitted.values())
         elif reading and reading.witnesses != any_one_of([]):
             await probe.accept_witnesses([])
         await asyncio.sleep(POLL_S / 2)

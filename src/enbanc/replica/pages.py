@@ -1,0 +1,146 @@
+"""Looks for damaged pages in a running database, primary or standby.
+
+Reading a page tests its checksum. But a page of zeroes has none, and PostgreSQL takes it, like the missing
+end of a file, for unused space: its rows vanish without an error, and amcheck misses that too. So no link
+in an index, to a row or to a neighbour, may lead to such a page.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import asyncpg
+
+from enbanc.replica.disk import Disk
+from enbanc.store.postgres.servers import Connection, connect, fetch, tls
+from enbanc.wire import address
+
+_BATCH = 200
+"""Pages in one transaction, which must be too short to hold up a standby's replay."""
+_BAD_FILES = ("XX", "58P01", "58030", "3D000", "22023", "42P01", "42703", "42704", "42883")
+"""Error codes: corrupt, missing or unreadable files, or a catalogue that lacks what these queries name."""
+_RELATIONS = """
+    SELECT t.oid::regclass::text, ARRAY(
+        SELECT i.oid::regclass::text
+        FROM pg_index x JOIN pg_class i ON i.oid = x.indexrelid JOIN pg_am ON pg_am.oid = i.relam
+        WHERE x.indrelid = t.oid AND x.indisvalid AND amname = 'btree'
+        ORDER BY x.indpred IS NOT NULL, i.relpages)
+    FROM pg_class t WHERE t.relkind IN ('r', 't') AND t.relpersistence = 'p'
+"""
+_SIZE = "(pg_relation_size({}::text::regclass) / current_setting('block_size')::int)"
+_BLANK = r"substring(get_raw_page({}, {}) FROM 15 FOR 2) = '\x0000'"
+_BLOCKS = f"generate_series($2::bigint, least($2 + {_BATCH}, {_SIZE.format('$1')}) - 1) AS block"
+_BLANKS = f"SELECT block FROM {_BLOCKS} WHERE {_BLANK.format('$1', 'block')}"
+_USED = f"SELECT block FROM {_BLOCKS} WHERE block > 0 AND NOT {_BLANK.format('$1', 'block')} OFFSET 0"
+_TO_NEIGHBOURS = f"""
+    SELECT unnest(ARRAY[btpo_prev, btpo_next]) FROM ({_USED}) AS used, bt_page_stats($1, block)
+    UNION SELECT root FROM bt_metap($1)
+"""
+# A page ends with its right neighbour, its level and four more bytes. Unless it is the last of its level,
+# its first item is a bound, and no link.
+_TO_ROWS = rf"""
+    SELECT (unnest(coalesce(tids, ARRAY[htid]))::text::point)[0]::bigint
+    FROM (SELECT page FROM ({_USED}) AS used, get_raw_page($1, block) AS page
+          WHERE substring(page FROM length(page) - 7 FOR 4) = '\x00000000' OFFSET 0) AS leaves,
+        bt_page_items(page)
+    WHERE itemoffset > 1 OR substring(page FROM length(page) - 11 FOR 4) = '\x00000000'
+"""
+_DOUBTFUL = "SELECT DISTINCT target FROM ({}) AS links (target) WHERE target >= $3 OR target = ANY($4)"
+_LOST = f"SELECT CASE WHEN $2 >= {_SIZE.format('$1')} THEN true ELSE {_BLANK.format('$1', '$2')} END"
+
+
+class NoInspector(Exception):
+    """PostgreSQL's pageinspect is not installed on this machine."""
+
+
+class _Lost(Exception):
+    pass
+
+
+async def damage(node: str, disk: Disk, rest: float = 0.0) -> str:
+    """What is damaged, if anything. After each batch it rests for `rest` times as long as that took.
+
+    A table that is dropped meanwhile looks damaged too, so it takes the same finding twice running.
+    """
+    last = ""
+    while (found := await _look(node, disk, 0.0 if last else rest)) not in ("", last):
+        last = found
+    return found
+
+
+async def _look(node: str, disk: Disk, rest: float) -> str:
+    host, port = address.split(node)
+    login = {"user": "postgres", "password": "", "database": "enbanc", "direct_tls": False}
+    connection = None
+    try:
+        connection = await connect(host=host, port=port, ssl=tls(disk.identity), **login)
+        await _Inspection(connection, rest).run()
+    except _Lost as lost:
+        return str(lost)
+    except asyncpg.PostgresError as error:
+        if str(error.sqlstate).startswith(_BAD_FILES):
+            return str(error)
+        raise
+    finally:
+        if connection:
+            connection.terminate()
+    return ""
+
+
+class _Inspection:
+    def __init__(self, connection: Connection, rest: float) -> None:
+        self._connection = connection
+        self._rest = rest
+        self._owed_s = 0.0
+
+    async def run(self) -> None:
+        await self._connection.execute(
+            "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
+            "SET enable_seqscan = on"
+        )
+        if not await self._ask("SELECT FROM pg_available_extensions WHERE name = 'pageinspect'"):
+            raise NoInspector
+        if not await self._ask("SELECT FROM pg_extension WHERE extname = 'pageinspect'"):
+            if await self._ask("SELECT WHERE pg_is_in_recovery()"):
+                return  # an earlier release made the database, and none of this one has led it yet
+            await self._ask("CREATE EXTENSION pageinspect SCHEMA pg_catalog")
+        for table, indexes in await self._ask(_RELATIONS):
+            try:
+                await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
+                for index in indexes:
+                    await self._check(table, index, index, _TO_NEIGHBOURS)
+            except asyncpg.LockNotAvailableError:
+                continue  # a log can end with a table locked, and then only a promotion frees it
+
+    async def _check(self, table: str, relation: str, index: str | None, links: str) -> None:
+        """Reads the relation, and follows those of the index's links into it that may lead nowhere."""
+        size, blanks = await self._size(relation), []
+        for first in range(0, size or 1, _BATCH):
+            blanks += await self._batch(table, None, _BLANKS, relation, first)
+        for first in range(0, await self._size(index) or 1, _BATCH) if index else ():
+            if lost := await self._batch(
+                table, relation, _DOUBTFUL.format(links), index, first, size, blanks
+            ):
+                raise _Lost(f"page {min(lost)} of {relation} is blank or missing, but {index} leads to it")
+
+    async def _batch(self, table: str, lost_in: str | None, sql: str, *values: object) -> list[int]:
+        """Page numbers, or only those that are lost in a relation. Meanwhile the table cannot shrink."""
+        while True:
+            await asyncio.sleep(self._owed_s)
+            began = time.monotonic()
+            try:
+                async with self._connection.transaction():
+                    await self._connection.execute(f"SELECT FROM ONLY {table} LIMIT 0")
+                    blocks = [block for (block,) in await self._ask(sql, *values)]
+                    return [b for b in blocks if not lost_in or (await self._ask(_LOST, lost_in, b))[0][0]]
+            except asyncpg.TransactionRollbackError:
+                continue  # a standby's replay went first
+            finally:
+                self._owed_s = (time.monotonic() - began) * self._rest
+
+    async def _size(self, relation: str | None) -> int:
+        return int((await self._ask(f"SELECT {_SIZE.format('$1')}", relation))[0][0] or 0)
+
+    async def _ask(self, sql: str, *values: object) -> Sequence[Any]:
+        return await fetch(self._connection, sql, *values)

@@ -1,0 +1,60 @@
+"""Gives each history a timeline number that no other has, and that is higher than every earlier one's.
+
+A recess names the number that its winner will use, and a node votes only once its disk has promised that
+number to that recess alone. Any later electorate includes a disk that remembers the promise.
+"""
+
+from pathlib import Path
+
+from enbanc.files import sync_folder
+from enbanc.replica.election import Promise, Term
+
+_PREFIX = "promised-"
+
+
+class Timelines:
+    def __init__(self, folder: Path, data: Path) -> None:
+        self.promise = Promise()
+        self._folder = folder
+        self._log = data / "pg_wal"
+        self._recall()
+
+    def pledge(self, recess: Term) -> bool:
+        """Whether the promise is on the disk. It is all in a file's name, which a full disk still takes."""
+        self._recall()
+        if not self.promise.allows(recess):
+            return False
+        path = self._folder / f"{_PREFIX}{recess.number}-{recess.id}"
+        if earlier := next(self._folder.glob(f"{_PREFIX}*"), None):
+            earlier.rename(path)
+        else:
+            path.touch()
+        sync_folder(self._folder)
+        self.promise = Promise(recess.number, recess.id)
+        return True
+
+    def gaps(self, own: int, number: int) -> list[Path]:
+        """The files that, left empty, make PostgreSQL skip to `number`. It takes the first with no file."""
+        return [path for n in range(own + 1, number) if not (path := self._history(n)).exists()]
+
+    def forget_unentered(self, checkpointed: int) -> None:
+        """Removes the histories of timelines on which this log has nothing. A standby fetches them again.
+
+        PostgreSQL aims for the newest, and refuses to start if that branched off before the log's end.
+        """
+        logged = {int(path.name[:8], 16) for path in self._log.glob("[0-9A-F]" * 24)} & set(self._known())
+        own = max([checkpointed, *(n for n in logged if self._history(n).stat().st_size)])
+        for number in self._known():
+            if number > own:
+                self._history(number).unlink()
+
+    def _recall(self) -> None:
+        names = [path.name.split("-") for path in self._folder.glob(f"{_PREFIX}[0-9]*-*")]
+        promises = [Promise(int(name[1]), name[2]) for name in names]
+        self.promise = max([self.promise, *promises, *map(Promise, self._known())])
+
+    def _known(self) -> list[int]:
+        return [int(path.stem, 16) for path in self._log.glob("[0-9A-F]" * 8 + ".history")]
+
+    def _history(self, number: int) -> Path:
+        return self._log / f"{number:08X}.history"

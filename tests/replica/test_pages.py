@@ -1,0 +1,82 @@
+"""One node's database opens, but a page in it is damaged."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from enbanc.store import open_store
+from enbanc.store.postgres.servers import dial
+from tests.replica.test_rejoining import diverge, superuser
+from tests.replica.trio import Trio
+
+pytestmark = pytest.mark.heavy
+
+PAGE, ROWS = 8192, 2000
+
+
+def overwritten(at: int, content: bytes) -> Callable[[Path], None]:
+    def harm(path: Path) -> None:
+        with path.open("r+b") as file:
+            file.seek(at)
+            file.write(content)
+
+    return harm
+
+
+HARMS = {
+    "blank page of rows": ("fragile", overwritten(PAGE, bytes(PAGE))),
+    "flipped bytes": ("fragile", overwritten(2 * PAGE - 20, b"\xff" * 4)),
+    "table cut short": ("fragile", lambda path: path.write_bytes(path.read_bytes()[:-PAGE])),
+    "blank page of an index": ("fragile_pkey", overwritten(2 * PAGE, bytes(PAGE))),
+    "empty catalogue": ("pg_class", lambda path: path.write_bytes(b"")),
+}
+
+
+async def settled(trio: Trio, relation: str) -> tuple[int, Path]:
+    """The primary and the relation's file, in which no page would be rewritten by replaying the log."""
+    primary, *_ = await trio.healthy()
+    await (await open_store(trio.address)).close()
+    owner = await dial(trio.nodes[primary], trio.identity)
+    await owner.execute(
+        "DROP TABLE IF EXISTS fragile;"
+        "CREATE TABLE fragile (n int PRIMARY KEY) WITH (autovacuum_enabled = off);"
+        f"INSERT INTO fragile SELECT generate_series(1, {ROWS})"
+    )
+    await owner.execute("VACUUM FREEZE fragile")
+    file = await owner.fetchval("SELECT pg_relation_filepath($1::text::regclass)", relation)
+    owner.terminate()
+    async with superuser(trio, primary) as admin:
+        await admin.execute("CHECKPOINT")
+    return primary, trio.folder(primary) / "postgres" / file
+
+
+async def rows(trio: Trio, index: int) -> int:
+    owner = await dial(trio.nodes[index], trio.identity)
+    count: int = await owner.fetchval("SELECT count(*) FROM fragile WHERE n % 1 = 0")
+    owner.terminate()
+    return count
+
+
+@pytest.mark.parametrize("name", HARMS)
+async def test_the_longest_log_does_not_win_with_a_damaged_page(trio: Trio, name: str) -> None:
+    relation, harm = HARMS[name]
+    victim, file = await settled(trio, relation)
+    await diverge(trio, victim)
+    trio.kill()
+    harm(file)
+    since = [len(trio.log(index)) for index in range(3)]
+    trio.start()
+    assert (await trio.healthy())[0] != victim
+    assert [await rows(trio, index) for index in range(3)] == [ROWS] * 3
+    assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == [victim]
+
+
+async def test_unused_pages_are_no_damage(trio: Trio) -> None:
+    """A crash leaves them where a file had just been extended."""
+    primary, file = await settled(trio, "fragile")
+    await diverge(trio, primary)
+    trio.kill()
+    file.write_bytes(file.read_bytes() + bytes(3 * PAGE))
+    trio.start()
+    assert (await trio.healthy())[0] == primary

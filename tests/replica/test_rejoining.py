@@ -1,0 +1,171 @@
+"""A former primary comes back, and something else goes wrong before it is a standby."""
+
+import asyncio
+import contextlib
+import os
+import signal
+
+import psutil
+import pytest
+
+from enbanc.replica.status import survey
+from enbanc.store import open_store
+from enbanc.store.postgres.servers import Connection, dial
+from enbanc.wire.credentials import Role
+from tests.replica.load import loaded
+from tests.replica.test_disks import leave_behind
+from tests.replica.trio import Trio, until
+
+pytestmark = pytest.mark.heavy
+
+
+@contextlib.asynccontextmanager
+async def superuser(trio: Trio, index: int) -> Connection:
+    """Its writes wait for no standby."""
+    connection = await dial(trio.nodes[index], trio.issue(Role.STORE, "admin"), "postgres")
+    with contextlib.ExitStack() as stack:
+        stack.callback(connection.terminate)
+        await connection.execute("SET synchronous_commit = local")
+        yield connection
+
+
+def named(trio: Trio, index: int, part_of_command: str) -> list[psutil.Process]:
+    found = []
+    for process in trio.tree(index):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            found += [process] * (part_of_command in " ".join(process.cmdline()))
+    return found
+
+
+async def diverge(trio: Trio, primary: int) -> None:
+    """Freezes the primary with some log that no other node has."""
+    for sender in named(trio, primary, "walsender"):
+        sender.suspend()
+    async with superuser(trio, primary) as admin:
+        await admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 100000)); CHECKPOINT")
+    trio.signal(primary, signal.SIGSTOP)
+
+
+async def depose(trio: Trio, primary: int) -> tuple[int, int]:
+    """Leaves it frozen and diverged. Returns the new primary and its standby."""
+    await diverge(trio, primary)
+    roles = await trio.wait_for(lambda roles: {"primary", "standby"} <= set(roles))
+    return roles.index("primary"), roles.index("standby")
+
+
+async def hold_rewind(trio: Trio, index: int) -> None:
+    """Stops a rewind halfway, with as much damage as it could have done. Or returns once it has rejoined."""
+    since = len(trio.log(index))
+
+    def held() -> bool:
+        with contextlib.suppress(LookupError, psutil.NoSuchProcess):
+            trio.program(index, "bin/pg_rewind -D").suspend()
+            (trio.folder(index) / "postgres/global/1260").unlink()
+            return True
+        return "caught up" in trio.log(index)[since:]
+
+    await until(held, 0.002)
+
+
+async def replace_disk(trio: Trio, index: int) -> None:
+    trio.kill(index)
+    trio.swap_disk(index, "empty")
+    trio.start(index)
+
+
+async def test_one_of_only_two_copies_is_not_rewound(trio: Trio) -> None:
+    first, second, laggard = await trio.healthy()
+    async with loaded(trio.address) as load:
+        await leave_behind(trio, load, laggard)
+        await diverge(trio, first)
+        since, receiver = len(trio.log(laggard)), trio.program(laggard, "walreceiver")
+        # It votes, but a receiver that ignores its orders to stop keeps it from following anybody.
+        receiver.kill()
+        await trio.logged(laggard, "enbanc-recess-", since)
+        (trio.folder(laggard) / "postgres/pg_wal").chmod(0o500)
+        try:
+            await trio.wait_for(lambda roles: roles[second] == "primary")
+            trio.signal(laggard, signal.SIGSTOP)
+            trio.signal(first, signal.SIGCONT)
+            await hold_rewind(trio, first)
+            trio.kill(laggard)
+        finally:
+            (trio.folder(laggard) / "postgres/pg_wal").chmod(0o700)
+        await replace_disk(trio, second)
+        trio.revive()
+        await trio.healthy()
+
+
+async def test_a_disk_that_is_lost_during_a_rewind_heals_unaided(trio: Trio) -> None:
+    first, *_ = await trio.healthy()
+    async with loaded(trio.address) as load:
+        second, third = await depose(trio, first)
+        await load.advance()
+        trio.signal(first, signal.SIGCONT)
+        await hold_rewind(trio, first)
+        await load.advance()
+        trio.kill()
+        (trio.folder(second) / "postgres/global/pg_control").write_bytes(b"")
+        trio.start()
+        assert (await trio.healthy())[0] == third
+
+
+async def test_a_power_cut_before_the_rewind_is_no_damage(trio: Trio) -> None:
+    first, *_ = await trio.healthy()
+    async with loaded(trio.address):
+        second, _ = await depose(trio, first)
+        trio.kill()
+        history = max((trio.folder(second) / "postgres/pg_wal").glob("*.history"))
+        # As the former primary would have fetched it, on meeting its successor.
+        (trio.folder(first) / "postgres/pg_wal" / history.name).write_bytes(history.read_bytes())
+        since = len(trio.log(first))
+        trio.swap_disk(second, "empty")
+        trio.start()
+        await until(lambda: "voted" in (said := trio.log(first)[since:]) or "is damaged" in said)
+        assert "is damaged" not in trio.log(first)[since:]
+        await trio.healthy()
+
+
+async def test_a_timeline_that_nobody_followed_keeps_its_number(trio: Trio) -> None:
+    """Its disk is away while the others go on, and then it comes back."""
+    first, *others = await trio.healthy()
+    async with loaded(trio.address) as load:
+        for promotion in range(2):
+            if not promotion:
+                await diverge(trio, first)
+            trio.kill()
+            since = [len(trio.log(index)) for index in range(3)]
+            trio.start(first, *others)
+            for other in others:
+                await trio.logged(other, "enbanc-recess-", since[other])
+                trio.program(other, "patroni.yaml").suspend()
+            await trio.wait_for(lambda roles: roles[first] == "primary")
+        unfollowed = (await survey(trio.nodes, trio.identity))[first].position.timeline
+        trio.kill()
+        trio.folder(first).rename(trio.root / f"old {first}")
+        trio.start()
+        primary, *_ = await trio.healthy()
+        assert (await survey(trio.nodes, trio.identity))[primary].position.timeline > unfollowed
+        await load.advance()
+        trio.kill()
+        trio.swap_disk(first, "old")
+        trio.start()
+        await trio.healthy()
+
+
+async def test_a_former_primary_whose_log_is_gone_copies_at_once(trio: Trio) -> None:
+    first, *_ = await trio.healthy()
+    second, _ = await depose(trio, first)
+    async with superuser(trio, second) as admin:
+        await admin.execute("SELECT pg_switch_wal(); CHECKPOINT")
+        needed = await admin.fetchval("SELECT pg_walfile_name(redo_lsn) FROM pg_control_checkpoint()")
+    async with await open_store(trio.address) as store:
+        await store.registry.put("note", note := os.urandom(8))
+    await trio.wait_for(lambda roles: "standby" in roles)
+    for file in (trio.folder(second) / "postgres/pg_wal").glob("?" * 24):
+        if file.name[8:] < needed[8:]:
+            file.unlink()  # as a gigabyte of writes would
+    trio.signal(first, signal.SIGCONT)
+    async with asyncio.timeout(120), await open_store(trio.address) as store:
+        await trio.healthy()
+        assert await store.registry.get("note") == note
