@@ -5,14 +5,17 @@ in the files: a port that is in use, a full disk or a lack of memory is no damag
 """
 
 import asyncio
+import contextlib
 import re
 import signal
 from pathlib import Path
 from typing import NamedTuple
 
+from enbanc.replica import pages
 from enbanc.replica.disk import Disk
 from enbanc.replica.programs import Process, ProgramFailed
 from enbanc.replica.status import POLL_S
+from enbanc.store.postgres.servers import LOST
 
 _PREFIX = "--log_line_prefix=%b|%e|"
 _BAD_FILES = re.compile(
@@ -22,6 +25,8 @@ _BAD_FILES = re.compile(
 )
 """Recovery or a login met corrupt, missing or unreadable files. The postmaster is left out, since it gives
 the same codes for the machine's troubles."""
+_CRASH = re.compile(r"(?:server process|client backend) .* terminated by signal (?:6|7|11)\b.*")
+"""A bad catalogue can do this. A lack of memory ends a process with another signal."""
 _CONSISTENT, _OUT_OF_LOG = "consistent recovery state reached", "waiting for WAL to become available"
 
 
@@ -59,5 +64,18 @@ async def _verdict(disk: Disk, node: str, server: Process, log: Path) -> Damage 
             return Damage(found[1])
         if _OUT_OF_LOG in text and _CONSISTENT not in text:
             return Damage("its log ends before its tables are consistent", lacks_only_log=True)
-        if over or not refusal:
+        if not refusal or _CRASH.search(text):
+            return await _crash(disk, node, log)
+        if over:
             return None
+
+
+async def _crash(disk: Disk, node: str, log: Path) -> Damage | None:
+    """Whether reading the pages crashes the server."""
+    with contextlib.suppress(pages.NoInspector):
+        try:
+            await pages.damage(node, disk)
+        except LOST:
+            await asyncio.sleep(1)  # until the postmaster has logged why
+    found = _CRASH.search(await asyncio.to_thread(log.read_text, errors="replace"))
+    return Damage(found[0]) if found else None

@@ -175,6 +175,13 @@ class Disk:
         system, timelines = re.search(r"system identifier:\s+(\d+)", text), _TIMELINES.findall(text)
         return Lineage(system[1], max(map(int, timelines))) if system and "WARNING" not in text else None
 
+    def skip_timelines(self, own: int, number: int) -> None:
+        """So that a promotion begins timeline `number`."""
+        if gaps := self.timelines.gaps(own, number):
+            for gap in gaps:
+                gap.touch()
+            self.programs.hand_over(gaps[0].parent)
+
     async def forget_unentered_timelines(self) -> None:
         if lineage := await self.lineage():
             self.timelines.forget_unentered(lineage.timeline)
@@ -220,10 +227,12 @@ class Disk:
             options = "--checkpoint=fast", "--no-manifest", "--no-password"
             await self._postgres("pg_basebackup", *options, "-d", self.login(primary), "-D", folder)
 
-    async def give_up(self) -> None:
+    def give_up(self) -> None:
         """Only after this may the database be changed in place, or removed."""
-        self.surplus = True
-        await asyncio.to_thread(self._mark, self._surplus, present=True)
+        try:
+            self._mark(self._surplus, present=True)
+        finally:
+            self.surplus = self._surplus.exists()
 
     async def reclaim(self) -> None:
         """Once a rewound database has opened, and before it may confirm a commit."""
@@ -231,7 +240,7 @@ class Disk:
         self.surplus = False
 
     async def clear(self, *, set_aside_too: bool = False) -> None:
-        assert self.surplus
+        self.give_up()
         for folder in [self.data, self.set_aside] if set_aside_too else [self.data]:
             await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
 
@@ -241,20 +250,11 @@ class Disk:
         await self._postgres("psql", "-Xw", "-c", "CHECKPOINT", source)  # pg_rewind goes by the last one
         await asyncio.to_thread(self._mark, self._rewinding, present=True)
         await self._postgres("pg_rewind", "-D", self.data, "--source-server", source)
-        if not self._log_is_unbroken():
+        label = self.data / "backup_label"  # There is none if nothing had to be rewound.
+        start = label.exists() and re.search(r"\(file (\w{24})\)", label.read_text())
+        if start and not ((to := await self.lineage()) and self.timelines.unbroken(start[1], to.timeline)):
             raise ProgramFailed("the primary no longer has the log that a rewound database needs")
         await asyncio.to_thread(self._mark, self._rewinding, present=False)
-
-    def _log_is_unbroken(self) -> bool:
-        """From where a rewound database starts, if it was rewound at all, to the last file."""
-        label = self.data / "backup_label"
-        if not (start := label.exists() and re.search(r"\(file (\w{24})\)", label.read_text())):
-            return True
-        first, *rest = (
-            int(name[8:16], 16) << 8 | int(name[16:], 16)
-            for name in [start[1], *(path.name for path in self.data.glob("pg_wal/" + "[0-9A-F]" * 24))]
-        )
-        return set(rest) >= set(range(first, max([first, *rest]) + 1))
 
     def _mark(self, marker: Path, *, present: bool) -> None:
         marker.touch() if present else marker.unlink(missing_ok=True)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Coroutine
 from typing import Literal
 
+import asyncpg
 import structlog
 
 from enbanc.replica import damage, pages, patroni
@@ -28,6 +29,7 @@ _INSPECT_EVERY_S = 60.0
 _REST = 50.0
 """After the first, an inspection rests this many times as long as it works."""
 _NO_ROOM = "No space left on device", "Disk quota exceeded"
+_SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.CannotConnectNowError
 
 _Ending = Literal["restart", "diverged", "useless", "failed", "mute"]
 
@@ -54,6 +56,8 @@ class Keeper:
         self._settings = Settings(config, bind, disk)
         self._examined_in = ""
         """The recess for which the database was last examined. A long recovery is interrupted only once."""
+        self._cut_short = 0
+        """How many inspections in a row have lost their connection, as when they crash the server."""
         self._copied = False
         """Whether the database is a copy that has not started yet."""
 
@@ -90,16 +94,19 @@ class Keeper:
             due, led = 0.0 if reading.primary and not led else due, reading.primary
             if member.inspected and (time.monotonic() < due or member.duty() == "slow standby"):
                 continue
+            rest = _REST if member.inspected and not self._cut_short else 0
             try:
-                found = await pages.damage(self._config.node, self._disk, _REST if member.inspected else 0)
+                found = await pages.damage(self._config.node, self._disk, rest)
             except pages.NoInspector:
                 log.error("damaged pages go unnoticed: install PostgreSQL's contrib modules, for pageinspect")
                 break
             except LOST as error:
+                self._cut_short += isinstance(error, _SIGNS_OF_A_CRASH)
                 if excuse != (excuse := str(error)):
                     log.info("the check of the pages was interrupted", reason=excuse)
                 await asyncio.sleep(1)
                 continue
+            self._cut_short = 0
             if found:
                 self._condemn(found)
             member.inspected, due = not found, time.monotonic() + _INSPECT_EVERY_S
@@ -111,7 +118,7 @@ class Keeper:
         Otherwise it stays as it is, able to vote, until a complete copy is ready beside it.
         """
         if ending == "diverged" and await self._dispensable():
-            await self._disk.give_up()
+            self._disk.give_up()
             if (primary := self._member.working_primary()) is not None:
                 log.info("rewinding the database", source=self._config.nodes[primary])
                 return await self._during(self._member.term, self._disk.rewind(self._config.nodes[primary]))
@@ -190,7 +197,6 @@ class Keeper:
             if not (any(words in str(error) for words in _NO_ROOM) and await self._dispensable()):
                 raise
             log.warning("there is no room for a copy, so what this node kept is removed", reason=str(error))
-            await disk.give_up()
             await disk.clear(set_aside_too=True)
         finally:
             self.copying = False
@@ -217,7 +223,7 @@ class Keeper:
             log.error("the database does not recover", reason=str(error))
             await self._stop()
             return "failed"
-        self._copied = False
+        self._copied, self._cut_short = False, 0
         while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
         patroni.release(self._config, self._bind, self._disk)
@@ -232,6 +238,8 @@ class Keeper:
         while process.poll() is None and self._disk.exists and not self._member.damaged:
             if self._disk.diverged:
                 return "diverged"
+            if self._cut_short > 2:
+                return "mute"
             reading, term = self._member.reading, self._member.term
             if self._disk.surplus and reading:
                 await self._disk.reclaim()
@@ -263,3 +271,4 @@ class Keeper:
     async def _stop(self) -> None:
         self._member.distrust_disk()
         await self._disk.shut_down(sparing=self._etcd)
+        self._member.distrust_disk()  # it may have been read once more as it stopped

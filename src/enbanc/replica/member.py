@@ -210,8 +210,7 @@ class Member:
         elif self._vote and self._config.index in winners and not self._yields_to(winners):
             index, own = self._config.index, self._vote.position.timeline
             reign = Term(f"{term.id}+{index}", False, index, own, term.number)
-            for gap in timelines.gaps(own, term.number):
-                self._disk.write(gap, "")
+            self._disk.skip_timelines(own, term.number)
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
             await self._etcd.begin(reign, record)

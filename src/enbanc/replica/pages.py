@@ -61,7 +61,7 @@ class _Lost(Exception):
 async def damage(node: str, disk: Disk, rest: float = 0.0) -> str:
     """What is damaged, if anything. After each batch it rests for `rest` times as long as that took.
 
-    A table that is dropped meanwhile looks damaged too, so it takes the same finding twice running.
+    A table that is rebuilt meanwhile can look damaged, so it takes the same finding twice running.
     """
     last = ""
     while (found := await _look(node, disk, 0.0 if last else rest)) not in ("", last):
@@ -110,6 +110,8 @@ class _Inspection:
                 await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
                 for index in indexes:
                     await self._check(table, index, index, _TO_NEIGHBOURS)
+            except (asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError):
+                continue  # it was dropped meanwhile
             except asyncpg.LockNotAvailableError:
                 continue  # a log can end with a table locked, and then only a promotion frees it
 

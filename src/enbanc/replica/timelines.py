@@ -4,6 +4,7 @@ A recess names the number that its winner will use, and a node votes only once i
 number to that recess alone. Any later electorate includes a disk that remembers the promise.
 """
 
+import re
 from pathlib import Path
 
 from enbanc.files import sync_folder
@@ -42,11 +43,25 @@ class Timelines:
 
         PostgreSQL aims for the newest, and refuses to start if that branched off before the log's end.
         """
-        logged = {int(path.name[:8], 16) for path in self._log.glob("[0-9A-F]" * 24)} & set(self._known())
+        logged = {timeline for timeline, _ in self._files()} & set(self._known())
         own = max([checkpointed, *(n for n in logged if self._history(n).stat().st_size)])
         for number in self._known():
             if number > own:
                 self._history(number).unlink()
+
+    def unbroken(self, first_file: str, timeline: int) -> bool:
+        """Whether every file of log is here, from this one to the last on the timeline."""
+        forks = re.findall(r"^(\d+)\t(\w+)/(\w+)", self._history(timeline).read_text(), re.MULTILINE)
+        ends = [(int(parent), int(high, 16) << 8 | int(low, 16) >> 24) for parent, high, low in forks]
+        files, first = self._files(), _parsed(first_file)[1]
+        last = max([first, *(end for _, end in ends), *(number for on, number in files if on == timeline)])
+        return all(
+            (next((parent for parent, end in ends if number < end), timeline), number) in files
+            for number in range(first, last + 1)
+        )
+
+    def _files(self) -> set[tuple[int, int]]:
+        return {_parsed(path.name) for path in self._log.glob("[0-9A-F]" * 24)}
 
     def _recall(self) -> None:
         names = [path.name.split("-") for path in self._folder.glob(f"{_PREFIX}[0-9]*-*")]
@@ -58,3 +73,8 @@ class Timelines:
 
     def _history(self, number: int) -> Path:
         return self._log / f"{number:08X}.history"
+
+
+def _parsed(file: str) -> tuple[int, int]:
+    """The timeline and the number of a file of log, which holds 16 MiB."""
+    return int(file[:8], 16), int(file[8:16], 16) << 8 | int(file[16:], 16)
