@@ -14,7 +14,7 @@ Progress = Callable[[int], None]
 """Told how many more sessions have been copied."""
 
 IN_A_RECORD = {
-    "tombstones": ("id", "number", "deleted_at"),
+    "tombstones": ("id", "number", "deleted_at", "once"),
     "users": ("id", "name", "firm", "admin", "email", "issuer"),
     "keys": ("id", "user_id", "created_at", "revoked_at", "origin", "expires_at"),
     "rosters": ("id", "adopted", "created_at", "retired_at", "content"),
