@@ -3,17 +3,12 @@
 import pytest
 from playwright.async_api import Page, expect
 
-from tests.gateway.page.browser import NEEDS_BROWSER, button, press, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, press, sign_in
 from tests.gateway.page.conftest import page  # noqa: F401
 from tests.gateway.rig import Rig
 
 pytestmark = NEEDS_BROWSER
 OPENING = "Ida Marlowe sends project_heron.docx to"
-
-
-async def hide(page: Page, term: str) -> None:  # noqa: F811
-    await page.get_by_label("Another name or phrase to hide").fill(term)
-    await page.keyboard.press("Enter")
 
 
 async def test_she_is_told_of_a_term_that_hides_nothing(page: Page, rig: Rig) -> None:  # noqa: F811
@@ -46,6 +41,9 @@ async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, aga
     if again == "Edit and continue":
         await page.goto(f"{rig.url}/#/edit/{old}")
         again = "Continue drafting"
+    else:
+        await button(page, again).click()
+        await expect(page.locator("#would-get")).to_contain_text("[Person 1] sends")
     new = await rig.store.sessions.get(await press(page, again))
     assert new.masking.prompt.startswith("[Person 1] sends")
     assert (await rig.store.terms.get(new.user, "Sale"))["Ida Marlowe"] == "hide"

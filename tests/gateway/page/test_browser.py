@@ -11,7 +11,16 @@ from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm
 from enbanc.wire.feed import Queued
 from tests.client.line import line_to
-from tests.gateway.page.browser import NEEDS_BROWSER, SELECT, button, clause_is, press, sign_in, start
+from tests.gateway.page.browser import (
+    NEEDS_BROWSER,
+    SELECT,
+    button,
+    clause_is,
+    press,
+    previewed,
+    sign_in,
+    start,
+)
 from tests.gateway.rig import Rig
 
 pytestmark = NEEDS_BROWSER
@@ -126,6 +135,7 @@ async def test_a_refused_start_keeps_the_text_and_names_the_firm(page: Page, rig
     await sign_in(page, rig.url, rig.user.key)
     rig.puppet.report(["firm-01"])
     await button(page, "Licence grant").click()
+    await previewed(page)
     await button(page, "Start drafting").click()
     await expect(page.locator("#composer-problem")).to_contain_text("firm-01")
     rig.puppet.report([])
@@ -148,7 +158,7 @@ async def test_a_selection_shows_the_servers_of_those_words_alone(page: Page, ri
     await expect(page.locator("#generated")).to_contain_text("four")
     assert await page.evaluate("getSelection().toString()") == "one"
     await page.evaluate(SELECT, ["opening", 0, 3])
-    await expect(page.locator("#sources-summary")).to_contain_text("No model produced it")
+    await expect(page.locator("#sources-summary")).to_contain_text("The opening came with the request")
     await expect(page.locator("#sources-firms tr")).to_have_count(0)
 
 

@@ -69,9 +69,34 @@ async def test_an_instruction_a_continuation_and_a_revision(page: Page, rig: Rig
     await write("Start drafting", "[Party 1] shall pay yearly.")
     await expect(page.locator("#redline ins")).to_have_text([" yearly"])
     await expect(page.locator("#redline del")).to_have_text([" monthly", "\n\nNo set-off."])
+    await page.locator("#redline ins").select_text()
+    await expect(page.locator("#sources-summary")).to_contain_text("1 selected word came from")
+    await page.locator("#redline del").first.select_text()
+    await expect(page.locator("#sources-summary")).to_contain_text("not in this draft")
     async with page.expect_download() as download:
         await button(page, "Export to Word").click()
     body = docx.Document(io.BytesIO((await (await download.value).path()).read_bytes())).element
     assert body.xpath("//w:ins//w:t/text()") == [" yearly"]
     assert "".join(body.xpath("//w:del//w:delText/text()")) == " monthlyNo set-off."
     assert len(body.xpath("//w:pPr/w:rPr/w:del")) == 1
+
+
+async def test_revising_a_pasted_clause_sends_its_preview_and_so_does_another_seed(
+    page: Page, rig: Rig, tmp_path: Path
+) -> None:
+    await serve_chat(rig, tmp_path)
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_role("radio", name="Revise this clause").check()
+    await page.get_by_label("What to change").fill("Let Marlowe Ltd pay")
+    await button(page, "Start drafting").click()
+    await expect(page.locator("#composer-problem")).to_have_text("Give the clause to revise.")
+    await page.locator("[name=precedent]").fill("Quillon Ltd shall pay.")
+    await page.reload()
+    await expect(page.locator("#outgoing")).to_contain_text("[Party 1] shall pay.")
+    shown = await page.locator("#outgoing").text_content()
+    assert "Marlowe" not in shown
+    for name in ("Start drafting", "Try another seed"):
+        session = await rig.store.sessions.get(await press(page, name))
+        assert list(session.messages) == lay_out("revise", "Quillon Ltd shall pay.", "Let Marlowe Ltd pay")
+        sent = rig.puppet.tokenizer.decode(session.prompt)
+        assert all(paragraph in sent for paragraph in shown.split("\n\n"))

@@ -8,7 +8,16 @@ import pytest
 from playwright.async_api import Locator, Page, expect
 
 from tests.client.line import line_to
-from tests.gateway.page.browser import NEEDS_BROWSER, SELECT, button, clause_is, press, sign_in, start
+from tests.gateway.page.browser import (
+    NEEDS_BROWSER,
+    SELECT,
+    button,
+    clause_is,
+    press,
+    previewed,
+    sign_in,
+    start,
+)
 from tests.gateway.rig import Rig
 
 pytestmark = NEEDS_BROWSER
@@ -48,6 +57,7 @@ async def test_refusals_say_what_to_do(page: Page, rig: Rig) -> None:
     await seen(problem, "too long for the models. Cut about 510 words")
     await page.locator("[name=precedent]").fill("")
     await expect(problem).to_be_hidden()
+    await previewed(page)
     for seed in ("seven", "9" * 16):
         await page.get_by_label("Seed").fill(seed)
         await button(page, "Start drafting").click()
@@ -131,6 +141,7 @@ async def test_her_work_is_neither_lost_nor_doubled(page: Page, rig: Rig) -> Non
     await sign_in(page, await rig.gateway(admission_wait_s=60), rig.user.key)
     rig.puppet.report(["firm-01"])
     await page.get_by_label("Opening words").fill("The Licensee")
+    await previewed(page)
     await button(page, "Start drafting").click()
     await seen(page.locator("#composer-problem"), "Waiting")
     await page.get_by_label("Opening words").fill("The Licensee, meanwhile")
@@ -197,6 +208,7 @@ async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, t
 async def test_three_alternatives(page: Page, rig: Rig) -> None:
     await sign_in(page, rig.url, rig.user.key)
     await page.get_by_label("Opening words").fill("The Licensee")
+    await previewed(page)
     await button(page, "Three alternatives").dblclick()
     await page.wait_for_url("**/#/compare/*")
     sessions = page.url.rpartition("/")[2].split(",")

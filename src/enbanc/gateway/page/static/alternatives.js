@@ -23,7 +23,7 @@ export class Alternatives {
     const stopThen = (button, unwanted, next) =>
       whileBusy(button, () =>
         Promise.all(unwanted.map((session) => stop(this.#api, session, signal, problem)))
-          .then(next)
+          .then(() => signal.aborted || next())
           .catch((error) => signal.aborted || report(problem, error)),
       );
     const title = byId("alternatives-title");
@@ -33,6 +33,7 @@ export class Alternatives {
       return card(session, at + 1, element("button", { onclick }, "Choose this one"));
     });
     byId("stop-all").onclick = ({ target }) => stopThen(target, sessions, () => title.focus({ preventScroll: true }));
+    byId("stop-all").ariaBusy = false;
     byId("cards").replaceChildren(...cards.map(({ box }) => box));
     say(problem, remark, "plain");
     byId("alternatives").hidden = false;

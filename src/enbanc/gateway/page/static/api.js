@@ -1,17 +1,21 @@
 // Requests to the gateway. Paths are relative, so that a proxy may serve it under a prefix.
 
 const PASSING = [0, 408, 429, 502, 503, 504];
+const UNSURE = [0, 408, 500, 502, 504];
 const TIMEOUT_MS = 45_000;
 
-/** A refusal. Its status is 0 if there was no answer at all. */
+/** A refusal. Its status is 0 if there was no answer at all. If it is `unsure`, the request may have taken effect. */
 export class ApiError extends Error {
   constructor(status, { message, code = "", param = null }) {
     super(`${message[0].toUpperCase()}${message.slice(1).replace(/\.$/, "")}.`);
-    Object.assign(this, { status, code, param, passing: PASSING.includes(status) });
+    Object.assign(this, { status, code, param, passing: PASSING.includes(status), unsure: UNSURE.includes(status) });
   }
 }
 
 export const lost = () => new ApiError(0, { message: "the server cannot be reached" });
+
+/** The signal of work that goes on wherever she goes. */
+export const ALWAYS = new AbortController().signal;
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 

@@ -1,13 +1,14 @@
 // The form for a new clause, and for editing and continuing an earlier one.
 
-import { byId, counted, element, number, say, whileBusy } from "./dom.js";
+import { byId, counted, element, number, say } from "./dom.js";
 import { EXAMPLES } from "./examples.js";
+import { beingRead, collect, readFile } from "./files.js";
 import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
-import { Masking } from "./masking.js";
-import { offerPrecedents } from "./precedents.js";
-import { countWords, join, split } from "./prompt.js";
+import { Masking, hidNothing } from "./masking.js";
+import { offerPublished } from "./precedents.js";
+import { countWords, hasWords, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
-import { inherited, start } from "./start.js";
+import { STARTING, UNANSWERED, explainStart, inDoubt, inherited, resume, start } from "./start.js";
 
 const LENGTHS = [["Short", 100], ["Standard", 300], ["Long", 800], ["Very long", 2000]];
 const TOKENS_A_WORD = 1.6;
@@ -19,8 +20,12 @@ const PLACEHOLDERS = {
 const SLOW_MS = 1500;
 const ORPHANED = "The draft that this continues has been deleted. You can still send this text, but a reload will lose it.";
 const TYPED_SINCE = "What you typed after starting is not in this draft. It is still in the form: go back to see it.";
+const STARTED_SINCE = "The text that you sent earlier has started as a draft, which is in your list.";
+const UNREAD = "Nothing was sent yet. Read what the firms will get, and then start again.";
 
 export class Composer {
+  #api;
+  #onStarted;
   #form = byId("composer");
   #fields = this.#form.elements;
   #problem = byId("composer-problem");
@@ -32,9 +37,12 @@ export class Composer {
   /** The session that is being edited or revised. Its `deleted` is set if it goes meanwhile. */
   #earlier = null;
   #signal = null;
+  /** The signal of the visit that is waiting for a start, if one is. */
+  #busy = null;
 
   /** `onStarted` is called with the new sessions, the signal of the visit that started them, and a remark. */
   constructor(api, me, onStarted) {
+    [this.#api, this.#onStarted] = [api, onStarted];
     byId("disclosure-text").textContent = disclosure(me);
     this.#chat = Boolean(me.roster?.chat);
     for (const [name, words] of LENGTHS) {
@@ -50,12 +58,16 @@ export class Composer {
       const { prompt, messages, matter, parent } = this.#request;
       return this.hasText && { prompt, messages, matter, parent };
     });
-    offerPrecedents(api, (precedent, remarks) => this.#replace({ precedent }, remarks));
+    offerPublished(api, (precedent) => this.#replace({ precedent }));
+    byId("open-file").onclick = () => byId("file").click();
+    byId("file").onchange = () => this.#readFile();
     this.#form.oninput = () => this.#changed();
-    this.#form.onsubmit = ({ submitter }) =>
-      whileBusy(byId("starters"), () => this.#submit(api, Number(submitter?.value || 1), onStarted));
+    this.#form.onsubmit = ({ submitter }) => this.#submit(Number(submitter?.value || 1));
     this.#form.onkeydown = (event) => {
-      if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) this.#form.requestSubmit();
+      if (event.key !== "Enter") return;
+      const starts = event.ctrlKey || event.metaKey;
+      if (starts || event.target.matches("input, select")) event.preventDefault();
+      if (starts) this.#form.requestSubmit();
     };
     byId("discard").onclick = () => {
       drop(this.#slot);
@@ -76,16 +88,23 @@ export class Composer {
     }
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
-    byId("unsent").hidden = JSON.stringify(this.#values) === fresh;
+    const outcome = resume(this.#api, this.#slot, this.#unanswered());
+    byId("unsent").hidden = Boolean(outcome) || JSON.stringify(this.#values) === fresh;
+    byId("surely-unsent").hidden = inDoubt(this.#slot);
+    byId("starters").ariaBusy = false;
     byId("complete").hidden = view !== "edit" || earlier.finish_reason !== "stop";
     byId("modes").hidden = view !== "new" || !this.#chat;
     this.#fields.precedent.readOnly = byId("sources-of-precedent").hidden = view === "edit" && earlier.messages.length > 0;
     byId("edit-back").href = earlier ? `#/draft/${earlier.id}` : "#/";
     say(this.#problem);
-    say(byId("file-remarks"));
     this.#form.hidden = false;
     this.#refresh();
     this.#focusEnd();
+    if (outcome) {
+      say(this.#problem, STARTING, "wait");
+      this.#await(() => outcome);
+    }
+    this.#takeFile();
   }
 
   close() {
@@ -147,7 +166,27 @@ export class Composer {
     const mode = (this.#form.dataset.mode = this.#mode);
     for (const part of this.#form.querySelectorAll("[data-when]")) part.hidden = !part.dataset.when.includes(mode);
     this.#fields.opening.placeholder = PLACEHOLDERS[mode] ?? "";
+    const file = beingRead(this.#slot);
+    say(byId("file-remarks"), file ? `Reading ${file}…` : this.#fields.remarks.value, "wait");
     this.#masking.refresh();
+  }
+
+  async #readFile() {
+    const [file] = byId("file").files;
+    byId("file").value = "";
+    if (!file) return;
+    const read = readFile(this.#api, this.#slot, file);
+    this.#refresh();
+    await read;
+    if (!this.#form.hidden) this.#takeFile();
+  }
+
+  #takeFile() {
+    const file = collect(this.#slot);
+    if (!file) return;
+    this.#refresh();
+    if (file.problem) say(this.#problem, file.problem);
+    else this.#replace({ precedent: file.text }, file.remarks);
   }
 
   /** A menu keeps its choice if it does not offer the value. */
@@ -165,8 +204,7 @@ export class Composer {
       return value.trim() && !EXAMPLES.some((example) => example[name] === value);
     });
     if (this.#form.hidden || (typed && !confirm("Replace the text that is in the form?"))) return;
-    this.#fill(values);
-    say(byId("file-remarks"), remarks, "wait");
+    this.#fill({ ...values, remarks });
     this.#changed();
     this.#focusEnd();
   }
@@ -184,30 +222,74 @@ export class Composer {
     this.#fields[field].focus();
   }
 
-  async #submit(api, count, onStarted) {
+  #submit(count) {
+    if (this.#busy === this.#signal) return;
     this.#masking.addTyped();
-    const [slot, signal, source, sent] = [this.#slot, this.#signal, this.#earlier?.id, this.#values];
-    const body = { ...this.#request, mask: this.#masking.value };
-    const needed = body.prompt === undefined && this.#mode !== "edit" ? "an instruction" : "the clause's first words";
-    if (this.#mode === "revise" && !sent.precedent.trim()) return this.#refuse("precedent", "Give the clause to revise.");
-    if (!sent.opening.trim()) return this.#refuse("opening", `Write ${needed} for the models.`);
-    if (!/^\s*\d{0,16}\s*$/.test(sent.seed)) return this.#refuse("seed", explain({ param: "seed" }));
+    const [slot, signal, request, form] = [this.#slot, this.#signal, this.#request, this.#values];
+    const needed = request.prompt === undefined && this.#mode !== "edit" ? "an instruction" : "the clause's first words";
+    if (beingRead(slot)) return this.#refuse("opening", `Nothing was sent: ${beingRead(slot)} is still being read.`);
+    if (this.#mode === "revise" && !hasWords(form.precedent)) return this.#refuse("precedent", "Give the clause to revise.");
+    if (!hasWords(form.opening)) return this.#refuse("opening", `Write ${needed} for the models.`);
+    if (!/^\s*\d{0,16}\s*$/.test(form.seed)) return this.#refuse("seed", explain({ param: "seed" }));
     say(this.#problem);
-    const slow = setTimeout(() => say(this.#problem, "Waiting for the consortium to take this draft…", "wait"), SLOW_MS);
+    this.#await(async () => {
+      const agreed = await this.#masking.agreed();
+      if (!agreed || signal.aborted) return null;
+      const sent = { ...form, terms: this.#values.terms };
+      return start(this.#api, slot, { body: { ...request, ...agreed }, count, sent }, this.#unanswered());
+    });
+  }
+
+  #unanswered() {
+    const signal = this.#signal;
+    return () => signal.aborted || say(this.#problem, UNANSWERED, "wait");
+  }
+
+  /** Wait for the outcome of a start. If she comes back to this form meanwhile, that visit waits for it too. */
+  async #await(outcome) {
+    const [slot, signal, source, words] = [this.#slot, this.#signal, this.#earlier?.id, this.#values];
+    const resumed = inDoubt(slot);
+    const slow = setTimeout(() => signal.aborted || !this.#problem.hidden || say(this.#problem, STARTING, "wait"), SLOW_MS);
+    [this.#busy, byId("starters").ariaBusy] = [signal, true];
     try {
-      const sessions = await start(api, body, source, count);
-      const typedSince = JSON.stringify(recall(slot) ?? sent) !== JSON.stringify(sent);
-      if (!typedSince) drop(slot);
-      onStarted(sessions, signal, typedSince ? TYPED_SINCE : "");
+      const started = await outcome();
+      if (started) this.#started(started, slot, signal, resumed);
+      else if (!signal.aborted) this.#pointAtPreview(UNREAD);
     } catch (error) {
+      if (error.inDoubt) this.#onStarted([], signal);
       if (error.param === "parent") return announceDeleted(source);
-      if (signal.aborted) return;
-      const advice = error.passing ? " Your text is still here. Try again shortly." : "";
-      report(this.#problem, error, explain(error, countWords(`${sent.precedent} ${sent.opening}`)) + advice);
-      if (!error.passing) this.#fields[error.param === "prompt" && sent.precedent ? "precedent" : error.param]?.focus();
+      if (!signal.aborted) this.#explain(error, words);
     } finally {
       clearTimeout(slow);
+      if (this.#busy === signal) [this.#busy, byId("starters").ariaBusy] = [null, false];
     }
+  }
+
+  #started({ sessions, remark, sent }, slot, signal, resumed) {
+    const typedSince = Object.entries(recall(slot) ?? {}).some(([name, value]) => value !== sent[name]);
+    if (!typedSince) drop(slot);
+    const remarks = [remark, hidNothing(sessions[0].masking)];
+    if (typedSince && resumed) {
+      if (!signal.aborted) say(this.#problem, [STARTED_SINCE, ...remarks].filter(Boolean).join(" "), "plain");
+      return this.#onStarted([], signal);
+    }
+    this.#onStarted(sessions, signal, [typedSince && TYPED_SINCE, ...remarks].filter(Boolean).join(" "));
+  }
+
+  #explain(error, { precedent, opening }) {
+    if (error.code === "preview_changed") {
+      this.#masking.renew();
+      return this.#pointAtPreview(explain(error));
+    }
+    const advice = error.passing ? " Your text is still here. Try again shortly." : "";
+    report(this.#problem, error, explainStart(error, countWords(`${precedent} ${opening}`)) + advice);
+    if (!error.passing) this.#fields[error.param === "prompt" && precedent ? "precedent" : error.param]?.focus();
+  }
+
+  #pointAtPreview(message) {
+    say(this.#problem, message, "wait");
+    byId("outgoing-box").open = true;
+    byId("masking").scrollIntoView({ block: "center" });
   }
 }
 

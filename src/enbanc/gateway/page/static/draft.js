@@ -1,18 +1,22 @@
 // One session: its text as it is committed, and what can be done with it.
 
-import { persist, sessionPath } from "./api.js";
+import { ALWAYS, persist, sessionPath } from "./api.js";
 import { byId, counted, dateTime, element, say, whileBusy } from "./dom.js";
-import { announceDeleted } from "./kept.js";
-import { hidNothing, marked } from "./masking.js";
+import { announceDeleted, formSlot } from "./kept.js";
+import { marked, outgoing, preview } from "./masking.js";
 import { countWords, isRevision, split } from "./prompt.js";
 import { report } from "./refusals.js";
 import { notice, stop, watch } from "./session.js";
 import { Sources } from "./sources.js";
-import { inherited, start } from "./start.js";
+import { STARTING, UNANSWERED, explainStart, inherited, resume, start } from "./start.js";
 import { markState } from "./states.js";
 
 const MARGIN_PX = 24;
 const TAGS = { kept: "span", inserted: "ins", deleted: "del" };
+const CHANGED =
+  "Nothing was sent, because the firms would not get what they got for this draft. Read what they would get now, " +
+  "and press the button again to send that. To hide more, choose “Edit and continue”.";
+const DELETING = "There is no answer yet, so the draft may or may not have been deleted. Trying again…";
 
 export class Draft {
   #api;
@@ -21,6 +25,8 @@ export class Draft {
   #session = null;
   #signal = null;
   #text = new Text();
+  /** What she has been shown that the firms would get for another seed. */
+  #read = null;
   #problem = byId("draft-problem");
 
   /** `on.started` is called with new sessions, and `on.changed` with the one on screen. */
@@ -53,11 +59,20 @@ export class Draft {
     Object.assign(byId("sent-box"), { hidden: !session.masking?.masks.length, open: false });
     byId("draft-title").textContent = session.matter || "Draft clause";
     byId("draft-facts").textContent = `${dateTime(session.created_at)} · seed ${session.seed}`;
-    Object.assign(byId("parent"), { hidden: !session.parent, href: `#/draft/${session.parent}` });
-    say(this.#problem, [remark, hidNothing(session.masking)].filter(Boolean).join(" "), "plain");
+    [this.#read, byId("would-get-box").hidden] = [session.masking, true];
+    const link = { href: `#/draft/${session.parent}`, textContent: "Continues an earlier draft" };
+    Object.assign(byId("parent"), { hidden: !session.parent, ...link });
+    for (const button of byId("draft-footer").querySelectorAll("button")) button.ariaBusy = false;
+    say(this.#problem, remark, "plain");
     byId("draft").hidden = false;
     byId("draft-title").focus({ preventScroll: true });
     this.#sources.open(session, signal);
+    if (session.parent) {
+      const gone = (error) => error.status === 404 && this.orphan(session.parent);
+      this.#api.read(sessionPath(session.parent), { signal }).catch(gone);
+    }
+    const outcome = resume(this.#api, formSlot("again", session.id), this.#saying(UNANSWERED));
+    if (outcome) this.#attempt(() => this.#await(outcome));
     const watching = watch(this.#api, session, signal, (text) => this.#update(text));
     // Show the words that are being written, or else the place where the models took over.
     const lines = byId(session.finish_reason ? "opening" : "generated").getBoundingClientRect();
@@ -68,6 +83,15 @@ export class Draft {
 
   close() {
     byId("draft").hidden = true;
+  }
+
+  /** Hear that a session was deleted. It may be the one that this continues. */
+  orphan(id) {
+    if (this.#session?.parent !== id) return;
+    this.#session.orphaned = true;
+    byId("parent").removeAttribute("href");
+    byId("parent").textContent = "Continues a draft that has been deleted";
+    this.#sources.refresh();
   }
 
   /** Appending to the one text node leaves the reader's selection alone. */
@@ -95,15 +119,23 @@ export class Draft {
   }
 
   #action(id, run) {
-    byId(id).onclick = () =>
-      whileBusy(byId(id), async () => {
-        const [session, signal] = [this.#session, this.#signal];
-        say(this.#problem);
-        await run(session).catch((error) => {
-          if (error.status === 404) announceDeleted(session.id);
-          else if (!signal.aborted) report(this.#problem, error);
-        });
-      });
+    byId(id).onclick = () => whileBusy(byId(id), () => this.#attempt(run));
+  }
+
+  async #attempt(run) {
+    const [session, signal] = [this.#session, this.#signal];
+    say(this.#problem);
+    await run(session).catch((error) => {
+      if (error.inDoubt) this.#on.started([], signal);
+      if (error.status === 404) announceDeleted(session.id);
+      else if (!signal.aborted) report(this.#problem, error, explainStart(error));
+    });
+  }
+
+  /** A function that says `message`, for as long as this visit lasts. */
+  #saying(message) {
+    const signal = this.#signal;
+    return () => signal.aborted || say(this.#problem, message, "wait");
   }
 
   #stop(session) {
@@ -111,29 +143,51 @@ export class Draft {
   }
 
   async #rework(view, session) {
+    const signal = this.#signal;
     await this.#stop(session);
-    location.hash = `#/${view}/${session.id}`;
+    if (!signal.aborted) location.hash = `#/${view}/${session.id}`;
   }
 
   /** The new sessions are siblings: their opening has the same origin as this one's. */
-  async #reseed(session, count) {
-    const { id, prompt, clause_start, messages, parent, masking } = session;
+  async #reseed(session, count, parent = session.parent) {
+    const { id, prompt, clause_start, messages, masking } = session;
     const text = messages.length ? { messages } : { prompt, clause_start };
     // A matter has her latest choices, which this draft's own would overrule if they were sent again.
     const mask = masking ? Boolean(session.matter) || masking.terms : false;
     const body = { ...inherited(session), ...text, parent, mask };
-    const signal = this.#signal;
-    await this.#stop(session);
-    const siblings = await start(this.#api, body, id, count).catch((error) => {
-      if (error.param !== "parent") throw error;
-      return start(this.#api, { ...body, parent: id }, id, count); // The parent has been deleted.
-    });
-    this.#on.started(siblings, signal);
+    const [signal, read, unanswered] = [this.#signal, this.#read, this.#saying(UNANSWERED)];
+    try {
+      const now = masking && (await preview(this.#api, body));
+      if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
+      await stop(this.#api, session, signal, this.#problem);
+      const request = { body: { ...body, preview: now?.preview }, count };
+      await this.#await(start(this.#api, formSlot("again", id), request, unanswered), signal);
+    } catch (error) {
+      if (signal.aborted) throw error;
+      if (error.code === "preview_changed") return this.#reseed(session, count, parent);
+      if (error.param === "parent" && parent !== id) return this.#reseed(session, count, id); // It has been deleted.
+      throw error;
+    }
+  }
+
+  #showChange(masking) {
+    this.#read = masking;
+    byId("would-get").replaceChildren(...marked(masking));
+    Object.assign(byId("would-get-box"), { hidden: false, open: true }).scrollIntoView({ block: "center" });
+    say(this.#problem, CHANGED, "wait");
+  }
+
+  async #await(outcome, signal = this.#signal) {
+    if (!signal.aborted) say(this.#problem, STARTING, "wait");
+    const { sessions, remark } = await outcome;
+    this.#on.started(sessions, signal, remark);
   }
 
   async #copy() {
     if (!navigator.clipboard) throw new Error("This browser allows copying only over HTTPS. Select the text instead.");
-    await navigator.clipboard.writeText(byId("clause").textContent);
+    await navigator.clipboard.writeText(byId("clause").textContent).catch(() => {
+      throw new Error("This browser did not let the page copy. Select the text instead.");
+    });
     say(this.#problem, "Copied to the clipboard.", "good");
   }
 
@@ -148,8 +202,10 @@ export class Draft {
 
   async #delete({ id }) {
     if (!confirm("Delete this draft and its prompt for good?")) return;
-    await this.#api.read(sessionPath(id), { method: "DELETE", kind: "text" });
-    location.hash = "#/";
+    const signal = this.#signal;
+    const ask = () => this.#api.read(sessionPath(id), { method: "DELETE", kind: "text" });
+    await persist(ask, ALWAYS, this.#saying(DELETING)).catch((error) => error.status === 404 || Promise.reject(error));
+    if (!signal.aborted) location.hash = "#/";
     announceDeleted(id);
   }
 }

@@ -30,7 +30,7 @@ function address() {
 /** If she has gone elsewhere while they started, they only join her history. */
 function started(sessions, signal, note = "") {
   history.reload();
-  if (signal.aborted) return;
+  if (signal.aborted || !sessions.length) return;
   remark = note;
   location.hash = `#/${sessions.length > 1 ? "compare" : "draft"}/${sessions.map(({ id }) => id)}`;
 }
@@ -39,6 +39,7 @@ function deleted({ detail: id }) {
   const { view, ids } = address();
   history.reload();
   composer.orphan(id);
+  draft.orphan(id);
   if (view === "compare" && ids.includes(id)) location.replace(`#/compare/${ids.filter((other) => other !== id)}`);
   if (view === "draft" && ids.includes(id)) fail({ code: "session_not_found" });
 }

@@ -1,7 +1,8 @@
 // The user's own drafts: searched and paged by the gateway, so the list is as quick with 10,000 as with 10.
 
-import { persist } from "./api.js";
+import { persist, sessionPath } from "./api.js";
 import { byId, dateTime, element, say } from "./dom.js";
+import { announceDeleted } from "./kept.js";
 import { explain, retrying } from "./refusals.js";
 import { markState } from "./states.js";
 
@@ -25,9 +26,13 @@ export class History {
     let typing;
     byId("search").oninput = () => {
       clearTimeout(typing);
+      this.#withdraw();
       typing = setTimeout(() => this.#fetch(), TYPING_MS);
     };
-    byId("matter-filter").onchange = () => this.#fetch();
+    byId("matter-filter").onchange = () => {
+      this.#withdraw();
+      this.#fetch();
+    };
     byId("older").onclick = () => this.#fetch(this.#next);
     setInterval(() => this.#poll(), POLL_MS);
   }
@@ -48,6 +53,15 @@ export class History {
     if (!row?.open) return;
     markState(row.badge, session);
     row.open = !session.finish_reason;
+  }
+
+  /** The rows answer an earlier question. */
+  #withdraw() {
+    this.#request.abort();
+    this.#rows.clear();
+    byId("drafts").replaceChildren();
+    byId("older").hidden = true;
+    say(byId("history-note"), "Searching…", "quiet");
   }
 
   #path(before) {
@@ -90,7 +104,13 @@ export class History {
   async #poll() {
     if (document.hidden || ![...this.#rows.values()].some((row) => row.open)) return;
     const page = await this.#api.read(this.#path()).catch(() => null);
-    page?.data.forEach((session) => this.update(session));
+    if (!page) return;
+    page.data.forEach((session) => this.update(session));
+    for (const [id, { open }] of [...this.#rows]) {
+      if (!open || page.data.some((session) => session.id === id)) continue;
+      const gone = (error) => error.status === 404 && announceDeleted(id);
+      await this.#api.read(sessionPath(id)).then((session) => this.update(session), gone);
+    }
   }
 
   #row(session) {

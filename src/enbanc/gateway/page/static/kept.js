@@ -3,7 +3,7 @@
 import { sessionPath } from "./api.js";
 
 const PREFIX = "enbanc.#";
-export const STARTING = "starting";
+/** A slot that ends with a draft's id goes with that draft. */
 export const formSlot = (view, id = "") => `${view}/${id}`;
 
 const otherTabs = new BroadcastChannel("enbanc.deleted");
@@ -43,14 +43,13 @@ export function announceDeleted(id) {
 
 function dropDraft(id) {
   slots().filter((slot) => slot.endsWith(`/${id}`)).forEach(drop);
-  if (recall(STARTING)?.source === id) drop(STARTING);
   dispatchEvent(new CustomEvent("draft-deleted", { detail: id }));
 }
 
 /** Look for drafts that were deleted where no tab saw it: on another computer, or by the operator. */
 export function dropOrphans(api, onScreen = []) {
   const edited = slots().map((slot) => slot.split("/")[1]);
-  for (const id of new Set([...onScreen, ...edited, recall(STARTING)?.source].filter(Boolean))) {
+  for (const id of new Set([...onScreen, ...edited].filter(Boolean))) {
     api.read(sessionPath(id)).catch((error) => error.status === 404 && announceDeleted(id));
   }
 }

@@ -6,11 +6,24 @@ import { explain, retrying } from "./refusals.js";
 
 const TYPING_MS = 400;
 
-const outgoing = ({ prompt, messages }) => messages.map(({ content }) => content).join("\n\n") || prompt;
+export const outgoing = ({ prompt, messages }) => messages.map(({ content }) => content).join("\n\n") || prompt;
 
-/** Near enough to the gateway's own folding to tell which of her choices is about which words. */
-const key = (text) => text.normalize("NFKD").replace(/[\p{M}\p{P}\p{C}\s]/gu, "").toLowerCase() || text;
-const without = (terms, others) => terms.filter((term) => !others.some((other) => key(other) === key(term)));
+/** Only the gateway knows which spellings are one term, so terms are compared exactly here. */
+const without = (terms, others) => terms.filter((term) => !others.includes(term));
+
+/** What the firms would get for this request. A session that is given its `preview` sends that or nothing. */
+export const preview = (api, body, signal) => api.read("v1/masks", { method: "POST", body, signal });
+
+/** Those of `terms` that are spellings of `term`. The gateway shows it by letting their Hide overrule its release. */
+async function spellings(api, term, terms, signal) {
+  const found = [];
+  for (const other of terms) {
+    const body = { prompt: term, mask: { hide: [other], release: [term] } };
+    const masking = await persist(() => preview(api, body, signal), signal);
+    if (!masking.terms.release.length) found.push(other);
+  }
+  return found;
+}
 
 /** The masked text, with each placeholder marked. */
 export function marked(masking) {
@@ -30,8 +43,13 @@ export class Masking {
   #request;
   #fields = byId("composer").elements;
   #asked = null;
+  /** The preview on screen, and the request that it answers. */
+  #shown = null;
+  #answered = null;
   #preview = new AbortController();
   #typing;
+  /** Aborted once she hides a term or leaves the form, after which no earlier release may take anything back. */
+  #releasing = new AbortController();
 
   /** `request` gives the form's text, matter and parent, or false if it has no text. */
   constructor(api, request) {
@@ -46,9 +64,34 @@ export class Masking {
     };
   }
 
-  /** A session's `mask`. */
-  get value() {
-    return this.#fields.masked.checked && JSON.parse(this.#fields.terms.value);
+  /** Her choices that no draft has yet taken to the gateway. */
+  get #choices() {
+    return { hide: [], release: [], ...JSON.parse(this.#fields.terms.value) };
+  }
+
+  get #body() {
+    return { ...this.#request(), mask: this.#fields.masked.checked && this.#choices };
+  }
+
+  /** A session's `mask` and `preview`. Null if the firms would get anything else than she has been shown. */
+  async agreed() {
+    const [read, body] = [this.#shown, this.#body];
+    if (!body.mask) return { mask: false };
+    if (JSON.stringify(body) !== this.#answered) {
+      const masking = await preview(this.#api, body);
+      if (JSON.stringify(this.#body) !== JSON.stringify(body)) return null;
+      this.#cancel();
+      this.#asked = JSON.stringify(body);
+      this.#show(masking);
+      if (!read || outgoing(read) !== outgoing(masking)) return null;
+    }
+    return { mask: this.#choices, preview: this.#shown.preview };
+  }
+
+  /** Ask again, since the gateway's answer to the same request has changed. */
+  renew() {
+    this.clear();
+    this.refresh();
   }
 
   /** Hide the term that is in the box, if any. */
@@ -60,15 +103,14 @@ export class Masking {
 
   /** Go on hiding the terms of a parent that has been deleted, but for those that she has just released. */
   keepHidden(terms) {
-    const { hide = [], release = [] } = JSON.parse(this.#fields.terms.value);
+    const { hide, release } = this.#choices;
     const kept = without(terms, [...hide, ...release]);
     this.#fields.terms.value = JSON.stringify({ hide: [...hide, ...kept], release });
     this.refresh();
   }
 
   refresh() {
-    const request = this.#request();
-    const body = { ...request, mask: this.value };
+    const [request, body] = [this.#request(), this.#body];
     if (JSON.stringify(body) === this.#asked) return;
     this.#cancel();
     this.#asked = JSON.stringify(body);
@@ -79,6 +121,7 @@ export class Masking {
   }
 
   clear() {
+    this.#endReleases();
     this.#cancel();
     this.#show(null);
   }
@@ -92,26 +135,34 @@ export class Masking {
   async #fetch(body, signal) {
     const problem = byId("masking-problem");
     try {
-      const ask = () => this.#api.read("v1/masks", { method: "POST", body, signal });
-      const masking = await persist(ask, signal, retrying(problem));
+      const masking = await persist(() => preview(this.#api, body, signal), signal, retrying(problem));
       if (!signal.aborted) this.#show(masking);
     } catch (error) {
       if (signal.aborted) return;
       this.#show(null);
+      this.#offerToForget();
       say(problem, explain(error));
     }
   }
 
+  #chip(term, list, title, note) {
+    const properties = { type: "button", className: `chip ${list}`, title, onclick: () => this.#choose(term, list) };
+    return element("button", properties, element("bdi", {}, term), " ", note);
+  }
+
+  /** One of her choices may be what the gateway refuses. */
+  #offerToForget() {
+    const { hide, release } = this.#choices;
+    const chips = (terms, note) => terms.map((term) => this.#chip(term, "forget", "Take this choice back", note));
+    byId("masks").replaceChildren(...chips(hide, "is to be hidden"), ...chips(release, "is to be released"));
+  }
+
   #show(masking) {
-    const chip = (term, list, title, note) => {
-      const properties = { type: "button", className: `chip ${list}`, title, onclick: () => this.#choose(term, list) };
-      return element("button", properties, element("bdi", {}, term), " ", note);
-    };
+    [this.#shown, this.#answered] = [masking, masking && this.#asked];
+    const chip = (...parts) => this.#chip(...parts);
     const sent = masking ? outgoing(masking) : "";
     const hidden = masking?.masks.filter(({ placeholder }) => sent.includes(placeholder)) ?? [];
-    const letters = key(sent);
-    const released = masking?.terms.release.filter((term) => letters.includes(key(term)) || sent.includes(term)) ?? [];
-    const unmatched = masking?.unmatched ?? [];
+    const [released, unmatched] = [masking?.terms.release ?? [], masking?.unmatched ?? []];
     byId("masks").replaceChildren(
       ...hidden.map((mask) => chip(mask.text, "release", "Let the firms see this", element("mark", {}, mask.placeholder))),
       ...released.map((term) => chip(term, "hide", "Hide this again", "is sent as it is")),
@@ -124,16 +175,39 @@ export class Masking {
     if (!byId("outgoing").scrollTop) byId("outgoing").scrollTop = byId("outgoing").querySelector("mark")?.offsetTop - 40;
     byId("masking").ariaBusy = false;
     say(byId("masking-problem"), hidNothing(masking), "wait");
+    // A release goes with its words, or it would be saved in whichever matter the form is next used for.
+    const { hide, release } = this.#choices;
+    const inUse = release.filter((term) => sent.includes(term));
+    if (masking && inUse.length < release.length) this.#set({ hide, release: inUse });
   }
 
   /** Put `term` on one list and take it off the other. To forget it takes it off both. */
   #choose(term, list) {
-    const { terms } = this.#fields;
-    const { hide = [], release = [] } = JSON.parse(terms.value);
+    const { hide, release } = this.#choices;
     const chosen = { hide: without(hide, [term]), release: without(release, [term]) };
     chosen[list]?.push(term);
-    terms.value = JSON.stringify(chosen);
     if (byId("masks").contains(document.activeElement)) byId("masks").focus({ preventScroll: true });
-    terms.dispatchEvent(new Event("input", { bubbles: true }));
+    this.#set(chosen);
+    if (list === "hide") this.#endReleases();
+    if (list === "release") this.#releaseSpellings(term, chosen.hide);
+  }
+
+  /** A chip spells its term as the text does, and she may have typed it otherwise. If this fails, it stays hidden. */
+  async #releaseSpellings(term, hidden) {
+    const { signal } = this.#releasing;
+    const same = await spellings(this.#api, term, hidden, signal).catch(() => []);
+    if (signal.aborted || !same.length) return;
+    const { hide, release } = this.#choices;
+    this.#set({ hide: without(hide, same), release: [...without(release, [term]), term] });
+  }
+
+  #endReleases() {
+    this.#releasing.abort();
+    this.#releasing = new AbortController();
+  }
+
+  #set(choices) {
+    this.#fields.terms.value = JSON.stringify(choices);
+    this.#fields.terms.dispatchEvent(new Event("input", { bubbles: true }));
   }
 }

@@ -1,38 +1,14 @@
-// The ways to fill in a precedent without pasting it: from a file, or from the consortium's published texts.
+// Choosing a precedent from the consortium's published texts.
 
 import { persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
-import { explain, report, retrying } from "./refusals.js";
+import { explain, retrying } from "./refusals.js";
 
-const MOST_BYTES = 10 << 20;
 const MOST_SHOWN = 50;
 const TYPING_MS = 200;
 
-/** `use` is called with the chosen text, and with what the lawyer must know of how it was read. */
-export function offerPrecedents(api, use) {
-  offerFile(api, use);
-  offerPublished(api, use);
-}
-
-function offerFile(api, use) {
-  const [picker, problem] = [byId("file"), byId("composer-problem")];
-  byId("open-file").onclick = () => picker.click();
-  picker.onchange = async () => {
-    const [file] = picker.files;
-    picker.value = "";
-    say(problem, `Reading ${file.name}…`, "wait");
-    try {
-      if (file.size > MOST_BYTES) throw new Error("The file is over 10 MB. Copy the clauses that matter from it.");
-      const { text, remarks } = await api.read("v1/documents/text", { method: "POST", body: file });
-      say(problem);
-      use(text, remarks.length ? `Check the text against ${file.name}. ${remarks.join(" ")}` : "");
-    } catch (error) {
-      report(problem, error);
-    }
-  };
-}
-
-function offerPublished(api, use) {
+/** `use` is called with the chosen text. */
+export function offerPublished(api, use) {
   const [dialog, query, note] = [byId("published"), byId("published-search"), byId("published-note")];
   let [request, typing] = [new AbortController(), null];
 
@@ -40,6 +16,7 @@ function offerPublished(api, use) {
   async function ask(path, then) {
     request.abort();
     const { signal } = (request = new AbortController());
+    say(note, "Waiting for the server…", "quiet");
     const answer = await persist(() => api.read(path, { signal }), signal, retrying(note)).catch((error) => error);
     if (signal.aborted) return;
     if (answer instanceof Error) say(note, explain(answer));
@@ -73,6 +50,8 @@ function offerPublished(api, use) {
   dialog.onclose = () => request.abort();
   query.oninput = () => {
     clearTimeout(typing);
+    request.abort();
+    byId("published-list").replaceChildren();
     typing = setTimeout(search, TYPING_MS);
   };
 }

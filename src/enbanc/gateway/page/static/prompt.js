@@ -33,4 +33,7 @@ export function split(session) {
 
 export const isRevision = (session) => instructions(session).some(({ role }) => role === "assistant");
 
+/** Whether there is anything to see. */
+export const hasWords = (text) => /[^\s\p{Cc}\p{Default_Ignorable_Code_Point}\u2800]/u.test(text);
+
 export const countWords = (text) => text.match(/\S+/g)?.length ?? 0;

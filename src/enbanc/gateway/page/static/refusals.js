@@ -20,13 +20,15 @@ const WORDING = {
   firm_unavailable: ({ message }) => message,
   masking_unavailable: "Names cannot be found at the moment, so nothing was sent. If this lasts, tell the operator.",
   masking_not_ready: "The server is getting ready to find names, so nothing was sent. Try again in a minute.",
+  preview_changed:
+    "Nothing was sent, because what the firms would get has changed. Read the new preview, and then start again.",
   unreadable_document: ({ message }) => message,
   precedent_not_found: "The operator has just withdrawn that precedent.",
   session_not_found: "You have no such draft. It may have been deleted.",
   max_tokens: "The text leaves no room for a draft of this length. Choose a shorter limit, or cut the precedent.",
   seed: "The seed must be a whole number of up to 9007199254740991. Leave it blank for a random one.",
   matter: "The matter must be one line of up to 200 characters.",
-  mask: "There is too much to hide. Shorten the text, or start a matter with fewer terms of your own.",
+  mask: "There is too much to hide. Take a choice back, shorten the text, or start a matter with fewer terms of your own.",
   prompt: "The models cannot read one of the characters in the text.",
   messages: "The models that now serve cannot take this instruction. Reload the page, or write opening words.",
   0: "The server could not be reached.",
@@ -39,11 +41,12 @@ const WORDING = {
 };
 
 export function explain(error, words) {
+  if (error instanceof DOMException) return error.message; // Its code is the browser's.
   const wording = WORDING[error.code] ?? WORDING[error.param] ?? WORDING[error.status] ?? error.message;
   return typeof wording === "function" ? wording(error, words) : wording;
 }
 
-/** Say that something failed. If an outage was why, say so too when it is over. */
+/** Say what went wrong. If an outage was why, say so too when it is over. */
 export async function report(box, error, message = explain(error)) {
   say(box, message);
   if (![0, 502, 503, 504].includes(error.status) || error.code.startsWith("masking")) return;
@@ -52,7 +55,7 @@ export async function report(box, error, message = explain(error)) {
     await sleep(PROBE_MS);
     const options = { signal: AbortSignal.timeout(PROBE_MS) };
     const answer = await fetch(error.status === 503 ? "ready" : "health", options).catch(() => null);
-    if (answer?.ok && box.firstChild === said) say(box, "That did not go through, but you can try again now.", "wait");
+    if (answer?.ok && box.firstChild === said) say(box, "The server answers again, so you can try again now.", "wait");
   }
 }
 

@@ -1,13 +1,15 @@
 // Loading, following and stopping a session, for any view that shows one.
 
-import { persist, sessionPath, sleep } from "./api.js";
+import { ALWAYS, persist, sessionPath, sleep } from "./api.js";
 import { listed, say } from "./dom.js";
 import { announceDeleted } from "./kept.js";
 import { retrying } from "./refusals.js";
-import { follow } from "./stream.js";
+import { follow, ifStreamIsFree } from "./stream.js";
 
 /** A draft that has had no word for this long may be in the queue. */
 const QUIET_MS = 1500;
+const POLL_MS = 500;
+const UNSTOPPED = "There is no answer yet, so it may be that the draft is still being written. Trying again…";
 const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
 const NOTHING_ADDED =
   "The models added nothing: they take the clause to be complete. " +
@@ -42,16 +44,36 @@ export async function watch(api, session, signal, onChange) {
   const running = () => change({ state: "running", waiting_for: [] });
   const ended = new AbortController();
   watchPlace(api, session, AbortSignal.any([signal, ended.signal]), change);
-  const { text, finish_reason, error } = await follow(api, session.id, session.count, signal, {
+  const on = {
     connected: running,
     resumed: running,
     paused: ({ waiting_for }) => change({ state: "paused", waiting_for }),
     lost: () => change({ lost: true }),
     commit: ({ start, tokens, text }) => change({ count: start + tokens.length, place: null }, text),
-  }).finally(() => ended.abort());
+  };
+  const stream = () => follow(api, session.id, session.count, signal, on);
+  let ending = null;
+  try {
+    while (!ending) ending = (await ifStreamIsFree(stream)) ?? (await poll(api, session, signal, change));
+  } finally {
+    ended.abort();
+  }
+  const { text, finish_reason, error } = ending;
   // Deleting a session ends its stream just as stopping it does.
   if (finish_reason === "cancelled") await persist(() => api.read(sessionPath(session.id), { signal }), signal);
   change({ finish_reason, error, waiting_for: [], place: null }, text);
+}
+
+/** Catch up once without a stream. Returns what the stream's `done` event would, if the session has ended. */
+async function poll(api, session, signal, change) {
+  await sleep(POLL_MS);
+  const ask = () => api.read(sessionPath(session.id), { signal });
+  const { state, waiting_for, place, count, text, finish_reason, error } = await persist(ask, signal, () => change({ lost: true }));
+  signal.throwIfAborted();
+  const added = text.slice(session.text.length);
+  if (finish_reason) return { text: added, finish_reason, error };
+  if (count >= session.count) change({ state, waiting_for, place, count }, added);
+  return null;
 }
 
 /** While no words come, ask for the session's place in the queue. Any trouble is for the stream to report. */
@@ -69,12 +91,12 @@ async function watchPlace(api, session, signal, change) {
   }
 }
 
-/** Keeps trying until `signal` aborts, and says in `box` that the draft goes on meanwhile. */
+/** Keeps trying wherever she goes. Until `signal` aborts, `box` says that the draft may go on meanwhile. */
 export async function stop(api, session, signal, box) {
   if (session.finish_reason) return;
-  const failed = () => say(box, "The draft could not be stopped yet, and is still being written. Trying again…", "wait");
-  await persist(() => api.read(sessionPath(session.id, "/cancel"), { method: "POST" }), signal, failed);
-  say(box);
+  const tell = (message) => signal.aborted || say(box, message, "wait");
+  await persist(() => api.read(sessionPath(session.id, "/cancel"), { method: "POST" }), ALWAYS, () => tell(UNSTOPPED));
+  tell("");
 }
 
 /** The message and tone that explain the session's state, if it needs any. */

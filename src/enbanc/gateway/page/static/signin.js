@@ -1,6 +1,6 @@
 // Signing in and out. The key lasts as long as the tab shows this page, unless its owner asks for longer.
 
-import { Api, persist } from "./api.js";
+import { ALWAYS, Api, persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
 import { dropAll, holdsWork, keep, recall } from "./kept.js";
 import { mountKeys } from "./keys.js";
@@ -67,7 +67,7 @@ export async function signIn({ admin }) {
     byId("resuming-who").textContent = name ? `${name} is signed in on this computer.` : "You are still signed in.";
     const slow = setTimeout(() => (byId("resuming").hidden = false), SLOW_MS);
     const waiting = retrying(byId("resuming-note"));
-    const me = await persist(() => check(key), new AbortController().signal, waiting).catch(refuse);
+    const me = await persist(() => check(key), ALWAYS, waiting).catch(refuse);
     clearTimeout(slow);
     byId("resuming").hidden = true;
     if (!me) forget(key);
@@ -83,7 +83,9 @@ export async function signIn({ admin }) {
       const [key, remember] = [form.elements.key.value.trim(), form.elements.remember?.checked];
       form.elements.key.value = ""; // If the server is away, she may give up and leave.
       say(problem, "Checking the key…", "wait");
+      form.elements.key.readOnly = true;
       const me = await check(key).catch(refuse);
+      form.elements.key.readOnly = false;
       if (!me) continue;
       say(problem);
       if (!mayEnter(me)) continue;
@@ -102,7 +104,7 @@ export async function signIn({ admin }) {
     blank("You are signed out.");
     // Offline, a reload would leave no page to try again.
     await revokeEnded();
-    await persist(() => new Api("none").read(location.pathname, { kind: "text" }), new AbortController().signal);
+    await persist(() => new Api("none").read(location.pathname, { kind: "text" }), ALWAYS);
     location.replace(location.pathname);
   }
 

@@ -6,6 +6,7 @@ import { countWords } from "./prompt.js";
 import { explain } from "./refusals.js";
 
 const QUOTE = 110;
+const GROWING_MS = 2000;
 
 export class Sources {
   #api;
@@ -14,6 +15,7 @@ export class Sources {
   /** The store's record, as far as it has been fetched. `length` is that of its text. */
   #record = null;
   #loading = false;
+  #later = null;
 
   constructor(api) {
     this.#api = api;
@@ -38,7 +40,7 @@ export class Sources {
     byId("sources").className = "";
   }
 
-  /** While the text grows, the record is fetched again only if a selection reaches past it. */
+  /** While the text grows, the record is fetched again now and then, and at once if a selection reaches past it. */
   refresh() {
     const session = this.#session;
     if (!session?.text || this.#signal.aborted) return;
@@ -47,6 +49,11 @@ export class Sources {
     const needed = selection?.to ?? (session.finish_reason ? session.text.length : 1);
     if (this.#record && needed <= this.#record.length) this.#show(selection);
     else if (!this.#loading) this.#load(session, this.#signal);
+    if (!this.#record || this.#record.length >= session.text.length) return;
+    this.#later ??= setTimeout(() => {
+      this.#later = null;
+      if (!this.#loading && !this.#signal.aborted && this.#session.text) this.#load(this.#session, this.#signal);
+    }, GROWING_MS);
   }
 
   async #load(session, signal) {
@@ -71,7 +78,7 @@ export class Sources {
     const { firms, passages } = this.#record;
     const within = passages.filter((passage) => passage.from < to && passage.to > from);
     const quote = selection ? getSelection().toString().trim() : "";
-    const shown = JSON.stringify([selection, quote, this.#record.length]);
+    const shown = JSON.stringify([selection, quote, this.#record.length, this.#session.orphaned]);
     if (shown === this.#record.shown) return;
     this.#record.shown = shown;
 
@@ -99,9 +106,13 @@ export class Sources {
   #summary(selection) {
     const blend = `the weighted blend of these ${counted(this.#record.firms.length, "model")}`;
     if (!selection) return `Every generated word came from ${blend}. Select text to see its own record.`;
-    const supplied = this.#session.parent
-      ? "The opening was carried over from the earlier draft, which has its own record, with your edits."
-      : "You wrote the opening. No model produced it.";
+    if (selection.removed) return "These words are from the clause that was revised, and are not in this draft.";
+    const { parent, orphaned } = this.#session;
+    const record = orphaned ? "which has been deleted with its record" : "which has its own record";
+    // An opening with no earlier draft may have been pasted, or be the edit of a draft that was deleted meanwhile.
+    const supplied = parent
+      ? `The opening was carried over, with your edits, from the earlier draft, ${record}.`
+      : "The opening came with the request. This record does not say who wrote it, or whether a model did.";
     if (selection.to === 0) return supplied;
     const words = countWords(this.#session.text.slice(selection.from, selection.to));
     return `${counted(words, "selected word")} came from ${blend}. ${selection.opening ? supplied : ""}`;
@@ -116,7 +127,24 @@ function selected() {
   const [from, to] = offsets(byId("generated"), range);
   const [openingFrom, openingTo] = offsets(byId("opening"), range);
   const opening = openingFrom < openingTo;
-  return from < to || opening ? { from, to, opening } : null;
+  return from < to || opening ? { from, to, opening } : selectedInRedline(range);
+}
+
+/** Without its deleted parts, the redline is the opening and then the generated text. */
+function selectedInRedline(range) {
+  const [start, end] = offsets(byId("redline"), range);
+  if (byId("redline-box").hidden || start === end) return null;
+  function inClause(offset) {
+    let kept = 0;
+    for (const { localName, textContent: { length } } of byId("redline").children) {
+      if (localName !== "del") kept += Math.max(0, Math.min(length, offset));
+      offset -= length;
+    }
+    return kept;
+  }
+  const [first, last, lead] = [inClause(start), inClause(end), byId("opening").textContent.length];
+  if (first === last) return { from: 0, to: 0, removed: true };
+  return { from: Math.max(0, first - lead), to: Math.max(0, last - lead), opening: first < lead };
 }
 
 function offsets(box, range) {

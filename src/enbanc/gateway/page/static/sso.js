@@ -1,6 +1,6 @@
 // Signing in through the firm's own provider. It ends with an ordinary key, which lasts for the day.
 
-import { Api, persist } from "./api.js";
+import { ALWAYS, Api, persist } from "./api.js";
 import { element } from "./dom.js";
 
 const PENDING = "enbanc.signing-in";
@@ -75,7 +75,7 @@ export function revokeEnded() {
   const ended = issued().filter((name) => localStorage.getItem(name) < Date.now() / 1000);
   const revoke = async (name) => {
     const path = `v1/sign-out/${name.slice(ISSUED.length)}`;
-    await persist(() => new Api("none").read(path, { method: "POST", keepalive: true }), new AbortController().signal);
+    await persist(() => new Api("none").read(path, { method: "POST", keepalive: true }), ALWAYS);
     localStorage.removeItem(name);
   };
   return Promise.allSettled(ended.map(revoke));

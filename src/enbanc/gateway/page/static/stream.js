@@ -5,6 +5,18 @@ import { lost, persist, sessionPath } from "./api.js";
 /** The gateway sends a heartbeat every 5 s, so a longer silence means a dead connection. */
 const SILENCE_MS = 15_000;
 
+/** Over HTTP/1.1 a browser has six connections to a site for all its tabs, and every other request needs one. */
+const MOST_STREAMS = 3;
+
+/** The result of `stream`, or null if this browser has its fill of streams. Without HTTPS it cannot count them. */
+export async function ifStreamIsFree(stream) {
+  for (let at = 0; navigator.locks && at < MOST_STREAMS; at++) {
+    const result = await navigator.locks.request(`enbanc.stream-${at}`, { ifAvailable: true }, (lock) => lock && stream());
+    if (result) return result;
+  }
+  return null;
+}
+
 /**
  * Call `on.commit`, `on.paused` and `on.resumed` from output token `after` on, and return the `done` event.
  * `on.lost` and `on.connected` tell of the connection.
