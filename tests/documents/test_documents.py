@@ -33,7 +33,7 @@ from tests.documents.word_files import bare, field, paragraph, row, run, word_fi
         (paragraph(field(field("", run("secret")), run("Clause 4"))), "Clause 4"),
         (
             f"<w:tbl>{row(paragraph(run('A'), mark='<w:del/>'))}"
-            + row(paragraph(run("unseen")), "<w:hidden/>")
+            + row(paragraph(run("unseen", "<w:vanish/>")), "<w:hidden/>")
             + f"{row(paragraph(run('B')), '<w:del/>')}</w:tbl>"
             + paragraph(run("C")),
             "A\n\nC",
@@ -110,6 +110,15 @@ def test_a_damaged_word_file_is_refused(tmp_path, swap):
             "4. Term\n\na. One\n\n5. Fees\n\nTwo",
         ),
         ("3) Term\n\n5) Fees", "3) Term\n\n5) Fees"),
+        ("1. Term\n2. ~~Fees~~\n3. Law", "1. Term\n\n3. Law"),
+        ("1. Term\n2. ~~Fees~~\n\n# Law", "1. Term\n\nLaw"),
+        ("1. ~~Term~~\n   1. ~~Start~~\n   2. End", "1. 2. End"),
+        ("<ol><li><s>Term</s><li>Fees</ol>Law", "2. Fees\n\nLaw"),
+        ('<ol><li value="5">Term</li><li type="a">Fees</li></ol>', "5. Term\n\nf. Fees"),
+        ('<ol reversed start="3"><li>Term</li><li>Fees</li></ol>', "3. Term\n\n2. Fees"),
+        ('<ol style="list-style-type: upper-roman"><li>Term</li></ol>', "I. Term"),
+        ('<ol style="list-style: none"><li>(a) Term</li></ol>', "(a) Term"),
+        ('It is <span style="text-decoration: underline line-through">not</span> liable', "It is liable"),
     ],
 )
 def test_markdown(tmp_path, source, seen):

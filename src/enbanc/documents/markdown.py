@@ -1,6 +1,7 @@
 """The visible text of Markdown. It is rendered first, so that Markdown and embedded HTML read alike."""
 
 import re
+from dataclasses import dataclass
 from html.parser import HTMLParser
 
 from markdown_it import MarkdownIt
@@ -26,14 +27,25 @@ _HIDING_STYLE = re.compile(
     r"display\s*:\s*none|visibility\s*:\s*hidden|mso-hide\s*:\s*all|(font-size|opacity)\s*:\s*0(?![.\d]*[1-9])",
     re.IGNORECASE,
 )
+_STRIKING_STYLE = re.compile(r"text-decoration(-line)?\s*:[^;]*line-through", re.IGNORECASE)
+_LIST_STYLE = re.compile(r"list-style(?:-type)?\s*:(?:\s*(?:in|out)side)?\s*([\w-]+)", re.IGNORECASE)
 
 _VOID = {"br", "hr", "wbr", "img", "input", "meta", "link", "col", "source"}
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _UNSEEN = {"script", "style", "template", "head", "title"}
 _STRUCK = {"del", "s", "strike"}
 _SCRIPTS = {"sup": superscript, "sub": subscript}
-_LIST_STYLES = {"a": "lowerLetter", "A": "upperLetter", "i": "lowerRoman", "I": "upperRoman"}
-_REMARKS = {"img": Remark.PICTURE, "table": Remark.TABLE} | dict.fromkeys(_STRUCK, Remark.STRUCK)
+_LIST_STYLES = {"a": "lowerLetter", "A": "upperLetter", "i": "lowerRoman", "I": "upperRoman", "1": "decimal"}
+_LIST_STYLES |= {
+    f"{case}-{kind}": f"{case}Letter" for case in ("lower", "upper") for kind in ("alpha", "latin")
+}
+_LIST_STYLES |= {
+    "lower-roman": "lowerRoman",
+    "upper-roman": "upperRoman",
+    "decimal-leading-zero": "decimalZero",
+}
+_LIST_STYLES |= dict.fromkeys(("none", "disc", "circle", "square"), "")
+_REMARKS = {"img": Remark.PICTURE, "table": Remark.TABLE}
 _BLOCKS = {
     *("address", "article", "aside", "blockquote", "caption", "center", "dd", "details", "div", "dl", "dt"),
     *("figcaption", "figure", "footer", "h1", "h2", "h3", "h4", "h5", "h6", "header", "hr", "li", "main"),
@@ -70,17 +82,26 @@ def _protect_placeholders(source: str) -> str:
     return _START_TAG.sub(protect, source)
 
 
+@dataclass
+class _List:
+    count: int
+    """The next item's."""
+    step: int
+    style: str
+    """That of its numbers, if it has any."""
+    label: str = ""
+    """The open item's, which waits for the item's first words."""
+
+
 class _Page(HTMLParser):
     def __init__(self) -> None:
         super().__init__()
         self.parts: list[str] = []
         self.remarks: set[Remark] = set()
-        self._open: list[tuple[str, bool]] = []
-        """The enclosing elements, and for each whether its content is hidden."""
-        self._lists: list[tuple[int, str]] = []
-        """For each enclosing list its next number, and the style of its numbers if it has any."""
-        self._number = ""
-        """A list item's number, which waits for the item's first words."""
+        self._open: list[tuple[str, bool, int]] = []
+        """The enclosing elements: whether each one's content is hidden, and how many lists are around it."""
+        self._lists: list[_List] = []
+        """The enclosing ones."""
 
     @property
     def _hidden(self) -> bool:
@@ -89,34 +110,41 @@ class _Page(HTMLParser):
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         given = dict(attrs)
         hidden = "hidden" in given or bool(_HIDING_STYLE.search(given.get("style") or ""))
-        hides = hidden or tag in _UNSEEN or tag in _STRUCK
-        if not self._hidden and (remark := Remark.HIDDEN if hidden else _REMARKS.get(tag)):
+        struck = tag in _STRUCK or bool(_STRIKING_STYLE.search(given.get("style") or ""))
+        hides = hidden or struck or tag in _UNSEEN
+        remark = Remark.HIDDEN if hidden else Remark.STRUCK if struck else _REMARKS.get(tag)
+        if not self._hidden and remark:
             self.remarks.add(remark)
+        lists = len(self._lists)
+        if not (self._hidden or hidden):  # An item that is struck out still takes its number.
+            self._count(tag, given)
         if tag not in _VOID:
-            self._open.append((tag, hides or self._hidden))
+            self._open.append((tag, hides or self._hidden, lists))
         if not self._hidden:
             self.parts.append("\n\n" if tag in _BLOCKS else " " if tag == "br" else "")
-            self._number += given.get("data-number") or self._counted(tag, given)
 
-    def _counted(self, tag: str, given: dict[str, str | None]) -> str:
-        """The number that a browser gives an item of an HTML list."""
+    def _count(self, tag: str, given: dict[str, str | None]) -> None:
+        """Number the items of lists as a browser does."""
         if tag in ("ol", "ul"):
-            start, style = given.get("start") or "", _LIST_STYLES.get(given.get("type") or "", "decimal")
-            self._lists.append((int(start[:9]) if start.isdecimal() else 1, style if tag == "ol" else ""))
-        elif tag == "li" and self._lists and self._lists[-1][1]:
-            count, style = self._lists[-1]
-            self._lists[-1] = count + 1, style
-            return f"{numeral(count, style, 'en', self.remarks)}. "
-        return ""
+            style, start = _style(given, "decimal" if tag == "ol" else ""), _whole(given.get("start"))
+            if "reversed" in given and start is None:
+                self.remarks.add(Remark.NUMERALS)
+            step = -1 if "reversed" in given and start is not None else 1
+            self._lists.append(_List(1 if start is None else start, step, style))
+        elif tag == "li" and self._lists:
+            open_list, stated = self._lists[-1], _whole(given.get("value"))
+            count, style = open_list.count if stated is None else stated, _style(given, open_list.style)
+            open_list.count = count + open_list.step
+            open_list.label = given.get("data-number") or (
+                style and f"{numeral(count, style, 'en', self.remarks)}. "
+            )
 
     def handle_endtag(self, tag: str) -> None:
         if tag in _BLOCKS and not self._hidden:
             self.parts.append("\n\n")
-            if tag in ("ol", "ul"):
-                del self._lists[-1:]
         for depth in reversed(range(len(self._open))):
             if self._open[depth][0] == tag:
-                del self._open[depth:]
+                del self._lists[self._open[depth][2] :], self._open[depth:]
                 break
 
     def handle_comment(self, data: str) -> None:
@@ -125,8 +153,20 @@ class _Page(HTMLParser):
     def handle_data(self, data: str) -> None:
         if self._hidden:
             return
-        if script := next((_SCRIPTS[tag] for tag, _ in self._open if tag in _SCRIPTS), None):
+        if script := next((_SCRIPTS[tag] for tag, *_ in self._open if tag in _SCRIPTS), None):
             data = script(data)
-        if self._number and data.strip():
-            data, self._number = self._number + data.lstrip(), ""
+        for open_list in reversed(self._lists) if data.strip() else ():
+            if open_list.label:
+                data, open_list.label = open_list.label + data.lstrip(), ""
         self.parts.append(data)
+
+
+def _style(given: dict[str, str | None], inherited: str) -> str:
+    """A style that is unknown here is passed on, so that `numeral` remarks on it."""
+    if named := _LIST_STYLE.search(given.get("style") or ""):
+        return _LIST_STYLES.get(named[1].lower(), named[1].lower())
+    return _LIST_STYLES.get(given.get("type") or "", inherited)
+
+
+def _whole(text: str | None) -> int | None:
+    return int(text[:9]) if text and text.isdecimal() else None

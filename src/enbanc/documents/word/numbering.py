@@ -74,6 +74,8 @@ def _overridden(name: int, definition: Element, use: Element) -> List:
     for override in use.iterfind("lvlOverride"):
         depth = number(override.get("ilvl"))
         if (level := override.find("lvl")) is not None:
+            if level.find("start") is None and (usual := find(levels.get(depth), "start")) is not None:
+                level.append(usual)
             levels[depth] = level
         if start := value(override, "startOverride"):
             restarts[depth] = number(start)

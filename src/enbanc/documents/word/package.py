@@ -43,12 +43,17 @@ class Package:
         entry = self._entries[name]
         if entry.file_size > _MAX_PART_BYTES:
             raise OSError(0, f"it unpacks to more than {_MAX_PART_BYTES >> 20} MiB")
+        formats: dict[object, Element] = {}
         with self._archive.open(entry) as content:
-            root = ElementTree.parse(content).getroot()
-        for element in root.iter():
-            element.tag = _local(element.tag)
-            if attributes := element.items():
-                element.attrib = {_local(key): text for key, text in attributes}
+            for _, element in ElementTree.iterparse(content):
+                element.tag = _local(element.tag)
+                if attributes := element.items():
+                    element.attrib = {_local(key): text for key, text in attributes}
+                # A file converted from PDF has a run for each word, and few formats. Runs share them.
+                if element.tag == "r" and len(element) and element[0].tag == "rPr":
+                    key = tuple((each.tag, len(each), *each.items()) for each in element[0].iter())
+                    element[0] = formats.setdefault(key, element[0])
+        root: Element = element
         return root
 
     def _links(self, source: str) -> dict[str, tuple[str, str]]:

@@ -15,6 +15,7 @@ from enbanc.documents.word.numbering import Counters, Item, Lists, format_of
 from enbanc.documents.word.package import alternative, is_on, number, value
 from enbanc.documents.word.styles import Look, Styles, first, is_shaded
 from enbanc.documents.word.symbols import in_font, symbol
+from enbanc.documents.word.tables import Cell, cells
 
 PARAGRAPH = "\n\n"
 _CHARACTERS = {"ptab": "\t", "cr": "\n", "br": "\n", "noBreakHyphen": "-"}
@@ -36,7 +37,7 @@ _RAISED = 4
 class _Place:
     """The table cell and the paragraph that are being read."""
 
-    table_style: str = ""
+    formats: tuple[Element, ...] = ()
     shaded_cell: bool = False
     style: str = ""
     shaded: bool = False
@@ -53,6 +54,7 @@ class Story:
         self._styles, self._lists, self._notes, self._remarks = styles, lists, notes, remarks
         self._counters = Counters(remarks)
         self._place = _Place(shaded_cell=shaded or styles.dark_page)
+        self._cells: dict[Element, Cell] = {}
         self._paragraphs: list[str] = []
         self._line: list[tuple[str, str]] = []
         """The pieces of the paragraph that has not ended, each with its script."""
@@ -105,47 +107,40 @@ class Story:
                     self._children(element)
 
     def _table(self, table: Element) -> None:
-        outer, style = self._place, value(table, "tblPr/tblStyle")
-        shadings = [
-            table.find("tblPr/shd"),
-            *(at for each in self._styles.lineage(style) for at in each.iter("shd")),
-        ]
-        self._place = _Place(style, outer.shaded_cell or is_shaded(shadings))
+        self._cells |= cells(table, self._styles.lineage(value(table, "tblPr/tblStyle")))
         self._children(table)
-        self._place = outer
 
     def _row_or_cell(self, element: Element) -> None:
-        if is_on(element.find("trPr/hidden")):
-            self._remarks.add(Remark.HIDDEN)
-        elif not _is_gone(element):
+        if not _is_gone(element):
             if len(element.findall("tc") + element.findall("sdt/sdtContent/tc")) > 1:
                 self._remarks.add(Remark.TABLE)
-            outer = self._place
-            shadings = element.find("tcPr/shd"), element.find("tblPrEx/shd")
-            self._place = _Place(outer.table_style, outer.shaded_cell or is_shaded(shadings))
+            outer, cell = self._place, self._cells.pop(element, Cell())
+            self._place = _Place(cell.formats, outer.shaded_cell or cell.shaded)
             self._end_paragraph()
             self._children(element)
             self._end_paragraph()
             self._place = outer
 
     def _paragraph(self, paragraph: Element) -> None:
-        """One whose mark is deleted or hidden runs on into the next. A hidden one is still counted."""
+        """A drop cap, or one whose mark is deleted or hidden, runs on. A hidden one is still counted."""
         place, properties = self._place, paragraph.find("pPr")
         style = value(properties, "pStyle")
         place.style, place.rise = style if self._styles.lineage(style) else self._styles.usual, None
         layers = self._styles.layers("pPr", properties, place.style)
         place.shaded, place.leaders = is_shaded([first(layers, "shd")]), _leaders(layers)
         mark, section = paragraph.findall("pPr/rPr"), paragraph.find("pPr/sectPr")
-        deleted = any(first(mark, change) is not None for change in ("del", "moveFrom"))
+        frame = paragraph.find("pPr/framePr")
+        runs_on = any(first(mark, change) is not None for change in ("del", "moveFrom"))
+        runs_on |= frame is not None and frame.get("dropCap", "none") != "none"
         only_a_break = section is not None and paragraph.find(".//r") is None
-        item = None if deleted or only_a_break else self._lists.item(properties, place.style)
+        item = None if runs_on or only_a_break else self._lists.item(properties, place.style)
         label = self._number(item, mark) if item else ""
         self._label = self._label or label
         self._children(paragraph)
         look, empty = self._look(mark), not any(text.strip() for text, _ in self._line)
         if empty and (look.hidden or look.struck):
             self._label = ""
-        if not (deleted or look.hidden or self._in_instruction):
+        if not (runs_on or look.hidden or self._in_instruction):
             self._end_paragraph()
         if section is not None:
             self._notes.end_section(section)
@@ -171,7 +166,7 @@ class Story:
         self._line, self._label, self._boxes = [], "", []
 
     def _look(self, direct: list[Element]) -> Look:
-        return self._styles.look(direct, self._place.style, self._place.table_style)
+        return self._styles.look(direct, self._place.style, self._place.formats)
 
     def _why_unseen(self, look: Look) -> Remark | None:
         if look.hidden or look.struck:
@@ -184,6 +179,8 @@ class Story:
         for element in (each for child in run for each in _chosen(child)):
             if element.tag == "fldChar":
                 self._field_step(element, look)
+            elif element.tag in ("ins", "moveTo"):  # In an equation, a change lies inside its run.
+                self._run(element)
             elif element.tag == "commentReference":
                 self._remarks.add(Remark.COMMENT)
             elif self._in_instruction or element.tag == "instrText":

@@ -31,6 +31,7 @@ class Styles:
         self._styles = {style.get("styleId", ""): style for style in part.iterfind("style")}
         self._defaults = part.findall("docDefaults/rPrDefault/rPr")
         self._lineages: dict[str, list[Element]] = {}
+        self._looks: dict[object, Look] = {}
         usual = (name for name, style in self._styles.items() if _is_default_for_paragraphs(style))
         self.usual = next(usual, "")
         """The style of a paragraph that names none."""
@@ -52,10 +53,15 @@ class Styles:
         layers = [direct, *(each.find(kind) for each in self.lineage(style))]
         return [layer for layer in layers if layer is not None]
 
-    def look(self, direct: list[Element], paragraph_style: str, table_style: str) -> Look:
-        """`direct` is the run's own formatting, the strongest first."""
-        names = value_in(direct, "rStyle"), paragraph_style, table_style
-        inherited = [*(self.layers("rPr", None, name) for name in names), self._defaults]
+    def look(self, direct: list[Element], paragraph_style: str, of_table: tuple[Element, ...]) -> Look:
+        """`direct` is the run's own formatting, and `of_table` its cell's, each the strongest first."""
+        if (key := (tuple(direct), paragraph_style, of_table)) not in self._looks:
+            self._looks[key] = self._look(direct, paragraph_style, of_table)
+        return self._looks[key]
+
+    def _look(self, direct: list[Element], paragraph_style: str, of_table: tuple[Element, ...]) -> Look:
+        names = value_in(direct, "rStyle"), paragraph_style
+        inherited = [*(self.layers("rPr", None, name) for name in names), list(of_table), self._defaults]
         layers = [*direct, *(layer for style in inherited for layer in style)]
         settings = {setting.tag: setting for layer in reversed(layers) for setting in layer}
 

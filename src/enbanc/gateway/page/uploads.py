@@ -38,7 +38,7 @@ async def read(request: web.Request) -> web.Response:
 
 
 def mount(app: web.Application) -> None:
-    app[_READERS] = asyncio.Semaphore(1)
+    app[_READERS] = asyncio.Semaphore(2)  # A user has one at a time, so she cannot hold both.
     app.add_routes(routes)
 
 
