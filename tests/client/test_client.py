@@ -166,3 +166,19 @@ async def test_threads_that_fail_together_move_on_to_the_same_gateway(rig: Rig) 
 def test_an_idempotency_key_that_no_header_can_hold_is_named() -> None:
     with pytest.raises(ClientError, match="idempotency key"):
         Client("http://127.0.0.1:1", "key", patience_s=0).start("The", idempotency_key="契約")
+
+
+async def test_a_refusal_after_a_lost_answer_still_says_that_the_outcome_is_unknown() -> None:
+    statuses = iter([504, 401])
+
+    async def answer(_: web.BaseRequest) -> web.Response:
+        return web.Response(status=next(statuses))
+
+    async with RawTestServer(answer) as gateway:
+        with pytest.raises(ApiError) as caught:
+            await to_thread(Client(str(gateway.make_url("")), "key").start, "The", idempotency_key="once")
+    assert (caught.value.status, caught.value.outcome_unknown, caught.value.idempotency_key) == (
+        401,
+        True,
+        "once",
+    )

@@ -9,10 +9,12 @@ class ClientError(Explained):
     idempotency_key: str | None = None
     """Set if `start` may have made a session after all. Starting again with this key settles it."""
 
+    follows_lost_answer = False
+
     @property
     def outcome_unknown(self) -> bool:
         """Whether the request may have taken effect."""
-        return False
+        return self.follows_lost_answer
 
 
 class Unreachable(ClientError):
@@ -37,4 +39,4 @@ class ApiError(ClientError):
 
     @property
     def outcome_unknown(self) -> bool:
-        return self.status in (500, 502, 504)
+        return self.follows_lost_answer or self.status in (500, 502, 504)
