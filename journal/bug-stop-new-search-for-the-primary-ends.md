@@ -2,7 +2,7 @@
 
 **Found by** the review tester, a model, by reading.
 
-**How it showed.** It was not seen on real processes. In a test, one unforeseen error of the driver's meant that the store was never found again.
+**How it showed.** A new tester of the operator's tools, also a model, then showed it: after a malformed line in `.pgpass` for 8 s, the store was never found again.
 
 **Cause.** The search caught only known errors, and its task stayed registered once it had died. The pool also never forgot a refusal, and raised it in every later outage.
 

@@ -4,6 +4,7 @@ import pytest
 
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.store.opening import connect
+from enbanc.store.postgres import servers
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import Nodes, Primary
 from enbanc.store.postgres.standbys import risk
@@ -85,3 +86,10 @@ async def test_the_search_for_a_primary_outlasts_any_error() -> None:
     pool = Pool(Flaky(["only"]))
     pool._start_search()
     await until(lambda: pool.primary == Primary("only", 1))
+
+
+@pytest.mark.heavy
+async def test_a_pooler_that_drops_our_settings_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delitem(servers._SETTINGS, "search_path")
+    with Server() as server, pytest.raises(StoreError, match="pooler"):
+        await open_store(server.address())

@@ -1,18 +1,19 @@
 """`enbanc ca revoke` says "Revoked" only when it is in force, and renewals and new authorities work."""
 
 import asyncio
+import datetime
 import sys
 from pathlib import Path
 
 import pytest
 from cryptography import x509
 
-from enbanc.wire import credentials
+from enbanc.wire import certificates, credentials
 from enbanc.wire.authority import Authority
-from enbanc.wire.certificates import revoked_grants
-from enbanc.wire.credentials import REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials, Role
+from enbanc.wire.certificates import load_key, public_pem, revoked_grants
+from enbanc.wire.credentials import KEY, REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials, Role
 from enbanc.worker.join import enrol
-from tests.coordinator.court import Court
+from tests.coordinator.court import HELLO, Court, until
 
 
 async def revoke(name: str, authority: Authority, store: Path) -> str:
@@ -34,7 +35,7 @@ async def test_a_kit_is_revoked_before_the_first_roster_and_only_in_the_right_st
     assert "no coordinator" in await revoke("a", court.authority, court.folder / "mistyped.db")
     assert not court.authority.revoked()
     assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
-    assert await published(court) == court.authority.revoked() == {court.authority.find("a")[0].grant}
+    assert await published(court) == court.authority.revoked() == set(court.authority.find("a"))
 
 
 async def test_another_authority_revokes_nobody_and_wipes_nothing(court: Court):
@@ -73,3 +74,24 @@ async def test_a_coordinator_takes_up_a_renewal_with_no_handshake(
     court.authority.issue(Role.COORDINATOR, "coordinator", court.credentials.folder, days=400)
     await court.links.notary.review_revocations()
     assert court.credentials.identity.expires_at > before.expires_at
+
+
+async def test_a_renewal_by_a_wrong_clock_does_not_replace_a_good_certificate(
+    court: Court, monkeypatch: pytest.MonkeyPatch
+):
+    firm = court.issue(Role.FIRM, "a", days=20)
+    before, key = firm.identity, load_key((firm.folder / KEY).read_bytes()).public_key()
+    monkeypatch.setattr(certificates, "_SLACK", datetime.timedelta(days=-34))
+    with pytest.raises(ValueError, match="not valid until"):
+        firm.renew(court.links.notary.renewal(before, public_pem(key)))
+    assert Credentials(firm.folder, Role.FIRM).identity == before
+
+
+async def test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since(court: Court):
+    await court.join(HELLO, firm := court.issue(Role.FIRM, "a"))
+    await until(lambda: court.panel.seats)
+    await court.links.notary.review_revocations()
+    (court.authority.folder / "issued" / f"{firm.identity.grant:040x}.pem").unlink()
+    assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
+    assert await published(court) == {firm.identity.grant}
+    assert "nothing was issued" in await revoke("b", court.authority, court.folder / "store.db")

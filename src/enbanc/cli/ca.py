@@ -13,7 +13,7 @@ from enbanc.files import write_private
 from enbanc.store import StoreError, open_store
 from enbanc.wire import address
 from enbanc.wire.authority import KIT_DAYS, Authority
-from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT, Role
+from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT, Role, grants_document
 
 app = typer.Typer(help="Issue and revoke the certificates of nodes and firms.", no_args_is_help=True)
 
@@ -89,6 +89,10 @@ def revoke(
                 raise StoreError("no coordinator of this release has used it; check it, or start one")
             if not authority.is_root(trusted):
                 raise ConfigError(f"nothing was revoked: this store's coordinators do not trust {folder}")
+            connected = await opened.registry.get(grants_document(which)) or b""
+            revoked.update({int(grant, 16): which for grant in connected.split()})
+            if not revoked:
+                raise ConfigError(f"nothing was issued to {which}; `enbanc ca list` shows names and grants")
             while True:
                 published = await opened.registry.get(REVOCATIONS_DOCUMENT)
                 listing = authority.listing(revoked, published)
@@ -101,5 +105,5 @@ def revoke(
         authority.absorb(uvloop.run(publish()))
     except StoreError as error:
         raise ConfigError(f"not in force yet; run this again. --store: {error}") from None
-    for grant in revoked:
-        typer.echo(f"Revoked {f'{grant.grant:040x}'[:12]}, issued to {grant.name}.")
+    for grant, name in revoked.items():
+        typer.echo(f"Revoked {f'{grant:040x}'[:12]}, issued to {name}.")

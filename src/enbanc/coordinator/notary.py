@@ -6,7 +6,14 @@ import structlog
 
 from enbanc.store import Store
 from enbanc.wire.certificates import Identity, load_public, public_pem
-from enbanc.wire.credentials import AUTHORITY_DOCUMENT, FIRM_DAYS, REVOCATIONS_DOCUMENT, Credentials, Role
+from enbanc.wire.credentials import (
+    AUTHORITY_DOCUMENT,
+    FIRM_DAYS,
+    REVOCATIONS_DOCUMENT,
+    Credentials,
+    Role,
+    grants_document,
+)
 
 _RENEW_BELOW_S = 60 * 86400
 _log = structlog.get_logger()
@@ -22,6 +29,7 @@ class Notary:
         self._store = store
         self.credentials = credentials
         self._announced = False
+        self._unlisted: set[tuple[str, int]] = set()
 
     async def pin(self, firm: str, server: int, model: str, probe: str, successor: str = "") -> bool:
         """Whether these are what was first seen for a firm's model, by any coordinator at any time.
@@ -45,6 +53,7 @@ class Notary:
 
     def renewal(self, firm: Identity, public_key: bytes) -> bytes | None:
         """A fresh certificate for the same key, if a third of the present one's life has gone."""
+        self._unlisted.add((firm.name, firm.grant))
         return self._certify(firm, public_key) if firm.expires_at - time.time() < _RENEW_BELOW_S else None
 
     async def review_revocations(self) -> None:
@@ -54,6 +63,15 @@ class Notary:
             self._announced = True
         if published := await self._store.registry.get(REVOCATIONS_DOCUMENT):
             self.credentials.learn(published)
+        for firm, grant in list(self._unlisted):
+            await self._list(firm, grant)
+
+    async def _list(self, firm: str, grant: int) -> None:
+        """So that it can be revoked by name, even from a copy of the authority that is older than it."""
+        registry, name, line = self._store.registry, grants_document(firm), b"%040x\n" % grant
+        listed = await registry.get(name)
+        if line in (listed or b"") or await registry.replace(name, listed, (listed or b"") + line):
+            self._unlisted.discard((firm, grant))
 
     def _certify(self, holder: Identity, public_key: bytes) -> bytes:
         root = self.credentials.firms_root

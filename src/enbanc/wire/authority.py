@@ -83,21 +83,19 @@ class Authority:
     def is_root(self, pem: bytes) -> bool:
         return x509.load_pem_x509_certificate(pem) == self._root.certificate
 
-    def find(self, which: str) -> list[Identity]:
-        """Every grant made so far to a name, or the one whose number begins so."""
+    def find(self, which: str) -> dict[int, str]:
+        """Every grant made so far to a name, or the one whose number begins so, each with its holder."""
         grants = self.grants()
         chosen = [grant for grant in grants if grant.name == which]
         chosen = chosen or [g for g in grants if len(which) >= 8 and f"{g.grant:040x}".startswith(which)]
-        if not chosen:
-            raise ConfigError(f"nothing was issued to {which}; `enbanc ca list` shows names and grants")
-        return chosen
+        return {grant.grant: grant.name for grant in chosen}
 
-    def listing(self, grants: Iterable[Identity], published: bytes | None = None) -> bytes:
+    def listing(self, grants: Iterable[int], published: bytes | None = None) -> bytes:
         """A signed list of these grants, of all that this folder knows as revoked, and of `published`.
 
         The last matters if this folder has come back from an old backup, or is one of several copies.
         """
-        revoked = self.revoked() | {grant.grant for grant in grants}
+        revoked = self.revoked().union(grants)
         with contextlib.suppress(ValueError):  # the list of an authority that this one has replaced
             revoked |= revoked_grants(published or b"", self._root.certificate)
         return self._root.revocations(revoked)

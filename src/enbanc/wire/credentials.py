@@ -31,6 +31,11 @@ class Role(enum.StrEnum):
     """The holder of a firm's kit. All it can do is to obtain that firm's certificate, once."""
 
 
+def grants_document(firm: str) -> str:
+    """The name under which the store lists, in hexadecimal, every grant with which a firm has connected."""
+    return f"grants/{firm}"
+
+
 class Credentials:
     """Files that change in the folder take effect within a second, with no restart."""
 
@@ -78,11 +83,13 @@ class Credentials:
         return True
 
     def renew(self, pem: bytes) -> None:
-        """Replace our certificate. Raises ValueError unless it differs from ours only in its dates."""
+        """Replace our certificate. Raises ValueError unless it is valid, and ours but for its dates."""
         new = x509.load_pem_x509_certificate(pem)
         old = x509.load_pem_x509_certificate((self.folder / CERTIFICATE).read_bytes())
         if (new.subject, new.issuer, new.public_key()) != (old.subject, old.issuer, old.public_key()):
             raise ValueError("the new certificate is somebody else's")
+        if new.not_valid_before_utc.timestamp() > time.time():
+            raise ValueError(f"it is not valid until {new.not_valid_before_utc}: a clock is wrong")
         if new.not_valid_after_utc > old.not_valid_after_utc:
             write_private(self.folder / CERTIFICATE, pem)
         self._load()

@@ -21,6 +21,7 @@ _REQUIRED = {
     "full_page_writes": ("on", "a power cut could tear pages"),
     "synchronous_commit": ("on", "a crash could lose commits"),
     "server_encoding": ("UTF8", "some text could not be stored"),
+    "search_path": ("enbanc", "a pooler must be dropping enbanc's own settings; connect directly"),
 }
 _SURVEY = "SELECT " + ", ".join(f"current_setting('{name}')" for name in _REQUIRED)
 _OF_A_PRIMARY = f"{standbys.SURVEY} WHERE NOT pg_is_in_recovery()"

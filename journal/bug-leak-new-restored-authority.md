@@ -1,0 +1,15 @@
+# An authority from a backup said "Revoked", and the firm served on
+
+**Found by** a new tester of the operator's tools, a model.
+
+**How it showed.** The backup was older than the firm's kit. After a new kit, `ca revoke` revoked only that one.
+
+**Cause.** It knew only the grants in its own folder.
+
+**Fix.** Coordinators list in the store each grant with which a firm connects, and `ca revoke` adds those.
+
+**Test.** `test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since` in `tests/wire/test_authority.py`, which failed without the fix.
+
+**Cost.** An unused kit or a node's identity from after the backup is still unknown to it.
+
+**Tried and dropped.** Nothing else was tried.
