@@ -10,6 +10,6 @@
 
 **Test.** `test_a_store_that_was_made_anew_or_put_back_replaces_no_backup`, `test_a_restored_store_replaces_only_the_backups_that_it_knows_all_of` and `test_a_slow_backup_does_not_replace_one_that_overtook_it` in `tests/store/test_restores.py`. All failed without the fix.
 
-**Cost.** After a restore from an earlier backup, a schedule that writes over a later one fails until that file is moved away. A store put back to a state that differs in none of the counts is not noticed, and backups from before 0.3.0 have no counts.
+**Cost.** After a restore from an earlier backup, a schedule that writes over a later one fails until that file is moved away. A store put back to a state that differs in none of the counts is not noticed.
 
 **Tried and dropped.** Considered and not built: comparing times alone, since one wrong date would then block all backups; and a lock for the whole run, which a frozen backup would hold for ever.

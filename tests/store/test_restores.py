@@ -295,6 +295,21 @@ async def test_a_store_vouches_only_for_the_time_in_which_it_was_in_use(old: Sto
             await backups.restore(Path("since"), "c.db", removals=stale)
 
 
+async def test_a_backup_with_no_digest_restores_and_knows_a_stale_store(old: Store) -> None:
+    """Releases before 0.3.0 wrote such backups."""
+    with contextlib.closing(sqlite3.connect("old.db")) as store:
+        store.execute("VACUUM INTO 'stale.db'")
+    await old.sessions.delete((await create(old)).id)
+    await backups.back_up("old.db", Path("backup"))
+    with contextlib.closing(sqlite3.connect("backup")) as backup:
+        backup.executescript(
+            "DROP TABLE seal; PRAGMA user_version = 0; DELETE FROM documents WHERE name = 'backup counts'"
+        )
+    with pytest.raises(StoreError, match="no newer"):
+        await backups.restore(Path("backup"), "new.db", removals="stale.db")
+    assert (await backups.restore(Path("backup"), "new.db", removals="old.db")).unsealed == ["backup"]
+
+
 async def test_of_two_restores_at_once_the_earlier_stops_and_opens_nothing(
     old: Store, address: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -44,7 +44,7 @@ class Stamp(NamedTuple):
     taken_at: float
     """It knows all that was done before this time. A store may have been out of use since its last change."""
     counts: list[int]
-    """Numbers that never fall while a store serves. Backups before 0.3.0 have none."""
+    """Numbers that never fall while a store serves."""
 
     def follows(self, earlier: "Stamp", *, sessions: bool) -> bool:
         """Whether it can be a later state of `earlier` that lacks none of its removals, or `sessions`."""
@@ -75,10 +75,11 @@ async def why_closed(database: Reader) -> bytes | None:
 async def stamp_of(database: Reader) -> Stamp:
     closed = await document(database, CLOSED)
     taken_at = await document(database, TAKEN_AT) if closed else None
+    counts = list((await database.read(_COUNTS))[0])
     if closed in (FULL, REMOVALS):
-        counts = msgspec.json.decode(await document(database, COUNTS) or b"[]", type=list[int])
-    else:
-        counts = list((await database.read(_COUNTS))[0])
+        noted = await document(database, COUNTS)
+        # A backup from before 0.3.0 notes none, and has numbered its sessions anew.
+        counts = msgspec.json.decode(noted, type=list[int]) if noted else [0, *counts[1:]]
     return Stamp(
         closed,
         await document(database, INSTALLATION),
