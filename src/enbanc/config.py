@@ -53,7 +53,7 @@ class GatewayConfig(Config, frozen=True, kw_only=True):
     max_output_tokens: Annotated[int, _help("The largest max_tokens.", ge=1)] = 8_192
     store_wait_s: Annotated[float, _help("Seconds that a request waits for the store.", ge=0)] = 30.0
     heartbeat_s: Annotated[float, _help("Seconds between a quiet stream's heartbeats.", gt=0)] = 5.0
-    slow_reader_s: Annotated[float, _help("Seconds before a stream that nobody reads is cut.", gt=0)] = 60.0
+    slow_reader_s: Annotated[float, _help("Seconds before a stream that nobody reads is cut.", gt=0)] = 180.0
     max_sessions: Annotated[int, _help("The most open sessions, over all gateways.", ge=1)] = 4000
     busy_sessions: Annotated[int, _help("The open sessions from which user_share applies.", ge=1)] = 450
     user_share: Annotated[float, _help("One user's share of a busy cluster, up to 1.", gt=0, le=1)] = 0.16
