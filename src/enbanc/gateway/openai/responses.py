@@ -63,7 +63,7 @@ class Response(msgspec.Struct, kw_only=True):
     status: Status
     output: list[OutputMessage] = []
     usage: ResponseUsage | None = None
-    error: dict[str, str] | None = None
+    error: dict[str, str | None] | None = None
     incomplete_details: dict[str, str] | None = None
     background: bool | None = None
     """Only the request that starts it knows."""
@@ -109,8 +109,9 @@ def with_text(session: Session, text: str, background: bool | None = None) -> Re
     )
     if status == "incomplete":
         response.incomplete_details = {"reason": "max_output_tokens"}
-    elif status == "failed":
-        response.error = {"code": "server_error", "message": session.failure or "its roster was retired"}
+    elif status in ("cancelled", "failed"):
+        why = "it was cancelled" if status == "cancelled" else session.failure or "its roster was retired"
+        response.error = {"code": "server_error", "message": why, "type": "server_error", "param": None}
     return response
 
 
@@ -154,6 +155,8 @@ class ResponseStream:
             self._session, count=event.count, finish_reason=event.finish_reason, failure=event.error
         )
         self.final = final = with_text(ended, text, self._background)
+        if final.error:  # Some clients read nothing else of a stream's last event.
+            final.incomplete_details = {"reason": str(event.finish_reason)}
         return (
             held
             + self._frame("output_text.done", **self._place, text=text, logprobs=[])
