@@ -79,14 +79,14 @@ class Masking(msgspec.Struct, frozen=True, dict=True):
     unmatched: tuple[str, ...] = ()
     rule: Literal[1, 2] = 1
 
-    def reveal(self, text: str, before: str = "") -> str:
-        """`text`, which follows `before`. A placeholder that the models made up stays as it is."""
+    def reveal(self, text: str, before: str = "", after: str = "") -> str:
+        """`text`, between `before` and `after`. A placeholder that the models made up stays as it is."""
 
         def real(found: re.Match[str]) -> str:
-            prose = self.rule > 1 and _is_prose(found, before)
+            prose = found.end() > len(text) or (self.rule > 1 and _is_prose(found, before))
             return found[0] if prose else self._real.get(found[0].strip("[]"), found[0])
 
-        return _PLACEHOLDER[self.rule].sub(real, text)
+        return _PLACEHOLDER[self.rule].sub(real, text + after).removesuffix(after)
 
     def unfinished(self, text: str) -> str:
         """The end of `text` that cannot be revealed until more is known."""

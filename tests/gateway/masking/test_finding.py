@@ -1,15 +1,22 @@
 """Detection, with the real model."""
 
+import asyncio
 import json
 import random
 import re
+import secrets
+import threading
 from pathlib import Path
 
 import pytest
 
-from enbanc.gateway.masking import recogniser
+from enbanc.domain.masks import Terms
+from enbanc.gateway.limits.shares import Shares, Visit
+from enbanc.gateway.masking import detector, recogniser
 from enbanc.gateway.masking.detector import passages
 from enbanc.gateway.masking.finding import find
+from enbanc.gateway.masking.hiding import hide
+from enbanc.gateway.masking.recogniser import Guess
 from enbanc.lab.study.masking import score
 
 pytestmark = pytest.mark.heavy
@@ -65,3 +72,59 @@ def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
             "Ida Marlowe" in passage
             for _, passage in passages("a " * 500 + "b" * (lead - 1000) + " Ida Marlowe" + " c" * 50)
         )
+
+
+@pytest.mark.parametrize(
+    "detail",
+    [
+        "https://files.example.com/Shared%20Documents/Okonkwo%20v%20Quillon.pdf",
+        "https://sign.example.com/open?token=" + "a1B2" * 150,
+        "jane.roe@\nquillon.com",
+        "jane.roe\n@quillon.com",
+        "jane.roe@quillon-\nwidgets.co.uk",
+        "jane.roe@mail.\nquillon.com",
+    ],
+)
+def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
+    text, model = f"send it to {detail} at once", recogniser.load()
+    found = {text[start:end]: kind for start, end, kind in find(text, model)}
+    [masked] = hide([text], found, Terms(), (), model.is_ordinary).texts
+    assert re.fullmatch(r"send it to \[(Website|Email) 1\] at once", masked)
+
+
+def test_a_passage_cannot_grow_as_it_is_made_plain(monkeypatch: pytest.MonkeyPatch) -> None:
+    model, read = recogniser.load(), []
+    monkeypatch.setattr(
+        type(model), "guess", lambda _, words: read.extend(words) or [Guess(0, "")] * len(words)
+    )
+    find("\ufdfa" * 1990, model)
+    assert len("".join(read)) <= 4 * 1990
+
+
+async def test_abandoned_detections_hold_only_one_thread(monkeypatch: pytest.MonkeyPatch) -> None:
+    began, finish, shares = threading.Semaphore(0), threading.Event(), Shares()
+
+    def slow(passage: str, _: object) -> list[object]:
+        if passage.startswith("slow"):
+            began.release()
+            finish.wait()
+        return []
+
+    async def preview(user: str, text: str) -> None:
+        with (visit := Visit(shares)).current():
+            await visit.begin(user)
+            await finder.terms(user, text)
+
+    monkeypatch.setattr(detector, "find", slow)
+    finder = detector.Detector()
+    try:
+        first = asyncio.create_task(preview("Ada", "slow"))
+        await asyncio.to_thread(began.acquire)
+        first.cancel()
+        second = asyncio.create_task(preview("Ada", "slower"))
+        for _ in range(3):
+            await asyncio.wait_for(preview("Grace", secrets.token_hex()), 60)
+        second.cancel()
+    finally:
+        finish.set()
+        finder.close()

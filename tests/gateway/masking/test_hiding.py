@@ -120,3 +120,12 @@ def test_overlapping_terms_are_refused_after_bounded_work_and_abandoned_work_sto
         with pytest.raises(error):
             hide(["-" * 100_000], {}, terms, (), ordinary, effort=effort)
     assert (patient.spent, gone.spent) == (200_001, 1000)
+
+
+def test_no_placeholder_stands_for_more_than_a_thousand_characters() -> None:
+    """The models may repeat one thousands of times."""
+    text = "q" + "-" * 64_000 + "z pays"
+    hidden = hide([text], {}, Terms(("qz",)), (), ordinary)
+    assert max(len(mask.text) for mask in hidden.masks) <= 1000
+    assert re.fullmatch(r"(\[Name [\d-]+\])+ pays", hidden.texts[0])
+    assert Masking("", (), hidden.masks, Terms(), rule=RULE).reveal(hidden.texts[0]) == text

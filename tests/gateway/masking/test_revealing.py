@@ -1,6 +1,8 @@
 """Placeholders coming out."""
 
 import pytest
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
 
 from enbanc.domain.masks import RULE, Mask, Masking, Terms
 from enbanc.domain.settings import Settings
@@ -42,7 +44,11 @@ def read(tokenizer: Tokenizer, text: str, rule: int, stop: tuple[str, ...] = (),
             None,
         ),
         ("a Party 1,000 or Party 1's [Party 1]s", " a Party 1,000 or Quarle's Quarles|", None),
-        ("Pay Amount 1 per month to Party 1 and Person 1.", " Pay $900 per month to Quarle and |Roe.", None),
+        (
+            "Pay Amount 1 per month to Party 1 and Person 1.",
+            " Pay $900 per month to |Quarle and Roe.",
+            " Pay $900 per month to Quarle and |Roe.",
+        ),
         ("to [Party 1", " to |", " to |[Quarle"),
         ("to Party 1", " to |", " to |Quarle"),
         ("to [Party 10", " to |Tenth", " to |[Tenth"),
@@ -76,3 +82,47 @@ def test_a_draft_that_ends_by_itself_ends_in_a_whole_number(tokenizer: Tokenizer
     assert read(tokenizer, "to Party 1", RULE, eos=True) == " to |Quarle"
     assert read(tokenizer, "to [Party 1] or", RULE, ("]",)) == " to |Quarle"
     assert read(tokenizer, "to [Party 10] or", RULE, ("0",)) == " to |"
+
+
+PIECES = [
+    "Party",
+    "PARTY",
+    "Amount",
+    "Person",
+    "Principal",
+    " 1",
+    " 10",
+    "1",
+    "-2",
+    "[",
+    "]",
+    " ",
+    ".",
+    ",",
+    "%",
+]
+PIECES += ["A", "P", "E", "s", "x", " days", " per", " cent", " business", "Third "]
+
+
+@settings(max_examples=1500)
+@given(st.lists(st.sampled_from(PIECES), min_size=1, max_size=9).map("".join), st.sampled_from([1, 2]))
+@example("the Party 1A shall", 2)
+@example("Party 1 daysParty 2 x", 2)
+@example("to Party 1A", 2)
+def test_a_session_has_one_text_wherever_its_commits_fall(
+    tokenizer: Tokenizer, written: str, rule: int
+) -> None:
+    """It is the text that earlier releases gave on reading the whole session."""
+    masking = Masking("The Principal", (), tuple(Mask(*mask) for mask in REAL.items()), Terms(), rule=rule)
+    tail = masking.unfinished(text := f" {written}")
+    head = text.removesuffix(tail)
+    stored = masking.reveal(head, masking.prompt) + masking.reveal_end(
+        tail, masking.prompt + head, cut_off=True
+    )
+    tokens, readings = [tokenizer.pieces.index(bytes([each])) for each in text.encode()], set()
+    for cuts in (range(len(tokens)), *([0, cut] for cut in range(len(tokens)))):
+        stream = RevealedStream(tokenizer, tokenizer.encode("To"), Settings(seed=0), masking)
+        commits = (tokens[start:end] for start, end in zip(cuts, [*cuts[1:], None], strict=True))
+        readings.add(("".join(stream.feed(commit).text for commit in commits), stream.held))
+    [(said, held)] = readings
+    assert said + held == stored

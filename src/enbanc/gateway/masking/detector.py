@@ -6,11 +6,11 @@ import re
 import time
 from collections import OrderedDict
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from weakref import WeakValueDictionary
 
 import structlog
 
+from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.masking import recogniser
 from enbanc.gateway.masking.finding import find
 from enbanc.gateway.masking.reading import Found
@@ -43,7 +43,7 @@ def passages(text: str) -> Iterator[tuple[int, str]]:
 
 class Detector:
     def __init__(self) -> None:
-        self._threads = ThreadPoolExecutor(2, "detect")
+        self._threads = MeteredThreads(2, "detect")
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._found: OrderedDict[bytes, list[Found]] = OrderedDict()
         self._loading: asyncio.Future[recogniser.Recogniser] | None = None

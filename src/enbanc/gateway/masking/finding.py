@@ -4,9 +4,12 @@ from enbanc.domain.spelling import plain
 from enbanc.gateway.masking.addresses import addresses
 from enbanc.gateway.masking.names import names
 from enbanc.gateway.masking.numbers import numbers
-from enbanc.gateway.masking.patterns import DETAILS
+from enbanc.gateway.masking.patterns import DETAILS, EMAIL, LINK
 from enbanc.gateway.masking.reading import Found, Reading
 from enbanc.gateway.masking.recogniser import Recogniser
+
+_MOST_GROWTH = 4
+"""A few ligatures are whole phrases. They are no names, and would make a passage 18 times as long."""
 
 
 def find(passage: str, model: Recogniser) -> list[Found]:
@@ -14,12 +17,16 @@ def find(passage: str, model: Recogniser) -> list[Found]:
 
     What has the surest shape goes first, and later kinds do not grow over it.
     """
-    view = plain(passage)
+    swelling = {ord(each): "\ufffd" for each in set(passage) if len(plain(each).text) > _MOST_GROWTH}
+    view = plain(passage.translate(swelling))
     reading = Reading(view.text, model)
-    found = reading.take(
+    found = reading.take((*each.span(), "Email") for each in EMAIL.finditer(reading.text))
+    found += reading.take(
         (*each.span(), kind) for kind, pattern in DETAILS.items() for each in pattern.finditer(reading.flat)
     )
     found += reading.take(list(addresses(reading, [name.found for name in names(reading) if name.sure])))
     found += reading.take(numbers(reading))
     found += [name.found for name in names(reading)]
-    return [(*view.original(start, end), kind) for start, end, kind in found]
+    # In plain text %20 is a space, which would end a link.
+    spaced = [(*link.span(), "Website") for link in LINK.finditer(passage) if "%20" in link[0]]
+    return [*spaced, *((*view.original(start, end), kind) for start, end, kind in found)]

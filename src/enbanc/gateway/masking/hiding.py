@@ -13,6 +13,8 @@ from enbanc.gateway.masking.words import Ordinary
 
 OWN = "Name"
 """The kind of a term that the user named and that was not detected."""
+_LONGEST_MASK = 1000
+"""Characters. A longer span gets several placeholders, or the models could swell a text by repeating one."""
 
 _Span = tuple[int, int, str]
 """Start, end and kind."""
@@ -90,7 +92,11 @@ def _spans(
                 spans[number].append((start, end, kind))
                 matched.add(term)
     clipped = [
-        [(max(start, least), end, kind) for start, end, kind in _merged(own)]
+        [
+            (at, min(at + _LONGEST_MASK, end), kind)
+            for start, end, kind in _merged(own)
+            for at in range(max(start, least), end, _LONGEST_MASK)
+        ]
         for own, least in zip(spans, starts, strict=True)
     ]
     return clipped, matched

@@ -13,10 +13,14 @@ _NUMBER = (
     "|(?:twen|thir|four?|for|fif|six|seven|eigh|nine)(?:teen|ty))"
 )
 
+_HOST_PART = r"(?:[\w-]|(?<=-)\n){1,63}"
+
+EMAIL = re.compile(rf"\b[\w.+'-]{{1,64}}\n?@\n?{_HOST_PART}(?:\.(?:\n(?=[a-z]))?{_HOST_PART}){{1,5}}")
+"""It may wrap beside its @, or after a dot or a hyphen of its host."""
+LINK = re.compile(r"\b(?:https?://|www\.)[^\s<>\"”]{0,2000}[\w/]")
 DETAILS = {
-    "Email": re.compile(r"\b[\w.+'-]{1,64}@[\w-]{1,63}(?:\.[\w-]{1,63}){1,5}"),
     "Website": re.compile(
-        r"\b(?:(?:https?://|www\.)[^\s<>\"”]{0,200}[\w/]|(?:[\w-]{1,63}\.){1,3}(?:com|net|org|io|ai|eu|de|co\.uk|org\.uk|com\.au)\b)"
+        rf"{LINK.pattern}|\b(?:[\w-]{{1,63}}\.){{1,3}}(?:com|net|org|io|ai|eu|de|co\.uk|org\.uk|com\.au)\b"
     ),
     "Amount": re.compile(
         rf"{_CURRENCY} ?{_FIGURE}|\b{_FIGURE} ?(?:{_MONEY}|{_CURRENCY}(?! ?\d|\w))"

@@ -30,12 +30,17 @@ class RevealedStream(TextStream):
     @property
     def held(self) -> str:
         cut_off = self.finish_reason != "stop" or self._stops_in_numbers
-        return self._masking.reveal_end(self._unclosed + super().held, self._before, cut_off=cut_off)
+        masking, tail = self._masking, self._masking.unfinished(self._unclosed)
+        head = self._unclosed.removesuffix(tail)
+        last = masking.reveal_end(tail + super().held, self._before + head, cut_off=cut_off)
+        return masking.reveal(head, self._before) + last
 
     def feed(self, tokens: Sequence[int]) -> Fed:
         taken, released = super().feed(tokens)
         text, before = self._unclosed + released, self._before
-        self._unclosed = self._masking.unfinished(text)
+        # A label just before the tail waits too: it reads one way if the text ends here, and another if not.
+        tail = self._masking.unfinished(text)
+        self._unclosed = self._masking.unfinished(text.removesuffix(tail)) + tail if tail else ""
         text = text.removesuffix(self._unclosed)
         self._before = (before + text)[-CONTEXT:]
-        return Fed(taken, self._masking.reveal(text, before))
+        return Fed(taken, self._masking.reveal(text, before, self._unclosed))
