@@ -3,6 +3,7 @@
 `enbanc simulate --set NAME=VALUE` tries other values. journal/planner.md has what each one gains.
 """
 
+import math
 from dataclasses import dataclass
 
 
@@ -45,10 +46,10 @@ class Tuning:
     # Where a session lives among a firm's servers: placement/, journal/homes.md
     loyal_tokens: float = 3000
     """A session goes where its text may be warm even if that has more load, by its size over this."""
-    copy_reading_s: float = 2.6
-    """A firm's sessions get copies while a server could read the text of all its own in this time."""
-    copy_share: float = 0.35
-    """And in this share of their mean age. In a rush, copies would double the reading that all wait for."""
+    copy_reading_s: float = math.inf
+    """A firm's sessions get copies while a server could read the text of all its own in this time.
+    A limit of 2.6 is quicker for busy firms, but a lost server then pauses its sessions for as long as that
+    reading takes. Set one only to measure what copies cost: journal/bug-stop-5-copies.md."""
     overdue_server_s: float = 1.0
     """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
 

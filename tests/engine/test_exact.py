@@ -173,7 +173,9 @@ def test_a_low_cap_fails_no_session_while_a_generous_twin_is_connected():
         rig.restart(link, 2)
     rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=50), 0)
     rig.run(links=[0, 2, 4], steps=100)
-    assert (rig.halted, rig.decided) == ([], [])
+    assert (rig.halted, rig.decided) == ([("s", 0, "server_away")], [])  # it rests while they hang
+    rig.halted.clear()
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, temperature=0, max_tokens=50), rig.now)
     rig.run(links=[1, 3, 5], steps=20)
     assert set(rig.written["s"]) == {299}
     rig.run(links=[0, 2, 4], steps=20)

@@ -106,3 +106,30 @@ def test_a_server_that_can_score_nothing_stops_and_fails_no_session():
         rig.score(0)
     rig.run(links=[1])
     assert rig.written["s"] == rig.expected([1, 7], request)
+
+
+def twins(*faulty):
+    """The first firm has three servers, and those numbered `faulty` fail on one prompt."""
+    rig = Rig((1, 1), servers=3)
+    for link in faulty:
+        rig.engine.detach(link)
+        rig.connect(link, Faulty(0, starts_badly))
+    for seed in range(6):
+        rig.engine.open(str(seed), BAD, 0, Settings(seed=seed, max_tokens=4), 0)
+    return rig
+
+
+@pytest.mark.parametrize("faulty", [(0,), (0, 1), (1, 2)])
+def test_a_session_that_one_server_fails_on_goes_to_another(faulty):
+    rig = twins(*faulty)
+    rig.run()
+    assert not rig.halted
+    assert rig.written == {str(n): rig.expected(BAD, Settings(seed=n, max_tokens=4)) for n in range(6)}
+
+
+@pytest.mark.parametrize(("servers", "reason"), [(3, "model_failed"), (4, "server_away")])
+def test_it_fails_once_every_server_of_the_firm_has(servers, reason):
+    rig = twins(0, 1, 2)
+    rig.engine.count_on([(0, (1000, 1000))] * servers)
+    rig.run()
+    assert sorted(rig.halted) == [(str(seed), 0, reason) for seed in range(6)]

@@ -233,3 +233,13 @@ def test_a_session_that_gave_way_keeps_its_own_settings_when_others_take_its_slo
         begin(f"newcomer {user}", SHORT, user, max_tokens=2, temperature=2)
     rig.run()
     assert rig.written == {name: rig.expected(*request) for name, request in requests.items()}
+
+
+def test_a_negative_penalty_costs_more_since_each_firm_must_go_through_its_whole_row():
+    def spent(penalty):
+        rig = court(lawyers=())
+        submit(rig, "a", SHORT, max_tokens=390, frequency_penalty=penalty)
+        play(rig, 60)
+        return rig.engine.fairness.spending(rig.now)[HEAVY] / rig.engine.counters["nodes"]
+
+    assert spent(-0.1) > 4 * spent(0.1)

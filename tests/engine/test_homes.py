@@ -49,18 +49,17 @@ def test_a_prompt_is_read_once_at_each_firm_and_homes_line_up():
     assert rig.written == {name: rig.expected(LONG, each) for name, each in requests.items()}
 
 
-def test_sessions_are_copied_only_once_they_are_old_enough_to_repay_the_reading(monkeypatch):
-    def a_second_for_all(meter, *_):
-        meter.token_s, meter.is_sure = 1 / 100, True
+def test_however_long_the_reading_would_take_a_lost_server_leaves_none(monkeypatch):
+    def a_minute_for_all(meter, *_):
+        meter.token_s, meter.is_sure = 1 / 2, True
 
-    monkeypatch.setattr(Meter, "record", a_second_for_all)
+    monkeypatch.setattr(Meter, "record", a_minute_for_all)
     rig = Busy()
     rig.rounds(2)
-    assert not held(rig, 0) & held(rig, 1)
-    rig.now += 30
-    rig.rounds(3)
     assert len(held(rig, 0) & held(rig, 1)) == len(rig.requests)
-    rig.assert_ends_right()
+    rig.engine.detach(0)
+    assert len(rig.rounds(4, without=[0])) == len(rig.requests)
+    rig.assert_ends_right(links=range(1, 4))
 
 
 def test_the_copies_that_a_false_alarm_made_end_with_it(monkeypatch):

@@ -11,6 +11,7 @@ from enbanc.decoding.arrays import Lists
 from enbanc.domain.settings import Settings
 from enbanc.jit import kernel
 from enbanc.wire.forest import Forest
+from enbanc.wire.work import MAX_NODES
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT, SETTINGS = [1, 7, 9], Settings(seed=1, max_tokens=20)
@@ -101,3 +102,11 @@ class Overrunning(MadeUp):
 @pytest.mark.parametrize("drafter", [Raising, Scribbling, OutOfRange, Overrunning])
 def test_a_broken_drafter_costs_only_its_guesses(drafter, policy):
     assert_writes_the_right_text(drafter=drafter(9), policy=policy)
+
+
+def test_thousands_of_sessions_with_the_shortest_lists_cannot_outgrow_a_mirror():
+    rig = Rig((1,))
+    for seed in range(2500):
+        rig.engine.open(str(seed), PROMPT, 0, Settings(seed=seed, k=1), 0)
+    rig.step()
+    assert 0 < rig.engine._drafts.shapes["quota"].sum() < MAX_NODES / 4

@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
@@ -79,7 +80,7 @@ def test_nor_does_any_when_servers_share_the_sessions(
     review, shared = homes.Homes.review, []
 
     def counted(self: homes.Homes, servers: Records) -> U8:
-        servers["token_s"] = 100 * token_s
+        servers["token_s"], self._tuning = 100 * token_s, replace(self._tuning, copy_reading_s=1)
         roles = review(self, servers)
         spared = (roles < STAND_IN) & servers["present"][:, :, None] & roles.any(axis=(0, 1))
         shared.append(bool(spared.any()))
@@ -95,7 +96,7 @@ def twins(monkeypatch: pytest.MonkeyPatch) -> None:
     review = homes.Homes.review
 
     def without_copies(self: homes.Homes, servers: Records) -> U8:
-        servers["token_s"] = 100
+        servers["token_s"], self._tuning = 100, replace(self._tuning, copy_reading_s=1)
         return review(self, servers)
 
     def evict(*_: object) -> None:

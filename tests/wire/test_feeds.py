@@ -46,3 +46,11 @@ def test_a_firm_stays_silent_through_a_coordinators_restart_until_one_has_it() -
     assert hearing(feeds) == ["a"]
     assert hearing(feeds, ({"old": 1}, ["a", "b"], [])) == ["a"]
     assert hearing(feeds, ({"old": 1}, ["b"], [])) == []
+
+
+def test_an_idle_coordinator_gets_no_session_for_a_firm_that_the_busy_ones_wait_for() -> None:
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    hearing(feeds, ({"old": 1}, ["a"], ["a"]), ({}, [], []))
+    assert feeds.absent("old") == ["a"]
+    hearing(feeds, ({"old": 1}, ["a"], ["a"]), ({"old": 1}, [], []))
+    assert feeds.absent("old") == []

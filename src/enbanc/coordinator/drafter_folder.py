@@ -9,6 +9,7 @@ from typing import NoReturn
 
 import structlog
 
+from enbanc.chores import describe
 from enbanc.coordinator.drafter_process import DrafterProcess
 from enbanc.coordinator.policy.drafting import Drafter
 from enbanc.drafter.pace import Pace, paced
@@ -85,7 +86,7 @@ class DrafterFolder:
         try:
             reason = await process.run(on_guesses)
         except Exception as error:
-            reason = type(error).__name__
+            reason = describe(error)
         _log.error("the drafter's process will be started again", reason=reason)
         self._rest(time.monotonic() - began)
 

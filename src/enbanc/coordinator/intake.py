@@ -6,6 +6,7 @@ from collections.abc import Callable, Container, Iterable
 
 import structlog
 
+from enbanc.chores import describe
 from enbanc.config import CoordinatorConfig
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.links import Links
@@ -78,7 +79,7 @@ class Intake:
             self.take(transcripts)
 
     def _condemn(self, session: str, error: Exception) -> None:
-        reason = str(error) if isinstance(error, Altered) else type(error).__name__
+        reason = str(error) if isinstance(error, Altered) else describe(error)
         _log.error("a session's record is damaged, so it fails", session=session, reason=reason)
         self._sessions.drop([session])
         self._damaged.add(session)

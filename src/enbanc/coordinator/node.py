@@ -12,6 +12,7 @@ from typing import Any, NoReturn
 
 import structlog
 
+from enbanc.chores import describe
 from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator import vetting
 from enbanc.coordinator.audience import Audience, Follower
@@ -206,16 +207,16 @@ class Coordinator:
     async def _evaluate(self, gateway: Follower, passage: Passage) -> None:
         try:
             loss = await self._evaluations.run(passage)
-        except Exception:
-            _log.exception("an evaluation failed")
+        except Exception as error:
+            _log.error("an evaluation failed", error=describe(error))
             loss = PassageLoss(passage.number, refusal="firm_unavailable")
         gateway.send(loss)
 
     async def _audit(self, gateway: Follower, session: str) -> None:
         try:
             finding = await self._audits.run(session)
-        except Exception:
-            _log.exception("an audit failed", session=session)
+        except Exception as error:
+            _log.error("an audit failed", session=session, error=describe(error))
             finding = Finding(session, "unavailable", f"the audit failed; the log of {self._name} says why")
         _log.info("audited", session=session, verdict=finding.verdict, checked=finding.checked)
         gateway.send(finding)

@@ -8,6 +8,7 @@ from typing import NoReturn
 
 import structlog
 
+from enbanc.chores import describe
 from enbanc.store import Unavailable
 
 _RETRY_S = 0.25
@@ -30,9 +31,8 @@ async def repeat(
                 _log.warning("the store is unavailable", reason=str(error))
             complaint = str(error)
         except Exception as error:
-            if type(error).__name__ != complaint:
-                _log.exception("a chore failed, and will be tried again")
-            complaint = type(error).__name__
+            if complaint != (complaint := describe(error)):
+                _log.error("a chore failed, and is tried again", error=complaint)
             await asyncio.sleep(_RETRY_S)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(max(0.0, began + period_s - time.monotonic())):

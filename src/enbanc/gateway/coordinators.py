@@ -46,6 +46,8 @@ class Coordinators:
     @property
     def able(self) -> int:
         """How many coordinators could start a session on the current roster now."""
+        if self.feeds.absent(self._roster):
+            return 0
         return sum(status.absent.get(self._roster) == [] for status in self.feeds.statuses)
 
     def waiting_for(self, session: Session) -> list[str]:

@@ -5,12 +5,11 @@ import itertools
 import random
 from collections.abc import Callable, Iterable
 from functools import partial
-from typing import NoReturn
 
 import msgspec
-import structlog
 from msgspec.structs import replace
 
+from enbanc.chores import persist
 from enbanc.domain.session import Session
 from enbanc.wire.channel import Channel, Guard, dial, encode
 from enbanc.wire.credentials import Credentials, Role
@@ -34,7 +33,6 @@ from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
-_RETRY_S = 1.0
 
 
 class Feeds:
@@ -61,7 +59,7 @@ class Feeds:
         self.names: dict[str, str] = {}
         """Who was last heard at each address."""
         self.other_versions = OtherVersions()
-        self._dialers: dict[str, asyncio.Task[NoReturn]] = {}
+        self._dialers: dict[str, asyncio.Task[None]] = {}
         self._passages = itertools.count()
 
     def follow(self, addresses: Iterable[str]) -> None:
@@ -71,15 +69,9 @@ class Feeds:
             self._dialers.pop(address).cancel()
             self.names.pop(address, None)
         for address in wanted - self._dialers.keys():
-            self._dialers[address] = asyncio.create_task(self._dial(address))
-
-    async def _dial(self, address: str) -> NoReturn:
-        while True:
-            try:
-                await dial(address, partial(_Feed, self, address))
-            except Exception:
-                structlog.get_logger().exception("a coordinator cannot be dialled", to=address)
-                await asyncio.sleep(_RETRY_S)
+            self._dialers[address] = asyncio.create_task(
+                persist(partial(dial, address, partial(_Feed, self, address)))
+            )
 
     async def close(self) -> None:
         dialers = list(self._dialers.values())
@@ -97,9 +89,12 @@ class Feeds:
         return any(span != Span() for status in self.live.values() for span in status.spans.values())
 
     def absent(self, roster: str) -> list[str] | None:
-        """Why a session could not start now: [] if it could, None if no coordinator serves the roster."""
+        """Why a session could not start now: [] if it could, None if no coordinator serves the roster.
+
+        A firm that heartbeats and answers nothing seems well to an idle coordinator.
+        """
         known = [status.absent[roster] for status in self.live.values() if roster in status.absent]
-        return min(known, key=len, default=None)
+        return (min(known, key=len) or self.silent.get(roster, [])) if known else None
 
     def waiting_for(self, session: str, roster: str) -> list[str]:
         """The firms that an open session is paused for."""

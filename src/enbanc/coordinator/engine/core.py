@@ -48,6 +48,8 @@ COUNTERS = (
     "parked",
     "space_waits",
 )
+_FIRST_TOKEN_S = 30.0
+"""Until then, a session with no token is taken to be in the firms' queues and not to have stalled."""
 
 
 class Engine:
@@ -82,6 +84,8 @@ class Engine:
         self.disputes: set[Dispute] = set()
         """Found by `receive`. Its caller must take those servers away, and `distrust` them."""
         self._ceilings = Ceilings(roster.vocabulary.size)
+        self._failures: dict[int, dict[int, dict[int, set[int]]]] = {}
+        """For a slot, a node's digest and a firm: the servers whose models have failed there."""
         self._names: dict[int, str] = {}
         self._now, self._wake_at = 0.0, math.inf
         self._halted: list[Halted] = []
@@ -112,12 +116,12 @@ class Engine:
         self._dispatch.keep_to(span)
 
     def stalled(self, seconds: float) -> dict[str, list[int]]:
-        """The sessions under way that had stood so long at the last step, and the firms that each awaits."""
-        slots, cells, since = self._editor.forest.slots, self._editor.cells, self._now - seconds
+        """The sessions that had stood so long at the last step, and the firms that each awaits."""
+        slots, cells = self._editor.forest.slots, self._editor.cells
         return {
             name: np.flatnonzero(cells[slots[entry.slot]["root"]]["state"] < LISTED).tolist()
             for name, entry in self.states[State.RUNNING].items()
-            if entry.moved_at <= since and len(entry.tokens) > entry.prompt
+            if self._now - entry.moved_at >= (seconds if len(entry.tokens) > entry.prompt else _FIRST_TOKEN_S)
         }
 
     def use_drafter(self, drafter: Drafter | None) -> None:
@@ -209,6 +213,10 @@ class Engine:
         self._unverified |= taken.decisive
         self._policy.wanted |= bool(taken.referred)
         self._ceilings.note_answer(server.firm, twins, self._editor.serial)
+        for node in self._editor.forest.nodes[taken.failed] if len(taken.failed) else ():
+            failures = self._failures.setdefault(int(node["slot"]), {}).setdefault(int(node["digest"]), {})
+            failures.setdefault(server.firm, set()).add(server.server)
+            self._unverified = True
         for node in taken.contradicted:
             rival = int(self._editor.cells[node, server.firm]["server"])
             self.disputes.add(Dispute(server.firm, frozenset((server.server, rival))))
@@ -224,6 +232,8 @@ class Engine:
         for entry in self.states.timed_out(now) if now >= self.states.next_timeout else ():
             self._move(entry, Event.TIME_UP)
         decided = self._verify(now) if self._unverified else []
+        self._try_other_servers()
+        decided += self._verify(now) if self._unverified else []
         for slot, firm in self._dispatch.inspect(now):
             self._halt(slot, firm, "omission")
         self._policy.wanted |= self.states.waiting and now >= self.fairness.review_at
@@ -243,6 +253,16 @@ class Engine:
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
         return self._dispatch.owed_since(link)
+
+    def _try_other_servers(self) -> None:
+        """A firm owes a root that a model has failed on until each of its best servers has failed too."""
+        forest, cells = self._editor.forest, self._editor.cells
+        for slot, failures in self._failures.items():
+            root = forest.slots[slot]["root"]
+            for firm, failed in failures.get(int(forest.nodes[root]["digest"]), {}).items():
+                if cells[root, firm]["state"] < LISTED and not self._dispatch.avoid(slot, firm, failed):
+                    self._answers.fail(root, firm)
+                    self._unverified = True
 
     def _move(self, entry: Entry, event: Event) -> None:
         """Only sessions that run, or are asking to, count when the firms' time is shared out."""
@@ -285,6 +305,7 @@ class Engine:
 
     def _unseat(self, slot: int) -> None:
         del self._names[slot]
+        self._failures.pop(slot, None)
         self._drafts.release(slot)
         self._policy.release(slot)
         if self._editor.forest.slots[slot]["size"]:
@@ -320,11 +341,14 @@ class Engine:
         return decided
 
     def _last_word(self, slot: int, firm: int, reason: Reason) -> tuple[int, Reason]:
-        """A cap ends a session only if no server that discloses more was away when its root was answered."""
-        terms = self._editor.forest.slots[slot]
-        born = self._editor.marks[terms["root"]]["born"]
-        short = self._ceilings.short(born, terms["audit"], self._dispatch.connected)
-        if reason != "model_failed" and firm in short:
+        """A session ends only if no server that might have done better was away."""
+        forest = self._editor.forest
+        root, audit = forest.slots[slot]["root"], forest.slots[slot]["audit"]
+        short = self._ceilings.short(self._editor.marks[root]["born"], audit, self._dispatch.connected)
+        if reason == "model_failed":
+            failed = self._failures[slot][int(forest.nodes[root]["digest"])][firm]
+            short += [firm] * (len(failed) < self._ceilings.equals(firm, audit))
+        if firm in short:
             return firm, "server_away"
         return (short[0], "server_away") if short and reason == "disclosure_cap" else (firm, reason)
 

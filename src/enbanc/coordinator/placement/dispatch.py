@@ -1,6 +1,7 @@
 """The engine's connected servers: what each holds, what it owes, and the work that goes to it."""
 
 import math
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -24,6 +25,8 @@ from enbanc.wire.work import STAND_IN, Tagged
 _INSPECT_S = 0.2
 _OVERDUE_ANSWERS = 3
 """A server with slow passes is overdue only after this many of its usual answers."""
+_HUNG_S = 3.0
+"""Once it has been overdue for this long, twins with lower caps answer for the firm as if it were gone."""
 
 
 @dataclass(slots=True)
@@ -33,6 +36,8 @@ class _Link:
     budget: float
     twins: list[Server] = field(default_factory=list)
     """All the servers of its firm."""
+    at_hand: list[Server] = field(default_factory=list)
+    """Those that are not hung, and itself."""
     contents: Contents = field(default_factory=Contents)
     roles: bytes = b""
     serial: int = 0
@@ -44,6 +49,7 @@ class _Link:
     head: Head = field(default_factory=lambda: Head(0, 0, b"", 0, warm=False))
     """Of its last answer, but with the load that it has last told."""
     overdue: bool = False
+    hung: bool = False
     late: bool = False
     """`source.late`, as the table has it."""
 
@@ -80,15 +86,12 @@ class Dispatch:
         self._debts, self.pressing = None, True
 
     def detach(self, link: int) -> None:
-        """A twin that discloses less could not answer for the firm until now, so it is asked again."""
         if (gone := self._links.pop(link, None)) is None:
             return
         self._retire(gone)
         self._regroup(gone.server.firm)
         self.pressing |= len(gone.twins) > 1
-        for twin, other in list(self._links.items()):
-            if any(other.server.outranked([gone.server])):
-                self.attach(twin, other.server.afresh(), other.budget)
+        self._ask_lesser_twins(gone.server)
 
     @property
     def connected(self) -> list[Server]:
@@ -98,9 +101,9 @@ class Dispatch:
         return held.source if (held := self._links.get(link)) else None
 
     def server(self, link: int) -> tuple[Server, list[Server], Source]:
-        """A link's server, all those of its firm, and what the policy knows of it."""
+        """A link's server, those of its firm that are at hand, and what the policy knows of it."""
         held = self._links[link]
-        return held.server, held.twins, held.source
+        return held.server, held.at_hand, held.source
 
     def limit(self, link: int, budget: float) -> None:
         if held := self._links.get(link):
@@ -150,12 +153,28 @@ class Dispatch:
         for slot in taken.referred:
             self._homes.refer(slot, held.server.firm, self._servers)
 
+    def avoid(self, slot: int, firm: int, failed: Container[int]) -> bool:
+        """Keep a session at a server with the firm's highest cap that has not failed. False if all have."""
+        links = [held for held in self._links.values() if held.server.firm == firm]
+        servers = [held.server for held in links if not held.hung] or [held.server for held in links]
+        audit = self._editor.forest.slots[slot]["audit"]
+        most = max((server.caps[audit] for server in servers), default=0)
+        if left := [
+            each.server for each in servers if each.caps[audit] == most and each.server not in failed
+        ]:
+            self.pressing |= self._homes.confine(slot, firm, left)
+        return bool(left or not servers)
+
     def owed_since(self, link: int) -> float | None:
-        """Since when a server has sent nothing although one of its sessions waits for its firm."""
+        """Since when a server has sent nothing although one of its sessions waits for its firm.
+
+        An overdue one still owes what it was asked, even if others have since taken its sessions.
+        """
         if self._debts is None:
             self._debts = self._homes.debts(self._servers)[0]
         held = self._links[link]
         asked_at = self._debts.item(held.server.firm, held.server.server)
+        asked_at = min(asked_at, held.source.lag.oldest[1]) if held.overdue else asked_at
         return None if asked_at == math.inf or held.heard_at is None else max(asked_at, held.heard_at)
 
     @property
@@ -210,13 +229,15 @@ class Dispatch:
         for _, link, held, update, holds in sorted(due):
             mirror = held.server.mirror if held.heard_at is None else None
             skipped, held.serial = (serial - held.serial - 1 if mirror is None else 0), serial
-            if (key := (id(update), mirror, skipped)) not in payloads:
-                work = replace(update.work, mirror=mirror, awaited=awaited and holds, urgencies=urgencies)
+            # An overdue server is left a question, so that it stays in debt until it shows life.
+            asks = (awaited and holds) or (held.overdue and held.source.lag.oldest[1] == math.inf)
+            if (key := (id(update), mirror, skipped, asks)) not in payloads:
+                work = replace(update.work, mirror=mirror, awaited=asks, urgencies=urgencies)
                 payloads[key] = replace(work, skipped=skipped).encode()
             sends.append((link, payloads[key]))
             held.contents, held.roles, held.holds = update.contents, update.work.roles, holds
             held.heard_at = held.heard_at if mirror is None else self._now
-            if awaited and holds:
+            if asks:
                 held.source.lag.asked(serial, self._now)
         self._apportion(roles)
         self._retagged.clear()
@@ -239,8 +260,9 @@ class Dispatch:
 
     def _time_all(self, now: float) -> None:
         self.overdue_at, self._heard = math.inf, False
-        for link, held in self._links.items() if self._servers.shape[1] > 1 else ():
-            if held.holds or held.overdue or held.source.lag.oldest[1] < math.inf:
+        for link, held in list(self._links.items()) if self._servers.shape[1] > 1 else ():
+            owing = held.holds or held.overdue or held.source.lag.oldest[1] < math.inf
+            if owing and held is self._links[link]:
                 self._time(link, held, now)
 
     def _time(self, link: int, held: _Link, now: float) -> None:
@@ -255,6 +277,17 @@ class Dispatch:
             held.overdue = not held.overdue
             self.pressing |= held.overdue
             self._enter(held)
+        if held.hung != (now >= due_at + _HUNG_S):
+            held.hung = not held.hung
+            self._regroup(held.server.firm)
+            if held.hung:
+                self._ask_lesser_twins(held.server)
+
+    def _ask_lesser_twins(self, lost: Server) -> None:
+        """A twin that discloses less could not answer for the firm until now, so it is asked again."""
+        for link, twin in list(self._links.items()):
+            if any(twin.server.outranked([lost])):
+                self.attach(link, twin.server.afresh(), twin.budget)
 
     def _due_at(self, held: _Link, since: float) -> float:
         if len(held.twins) == 1:
@@ -276,8 +309,8 @@ class Dispatch:
     def _enter(self, held: _Link) -> None:
         server, head, held.late = held.server, held.head, held.source.late
         fit = head.warm and not (held.late or held.overdue)
-        row = True, fit, head.leaving, head.serial, *held.source.lag.done, head.elsewhere, head.token_s
-        self._servers[server.firm, server.server] = *row, server.caps, held.overdue, held.budget
+        row = True, head.warm, fit, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
+        self._servers[server.firm, server.server] = *row, head.token_s, server.caps, held.overdue, held.budget
 
     def _retire(self, held: _Link) -> None:
         self._servers[held.server.firm, held.server.server] = 0
@@ -287,3 +320,4 @@ class Dispatch:
         links = [held for held in self._links.values() if held.server.firm == firm]
         for held in links:
             held.twins = [twin.server for twin in links]
+            held.at_hand = [twin.server for twin in links if twin is held or not twin.hung]

@@ -1,7 +1,7 @@
-"""Gives each session a home among each firm's servers, and perhaps a copy at a second one.
+"""Gives each session a home among each firm's servers, and a copy at a second one if it has room.
 
-Only its home reads a session's prompt, scores its drafts and keeps its cache, so a firm's servers add up.
-A copy keeps the text read, and stands in while the home cannot be relied on.
+Only its home scores a session's drafts, so a firm's servers add up. A copy keeps the text read, and stands
+in while the home cannot be relied on.
 
 After `replace_lost`, every open slot has a home at every firm that has a server. A home scores whatever the
 policy advises, so every root is asked of every firm.
@@ -16,7 +16,7 @@ from enbanc.coordinator.placement.losses import replace_absent, take_back
 from enbanc.coordinator.placement.room import Room, is_limited, spare_room, trim_copies
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.states import LISTED
-from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
+from enbanc.decoding.arrays import F64, I64, U8, Records
 from enbanc.jit import kernel
 from enbanc.tuning import Tuning
 from enbanc.wire.arena import grown
@@ -34,7 +34,6 @@ _CHECK_TURNS = 5
 """The firms take turns at that, in so many sets. Each check lies outside our span, and adds a link."""
 _KEEP_COPY = 1.3
 """Copies are dropped only once they cost this multiple of what a new one may."""
-_SLIGHT_READING_S = 0.2
 _LOPSIDED, _SPARE_SESSIONS = 1.6, 4
 """Sessions under way move only off a server with this multiple of another's load, and this many more."""
 _LASTING = 10
@@ -57,7 +56,7 @@ _PLACE = np.dtype(
         ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
     ]
 )
-_SESSION = np.dtype([("salt", np.int64), ("seated_at", np.float64)])
+_SESSION = np.dtype([("salt", np.int64)])
 
 
 @kernel
@@ -75,10 +74,11 @@ def _review(
             if place["home"] == NONE:
                 continue
             home, copy = row[place["home"]], place["copy"]
-            reliable = home["fit"] and home["serial"] >= place["since"]
+            has_read = home["warm"] and home["serial"] >= place["since"]
+            reliable = has_read and home["fit"]
             if reliable:
                 place["proven"] = place["since"] + 1
-            if copy != NONE and reliable and row[copy]["leaving"]:
+            if copy != NONE and has_read and row[copy]["leaving"] and not home["overdue"]:
                 place["copy"] = copy = NONE
             if place["worthwhile"] and copy != NONE:
                 place["worthwhile"] = prices[firm] < _KEEP_COPY
@@ -174,7 +174,7 @@ class Homes:
         sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
         roams = tag is not None and sessions <= _ROAMING_SESSIONS
         self._places["home"][slot] = room.choose(size, position, loyalty, roams=roams)
-        self._sessions[slot] = key % 2**62 >> 32, self._editor.trees().cursor[0]["now"]
+        self._sessions["salt"][slot] = key % 2**62 >> 32
         if admitted >= CHECK_EVERY and admitted % (CHECK_EVERY // _CHECK_TURNS) == 0:
             if admitted >= self._turn_ends:  # A turn outlasts most of the sessions that it begins with.
                 self._turn, self._turn_ends = self._turn + 1, admitted + 2 * sessions
@@ -208,7 +208,7 @@ class Homes:
             sessions, present = _count(slots, self._places, servers), servers["present"]
             reading_s = sizes[sizes > 0].mean() * sessions * servers["token_s"] * present
             means_s = reading_s.sum(axis=1) / np.maximum(present.sum(axis=1), 1)
-            prices = (means_s + 1e-9) / self._copy_worth_s(sizes > 0)
+            prices = (means_s + 1e-9) / self._tuning.copy_reading_s
         few = int(np.count_nonzero(sizes)) < FEWEST_SESSIONS
         copies = self._places["copy"].copy() if is_limited(servers) else None
         roles = _review(slots, self._sessions, self._places, servers, prices, few)
@@ -226,7 +226,8 @@ class Homes:
     def rebalance(self, servers: Records) -> None:
         """Move sessions off servers that are leaving or neglect them, and one at each lopsided firm."""
         self._rescue_starved(servers)
-        if is_limited(servers):
+        if is_limited(servers) and servers["overdue"].any():
+            self.review(servers)  # It drops the copies that do not fit.
             self._leave_overdue(servers)
         slots, each = self._editor.forest.slots, costs(servers)
         sizes, sessions = slots["size"][: len(self._places)], _count(slots, self._places, servers)
@@ -254,6 +255,12 @@ class Homes:
             most = np.flatnonzero(caps == caps.max())
             self._move(slot, firm, int(most[self._sessions[slot]["salt"] % len(most)]))
 
+    def confine(self, slot: int, firm: int, allowed: list[int]) -> bool:
+        """Move a session to one of these servers, unless it is at one. Returns whether it has moved."""
+        if moves := self._places[slot, firm]["home"] not in allowed:
+            self._move(slot, firm, allowed[self._sessions[slot]["salt"] % len(allowed)])
+        return moves
+
     def evict(self, slot: int, firm: int, servers: Records) -> bool:
         """Move a session from a home that omitted its root. False once every server has had its turn."""
         place, present = self._places[slot, firm], np.flatnonzero(servers[firm]["present"])
@@ -262,12 +269,6 @@ class Homes:
         place["omitted_size"] = size
         self._move(slot, firm, int(present[np.searchsorted(present, place["home"], "right") % len(present)]))
         return bool(place["omissions"] < len(present))
-
-    def _copy_worth_s(self, live: Flags) -> float:
-        """The most reading that a server's copies are worth. Young sessions mean that text arrives fast."""
-        tuning, now = self._tuning, self._editor.trees().cursor[0]["now"]
-        age_s = now - self._sessions["seated_at"][live[: len(self._sessions)]].mean()
-        return float(min(_SLIGHT_READING_S + tuning.copy_share * age_s, tuning.copy_reading_s))
 
     def _rescue_starved(self, servers: Records) -> None:
         """An honest backlog cannot be told from a false one, so both are met in the same harmless way.

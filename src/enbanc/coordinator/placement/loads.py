@@ -12,7 +12,8 @@ from enbanc.wire.spans import Span
 SERVER = np.dtype(
     [
         ("present", np.bool_),
-        ("fit", np.bool_),  # it is neither late nor overdue, and has read all its sessions that are under way
+        ("warm", np.bool_),  # it has read all its sessions that are under way
+        ("fit", np.bool_),  # it is warm, and neither late nor overdue
         ("leaving", np.bool_),  # it has asked to be drained
         ("serial", np.int64),  # of the last work that it has answered
         ("done_serial", np.int64),  # as `Lag.done`

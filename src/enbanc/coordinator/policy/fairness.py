@@ -31,6 +31,7 @@ from enbanc.jit import kernel
 from enbanc.tuning import Tuning
 from enbanc.wire.arena import grown
 from enbanc.wire.feed import Spenders
+from enbanc.wire.work import Terms
 
 _SHRINK, _WAIT, _PARK = 1.0, 1.5, 2.0
 _UNREAD = 2.0
@@ -45,7 +46,7 @@ _MEMORY_S = 8.0
 """About how long the rate of spending is remembered."""
 _ENTRIES_A_TOKEN = 16
 """A list of this many entries costs as much as scoring its node."""
-_MOST_EFFORT = 16
+_MOST_EFFORT = _REWARDING_EFFORT = 16
 _OPENING = 150
 """What a session costs the coordinator and the store, however short it is."""
 _LEAST_SHARE = 0.16
@@ -95,9 +96,16 @@ def _charge(nodes: Nodes, seats: Records, numbers: I64, ends: I64, serial: int) 
             seat["nodes"] += 1
 
 
-def _effort(top_p: int) -> float:
-    """A firm sorts more of its row the less `top_p` leaves out: 0.99 costs 3 times as much, and 0.999 15."""
-    return 1 if top_p >= UNIT else min(1 + _MOST_EFFORT * UNIT / 1000 / (UNIT - top_p), _MOST_EFFORT)
+def _effort(terms: Terms) -> float:
+    """A firm sorts more of its row the less `top_p` leaves out: 0.99 costs 3 times as much, and 0.999 15.
+
+    Under a penalty that rewards, it can rule no token out without scoring it.
+    """
+    if terms.reach and min(terms.frequency, terms.frequency + terms.presence) < 0:
+        return _REWARDING_EFFORT
+    if terms.top_p >= UNIT:
+        return 1
+    return min(1 + _MOST_EFFORT * UNIT / 1000 / (UNIT - terms.top_p), _MOST_EFFORT)
 
 
 class Fairness:
@@ -151,7 +159,7 @@ class Fairness:
     def seat(self, slot: int, user: int, arrival: Arrival) -> None:
         """Charge for reading the session's text. `k` is a deposit, so few long lists start at once."""
         self._seats, self.standing = (grown(each, slot + 1) for each in (self._seats, self.standing))
-        effort = _effort(arrival.terms.top_p)
+        effort = _effort(arrival.terms)
         self._seats[slot] = user, arrival.plan["prompt"], len(arrival.prefix), effort, 0, 0
         self.standing[slot] = self._standing(user)
         self._spend(user, len(arrival.prefix) + arrival.terms.k + _OPENING)

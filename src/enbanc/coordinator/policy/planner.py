@@ -24,6 +24,8 @@ MAX_NODES = 1024
 LEAST_BAR = 0.004
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
+_LEAST_ENTRIES = 8
+"""A node counts for at least so many, which keeps their number far below what a mirror can hold."""
 STUCK_S = 1.5
 """With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
 ORDINARY_K = 32
@@ -145,7 +147,8 @@ class Planner(Policy):
         price = max(self._price, self._slowness.prices.max() ** setting.tuning.lead)
         bars = bars_at(price, need, setting.tuning)
         shapes["bar"][live] = np.clip(bars * np.maximum(slots["k"] / ORDINARY_K, 1), LEAST_BAR, 1)
-        quotas = np.minimum(window(len(setting.shares)) // (len(live) * slots["k"]), MAX_NODES)
+        entries = np.maximum(slots["k"], _LEAST_ENTRIES)
+        quotas = np.minimum(window(len(setting.shares)) // (len(live) * entries), MAX_NODES)
         shapes["quota"][live] = quotas * (1 - slots["audit"])
         shapes["horizon"][live] = np.minimum(slots["room"] - 1, slots["size"] + MAX_AHEAD - 1)
 

@@ -20,11 +20,11 @@ from enbanc.wire.forest import asked
 from enbanc.wire.scores import CAPPED, DIGEST_MASK, SCORED, Columns, Head, decode, model_tag
 from enbanc.wire.work import MAX_NAMED
 
-_INTERIM, _DECLINED, _STALE, _CONTRADICTS = range(-4, 0)
+_INTERIM, _DECLINED, _STALE, _FAILED_HERE, _CONTRADICTS = range(-5, 0)
 """What an answer can be besides an event.
 
 An interim list may help a proof, but the firm still owes one. So it does if one server declines to give
-a list, and that is not the firm's last word.
+a list, and that is not the firm's last word. A model's failure is not, until `Answers.fail` says so.
 """
 _FAULTS = {1: "a list is not part of a distribution", 2: "a list does not answer what was asked"}
 _AHEAD = 8
@@ -44,6 +44,8 @@ class Taken(NamedTuple):
     """Whether any of its nodes now has every firm's list, or a refusal."""
     contradicted: I64
     """The nodes for which it contradicts the firm's earlier answer."""
+    failed: I64
+    """The nodes that this server's model could not score. The firm still owes them."""
     referred: list[int]
     """The slots for which the firm still owes a list that another of its servers may be allowed to give."""
 
@@ -113,7 +115,7 @@ def _classify(
             return False
         final = level == node["level"] and not outranked[slot["audit"]]
         if outcome != SCORED:
-            kinds[index] = _DECLINED if not final else WITHHOLD if outcome == CAPPED else FAIL
+            kinds[index] = _DECLINED if not final else WITHHOLD if outcome == CAPPED else _FAILED_HERE
         elif not _answers_the_question(scores, index, slot, caps[slot["audit"]], words):
             return False
         elif cell["count"] >= 0 and not _agrees(scores, index, entries, cell, trees):
@@ -139,7 +141,7 @@ def _file(
             trees.marks[scores.nodes[index]],
             kinds[index],
         )
-        if kind in (_DECLINED, _STALE, _CONTRADICTS) or mark["verdict"] >= 0:
+        if kind in (_DECLINED, _STALE, _FAILED_HERE, _CONTRADICTS) or mark["verdict"] >= 0:
             continue
         if kind != _INTERIM:
             mark["news"] |= cell["state"] != LISTED
@@ -172,19 +174,19 @@ def _take(
 ) -> tuple[int, bool, int, int]:
     """All the work on an answer's columns, in one call because each costs as much as a few dozen lists.
 
-    Returns its fault or 0, `Taken.decisive`, and how many lists were stale and how many contradict.
+    Returns its fault or 0, `Taken.decisive`, and how many lists were stale and how many are amiss.
     """
     (firm, server, serial), (caps, outranked), listed = sender, limits, scores.lists.entries
     if not well_formed(scores.lists, size, banned):
         return 1, False, 0, 0
     if not _classify(trees, entries, scores, serial, firm, caps, outranked, size - len(banned), kinds):
         return 2, False, 0, 0
-    room, stale, contradictions = entries[start:], 0, 0
+    room, stale, amiss = entries[start:], 0, 0
     for at in range(len(listed)):
         room[at] = listed[at]
     for kind in kinds:
-        stale, contradictions = stale + (kind == _STALE), contradictions + (kind == _CONTRADICTS)
-    return 0, _file(trees, scores, kinds, start, firm, server, first), stale, contradictions
+        stale, amiss = stale + (kind == _STALE), amiss + (kind in (_FAILED_HERE, _CONTRADICTS))
+    return 0, _file(trees, scores, kinds, start, firm, server, first), stale, amiss
 
 
 @kernel
@@ -234,7 +236,7 @@ class Answers:
             self.entries, self._end = _compact(editor.forest.nodes, editor.cells, self.entries, total)
         start, self._end = self._end, self._end + total
         sender, limits = (firm, server.server, head.serial), (server.caps, server.outranked(servers))
-        fault, decisive, stale, contradictions = _take(
+        fault, decisive, stale, amiss = _take(
             editor.trees(),
             self.entries,
             start,
@@ -252,8 +254,14 @@ class Answers:
         self._counters["lists"] += len(kinds)
         self._counters["entries"] += total
         self._counters["stale"] += stale
-        if not (contradictions or any(limits[1])):
-            return Taken(head, scores, first, decisive, _NO_NODES, [])
+        if not (amiss or any(limits[1])):
+            return Taken(head, scores, first, decisive, _NO_NODES, _NO_NODES, [])
         slots = editor.forest.nodes["slot"][scores.nodes]
         referred = slots[(kinds == _INTERIM) | (kinds == _DECLINED)].tolist() if any(limits[1]) else []
-        return Taken(head, scores, first, decisive, scores.nodes[kinds == _CONTRADICTS], [*set(referred)])
+        contradicted, failed = (scores.nodes[kinds == kind] for kind in (_CONTRADICTS, _FAILED_HERE))
+        return Taken(head, scores, first, decisive, contradicted, failed, list(set(referred)))
+
+    def fail(self, node: int, firm: int) -> None:
+        """None of the firm's servers can score a node."""
+        cell, mark = self._editor.cells[node, firm], self._editor.marks[node]
+        move.py_func(cell, mark, FAIL)  # type: ignore[attr-defined]  # too rare to load a kernel for

@@ -1,0 +1,45 @@
+"""Servers that stay connected and answer nothing, or answer slowly."""
+
+from enbanc.coordinator.placement.room import DRAFTS
+from enbanc.coordinator.policy.clock import Clock
+from enbanc.domain.settings import Reconstruction, Settings
+from tests.engine.rig import Rig
+from tests.engine.test_copies import PROMPT, Busy
+from tests.engine.test_room import begin, limited, play
+
+
+def test_a_hung_server_is_in_debt_although_its_sessions_have_gone_elsewhere():
+    """Otherwise its heartbeats would vouch for a firm of which every server hangs."""
+    rig = Rig((1, 1), servers=4)
+    rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=300), 0)
+    rig.run(steps=10)
+    rig.run(links=range(4, 8), steps=200)
+    assert all((rig.engine.owed_since(link) or rig.now) < rig.now - 2 for link in range(4))
+
+
+def test_a_twin_with_a_lower_cap_answers_for_a_generous_server_that_hangs():
+    rig = Rig((1, 1), servers=2)
+    rig.restart(1, 32)
+    request = Settings(seed=1, max_tokens=40, k=50, reconstruction=Reconstruction.RENORMALIZE)
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    rig.run(steps=10)
+    rig.run(links=[1, 2, 3], steps=1500)
+    assert (rig.halted, rig.written["s"]) == ([], rig.expected(PROMPT, request))
+
+
+def test_a_server_that_is_leaving_is_emptied_though_its_twin_is_always_late(monkeypatch):
+    rig = Busy()
+    monkeypatch.setattr(Clock, "is_late", lambda _, source: source is rig.engine._dispatch.source(1))
+    rig.scorers[0].leaving = True
+    rig.rounds(20)
+    assert (rig.scorers[0].sessions, rig.engine.sessions) == (0, len(rig.requests))
+    rig.assert_ends_right(links=[1, 2, 3])
+
+
+def test_a_session_leaves_a_hung_home_when_its_copy_outgrows_the_twins_room():
+    rig = limited(*[3 * (100 + DRAFTS)] * 2)
+    requests = {name: begin(rig, name, 100, max_tokens=500) for name in "ab"}
+    play(rig, 3)
+    del rig.budgets[0]
+    play(rig, 3000)
+    assert rig.written == {name: rig.expected(*request) for name, request in requests.items()}
