@@ -10,6 +10,7 @@ from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Vocabulary
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import LANES
+from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 
 MAX_MESSAGE = 1 << 20
@@ -33,7 +34,7 @@ class Offer(msgspec.Struct, frozen=True):
     probe: _Name
     """A digest of its scores for fixed prefixes."""
     open_tokens: _Count | None = None
-    """How many tokens of this coordinator's open sessions the model can hold, if there is a limit."""
+    """An even share of the model's budget, if it has one. Each lane then gets a `Lease`."""
     successor: Annotated[str, Meta(max_length=256)] = ""
     """The model's present fingerprint, if `model` is its former one, which serves only older rosters."""
 
@@ -145,7 +146,17 @@ class Needed(msgspec.Struct, tag=19):
     models: frozenset[str]
 
 
-FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated
+FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease
 ToWorker = (
-    Description | Serve | Release | Needed | Notice | Certificate | Revocations | Echo | CacheNews | Evaluate
+    Description
+    | Serve
+    | Release
+    | Needed
+    | Notice
+    | Certificate
+    | Revocations
+    | Echo
+    | CacheNews
+    | Evaluate
+    | Claim
 )

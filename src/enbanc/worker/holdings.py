@@ -14,6 +14,7 @@ from enbanc.models.base import Model
 from enbanc.models.firms import load_model
 from enbanc.models.probe import probe
 from enbanc.wire.link import MAX_MODELS, Offer
+from enbanc.worker.pool import Pool, Pooled
 
 _UNUSED_S = 5.0
 """How long an unlisted model must be said to be out of use, so that every coordinator has had its say."""
@@ -25,6 +26,7 @@ class _Held(NamedTuple):
     model: Model
     offers: list[Offer]
     """One for each of its fingerprints."""
+    pool: Pool | None
 
 
 class Holdings:
@@ -58,6 +60,10 @@ class Holdings:
     @property
     def offers(self) -> list[Offer]:
         return list(dict.fromkeys(offer for held in self._held.values() for offer in held.offers))
+
+    def pool(self, fingerprint: str) -> Pool | None:
+        """The budget of the model that serves under a fingerprint, if it has one."""
+        return next((x.pool for x in self._held.values() if fingerprint in x.model.by_fingerprint()), None)
 
     async def follow(self, listed: Callable[[], Sequence[str]], in_use: Set[str] | None, now: float) -> None:
         """Drop the unlisted models that no roster needs, and load one that is newly listed.
@@ -100,4 +106,5 @@ class Holdings:
         former = (
             [replace(offer, model=model.former.fingerprint, successor=offer.model)] if model.former else []
         )
-        return _Held(model, [offer, *former])
+        pool = None if model.open_tokens is None else Pool(model, model.open_tokens)
+        return _Held(Pooled(model, pool) if pool else model, [offer, *former], pool)

@@ -8,6 +8,7 @@ from enbanc.models.base import Model
 from enbanc.wire import varint
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
+from enbanc.wire.leases import DRAFTS
 from enbanc.wire.scores import Head, model_tag
 from enbanc.wire.work import ADD, HOME, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
 
@@ -47,6 +48,8 @@ class Mirror:
         """The slots whose trees this server scores. Of the others it scores only a first token."""
         self.homes = 0
         """How many of its sessions have their home here."""
+        self.held = 0
+        """The room that those take."""
         self.urgencies: F64 = np.zeros(0)
         self.owes = True
         """Whether the coordinator waits for an answer, even if there is nothing to score."""
@@ -74,6 +77,8 @@ class Mirror:
         self._head = self._head._replace(serial=work.serial)
         self.owes |= work.awaited
         self.mine, self.homes = roles >= STAND_IN, int(np.count_nonzero(roles == HOME))
+        sizes = self.forest.slots["size"][roles == HOME]
+        self.held = int((sizes[sizes > 0] + DRAFTS).sum())
 
     def demands(self) -> tuple[I64, I64]:
         """For each slot, the nodes to score, and the tokens that must be read first."""

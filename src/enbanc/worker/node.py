@@ -26,6 +26,7 @@ from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import frame
+from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import (
     Certificate,
     Echo,
@@ -44,14 +45,19 @@ from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.drain import Drain
 from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
+from enbanc.worker.landlord import Tenant, divide, is_news
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
+from enbanc.worker.pool import Pool
 from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
 _FOLLOW_S = 1.0
+_LEASE_S = 0.05
+_QUIET_S = 3.0
+"""A coordinator that has been silent for this long keeps only the room that no other wants."""
 _LEAST_PASSES = 3
 _BACKLOG = 256 << 10
 _STUCK_S = 0.25
@@ -76,11 +82,13 @@ class Worker:
         self.connections: set[Uplink] = set()
         """Every open connection, whether or not it has a lane."""
         self._listed = listed or (lambda: config.models)
-        self.caches = Caches(Bounds(config.cache_tokens, config.cache_mib << 20))
+        self.caches = Caches(Bounds(config.cache_tokens, config.cache_mib << 20), holdings.pool)
         self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits, caches=self.caches)
         self.feed_ids = itertools.count()
         self.routes: dict[int, tuple[Uplink, int, str]] = {}
         """Where each of the scorer's feeds leads: a connection, a lane and the model that serves it."""
+        self.claims: dict[int, Claim] = {}
+        """By feed."""
         self.notices: dict[str, str] = {}
         self.asked = asyncio.Event()
         self._pacer = Pacer(config)
@@ -98,7 +106,7 @@ class Worker:
         _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
-            jobs += [self._follow_settings()]
+            jobs += [self._follow_settings(), self._leases()]
             jobs += [dial(target, lambda: Uplink(self)) for target in set(self.config.coordinators)]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
@@ -124,6 +132,26 @@ class Worker:
                 self.caches.keep_only(self.holdings.models.keys())
                 for uplink in self.connections:
                     uplink.send(Offers(self.holdings.offers))
+
+    async def _leases(self) -> NoReturn:
+        told: dict[int, Lease] = {}
+        while True:
+            await asyncio.sleep(_LEASE_S)
+            told = {feed: lease for feed, lease in told.items() if feed in self.claims}
+            for pool, tenants in self._tenants().items():
+                for feed, lease in divide(pool.tokens, tenants).items():
+                    if is_news(lease, told.get(feed), tenants[feed].claim):
+                        told[feed] = lease
+                        self.routes[feed][0].send(lease)
+
+    def _tenants(self) -> dict[Pool, dict[int, Tenant]]:
+        tenants: dict[Pool, dict[int, Tenant]] = {}
+        for feed, claim in self.claims.items():
+            uplink, _, model = self.routes[feed]
+            if pool := self.holdings.pool(model):
+                heeded = claim if uplink.quiet_s < _QUIET_S else replace(claim, stuck=True)
+                tenants.setdefault(pool, {})[feed] = Tenant(self.scorer.held(feed), heeded)
+        return tenants
 
     def _in_use(self) -> set[str] | None:
         """None unless a coordinator has said which models are. To be asked for none is no such word."""
@@ -245,6 +273,8 @@ class Uplink(Channel[ToWorker]):
                 _log.info("attached", to=self.identity.name, model=model)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
+            case Claim(lane) if lane in self._feeds:
+                worker.claims[self._feeds[lane]] = message
             case Needed(models):
                 self.needed = models
             case Erased():
@@ -291,4 +321,5 @@ class Uplink(Channel[ToWorker]):
     def _release(self, lane: int) -> None:
         feed = self._feeds.pop(lane)
         del self._worker.routes[feed]
+        self._worker.claims.pop(feed, None)
         self._worker.scorer.detach(feed)

@@ -57,6 +57,10 @@ class Scorer:
     def load(self) -> Load:
         return Load(self.homes, self._meter.token_s if self._meter.is_sure else 0, self.leaving)
 
+    def held(self, feed: int) -> int:
+        """The room that a feed's homes take."""
+        return mirror.held if (mirror := self._mirrors.get(feed)) else 0
+
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
 

@@ -8,9 +8,13 @@ import heapq
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 
+import numpy as np
+
 from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.placement.room import Room
 from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
+from enbanc.coordinator.placement.tenancy import Tenancy
+from enbanc.wire.leases import DRAFTS
 
 LONG_LIST = 1024
 """Sessions with a larger `k` take turns."""
@@ -32,6 +36,7 @@ class Admission:
         self._over_share, self._most_entries = over_share, most_entries
         self.full_firm: int | None = None
         """The firm whose room the last admission ran out of."""
+        self.tenancy = Tenancy()
 
     def admit(self, now: float) -> Iterator[tuple[Entry, Room]]:
         """The sessions that may run, each with the room that it must be given before the next is asked for.
@@ -40,9 +45,10 @@ class Admission:
         None passes for being short, so a long one cannot starve.
         """
         self.full_firm = None
+        self.tenancy.want(0, 0, set())
         if not self._states.waiting:
             return
-        room, queues, held = self._dispatch.room(), self._queues(), Counter[int]()
+        room, queues, held = self._room(), self._queues(), Counter[int]()
         for entry in self._seated() if room.is_limited else ():
             held[entry.user] += len(entry.tokens)
         long_lists = any(_long_list(entry) for queue in queues.values() for entry in queue)
@@ -59,6 +65,7 @@ class Admission:
             elif self._fits(queue[0], room):
                 entries += _long_list(queue[0])
                 held[user] += len(queue[0].tokens) * room.is_limited
+                self.tenancy.served()
                 yield queue.popleft(), room
             else:
                 self._counters["space_waits"] += self._turn_away(queue, Event.NO_ROOM, now)
@@ -71,7 +78,7 @@ class Admission:
         First go those that have written most for what would have to be read again, and then the latest. So
         the earliest session that has yet to write is the last to be stopped.
         """
-        if not (self._dispatch.is_limited and (room := self._dispatch.room()).overflows):
+        if not (self._dispatch.is_limited and (room := self._room()).overflows):
             return []
         seated = sorted(self._seated(), key=lambda x: (len(x.arrival.prefix) / len(x.tokens), -x.order))
         return [entry for entry in seated if entry.slot is not None and room.relieve(entry.slot)]
@@ -83,14 +90,25 @@ class Admission:
         """
         return [
             entry
-            for entry in (self._seated() if self.full_firm is not None else ())
+            for entry in (self._seated() if self.full_firm is not None or self.tenancy.pressed else ())
             if len(entry.tokens) >= (began_with := len(entry.arrival.prefix)) + max(began_with, LEAST_TURN)
         ]
 
     def _fits(self, entry: Entry, room: Room) -> bool:
         if self.full_firm is None:
             self.full_firm = room.full_firm(len(entry.tokens))
+            if self.full_firm is not None:
+                self._ask_for(len(entry.tokens), room)
         return self.full_firm is None
+
+    def _ask_for(self, size: int, room: Room) -> None:
+        """Of every firm, since one that has room now may give it away while another is making it."""
+        queue = (*self._states[State.QUEUED].values(), *self._states[State.AWAITING_ROOM].values())
+        suitable = {(firm, server) for firm, server in np.argwhere(room.suitable(size)).tolist()}
+        self.tenancy.want(size + DRAFTS, sum(len(entry.tokens) + DRAFTS for entry in queue), suitable)
+
+    def _room(self) -> Room:
+        return self._dispatch.room().under(self.tenancy.leases)
 
     def _turn_away(self, queue: deque[Entry], event: Event, now: float) -> int:
         """Returns how many were not already waiting for that reason."""

@@ -1,24 +1,26 @@
 """Each server's budget for open sessions, in tokens. A firm's servers add up.
 
 A session advances only while every firm holds it, so the servers cannot each choose whom to evict. The
-coordinator keeps to two rules in all that it sends:
+coordinator keeps to two rules in all that it sends, within the lease that each server has given it:
 
 - The sessions that have their home at a server fit in its budget, unless there is only one.
 - Copies have only what room the homes leave, so a copy never keeps a session waiting.
 """
 
+from collections.abc import Mapping
+from typing import Self
+
 import numpy as np
 
 from enbanc.coordinator.placement.loads import Loads, costs
+from enbanc.coordinator.placement.tenancy import Place
 from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.jit import kernel
 from enbanc.wire.forest import NONE
+from enbanc.wire.leases import DRAFTS, FILL, Lease
 from enbanc.wire.work import ABSENT
 
-DRAFTS = 64
-"""Tokens set aside for each session's tree of drafts."""
-FILL = 0.8
-"""New homes and copies fill only this share of a budget, so that those under way have room to grow."""
+__all__ = ["DRAFTS", "FILL", "Room", "is_limited", "spare_room", "trim_copies"]
 
 
 def is_limited(servers: Records) -> bool:
@@ -72,14 +74,27 @@ class Room:
         self._willing = costs(servers) < np.inf
         self._budgets = np.where(servers["present"], servers["budget"], np.inf)
         self._offered = np.where(self._willing, self._budgets, 0)
+        self._openings = FILL * self._budgets
+        self._ceilings, self._wholes = self._budgets.copy(), self._budgets.copy()
+
+    def under(self, leases: Mapping[Place, Lease | None]) -> Self:
+        """Go by these leases. Any other server's budget is all that it has, and all ours."""
+        for at, lease in leases.items():
+            terms = (lease.opening, lease.ceiling, lease.whole) if lease else (0, np.inf, self._wholes[at])
+            self._openings[at], self._ceilings[at], self._wholes[at] = terms
+        self._offered = np.where(self._willing, self._wholes, 0)
+        return self
+
+    def suitable(self, size: int) -> Flags:
+        """The servers that could become a home once they were empty."""
+        return np.asarray(self._willing & (self._wholes >= self._needed(size)))
 
     def takers(self, size: int) -> Flags:
         """The servers that could become a home. A session that is too long for all of them runs alone."""
         if not self.is_limited:
             return self._willing
-        needed = np.minimum(size + DRAFTS, self._offered.max(axis=1, keepdims=True))
-        alone = (self._used == 0) & (self._budgets >= needed)
-        return np.asarray(self._willing & (alone | (self._used + size + DRAFTS <= FILL * self._budgets)))
+        alone = (self._used == 0) & (self._budgets >= self._needed(size)) & (self._openings > 0)
+        return np.asarray(self.suitable(size) & (alone | (self._used + size + DRAFTS <= self._openings)))
 
     def full_firm(self, size: int) -> int | None:
         """Of the firms that have servers but no taker, the one with the least room in all."""
@@ -97,14 +112,18 @@ class Room:
 
     @property
     def overflows(self) -> bool:
-        return bool((self._used > self._budgets).any())
+        return bool((self._used > self._ceilings).any())
 
     def relieve(self, slot: int) -> bool:
-        """Count a session out if it shares a home that is over its budget. Returns whether it does."""
+        """Count a session out if a home is overfull, unless it has that server to itself. Returns whether."""
         at, taken = _at(self._places["home"][slot]), self._slots[slot]["size"] + DRAFTS
-        if crowded := bool((self._used[at] > np.maximum(self._budgets[at], taken)).any()):
+        most = np.maximum(self._ceilings[at], taken * (self._ceilings[at] >= self._wholes[at]))
+        if crowded := bool((self._used[at] > most).any()):
             self._used[at] -= taken
         return crowded
+
+    def _needed(self, size: int) -> F64:
+        return np.asarray(np.minimum(size + DRAFTS, self._offered.max(axis=1, keepdims=True)))
 
 
 def _at(homes: I64) -> tuple[I64, I64]:

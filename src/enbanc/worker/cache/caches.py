@@ -6,7 +6,7 @@ chore that puts those tokens in the model's cache.
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -16,6 +16,7 @@ import numpy as np
 from enbanc.decoding.arrays import I32, Flags
 from enbanc.models.base import Model
 from enbanc.wire.arena import grown
+from enbanc.wire.leases import DRAFTS
 from enbanc.wire.prefixes import shared_length
 from enbanc.wire.reuse import CacheUse, Erased, Published
 from enbanc.wire.work import Tagged
@@ -24,9 +25,10 @@ from enbanc.worker.cache.library import Library
 from enbanc.worker.cache.shelf import Bounds, Entry, Shelf
 from enbanc.worker.cache.tags import Tags
 from enbanc.worker.mirror import Mirror
+from enbanc.worker.pool import Pool
 
 ORPHAN_S = 120.0
-"""How long the model's cache of a session outlives its coordinator's connection."""
+"""How long the model's cache of a session outlives its coordinator's connection, if there is room."""
 LEAST_LOAN = 16
 """Fewer tokens are read again, since a loan copies the states of the whole prefix."""
 _LIBRARY_SHARE = 8
@@ -59,11 +61,15 @@ class _Session:
 class Caches:
     """It has no clock: `tick` tells it the time."""
 
-    def __init__(self, bounds: Bounds | None = None) -> None:
+    def __init__(
+        self, bounds: Bounds | None = None, pool: Callable[[str], Pool | None] = lambda _: None
+    ) -> None:
+        """`pool` gives the budget of the model with a fingerprint."""
+        self._pool = pool
         self._now = 0.0
         self._chores: list[Chore] = []
         self._shelf = Shelf(bounds or Bounds(), self._chores)
-        self._library = Library(self._shelf, self._chores)
+        self._library = Library(self._shelf, self._chores, self._has_room)
         self._tags = Tags()
         self._in_use: dict[Mirror, Flags] = {}
         self._open: dict[tuple[Model, int], dict[_Place, _Session]] = {}
@@ -110,12 +116,18 @@ class Caches:
         in_use = mirror.forest.slots["size"] > 0
         before = grown(self._in_use.get(mirror, in_use[:0]), len(in_use))[: len(in_use)]
         self._in_use[mirror] = in_use
-        for slot in np.flatnonzero(in_use != before).tolist():
+        changed = np.flatnonzero(in_use != before).tolist()
+        for slot in changed:
             place = _Place(mirror, slot)
             if in_use[slot]:
                 self._enter(place, feed)
             elif key := self._leave(place):
                 self._end(*key, place.cached.copy())
+        if self._orphans and (pool := self._pool(mirror.model.fingerprint)):
+            self._evict_orphans(pool)
+        for slot in changed:
+            if in_use[slot]:
+                self.lend(mirror, slot)
 
     def orphan(self, mirror: Mirror) -> None:
         """The mirror's connection has gone. Its sessions will probably return on another."""
@@ -181,7 +193,31 @@ class Caches:
             own.append(orphan[1])
         place.row["read"] = shared_length(trunk[:-1], max(own, key=len, default=trunk[:0]))
         places[place] = _Session(feed, len(trunk))
-        self.lend(mirror, slot)
+
+    def _open_tokens(self, pool: Pool) -> int:
+        mirrors = (mirror for mirror in self._in_use if self._pool(mirror.model.fingerprint) is pool)
+        return sum(
+            int((x.forest.slots["size"][: len(self._in_use[x])] + DRAFTS)[self._in_use[x]].sum())
+            for x in mirrors
+        )
+
+    def _has_room(self, model: Model, tokens: int) -> bool:
+        """Whether a text can be read without pushing out an open session."""
+        if (pool := self._pool(model.fingerprint)) is None:
+            return True
+        return not (held := self._open_tokens(pool)) or held + tokens <= pool.tokens
+
+    def _evict_orphans(self, pool: Pool) -> None:
+        """The oldest end early, as many as the open sessions need the room of."""
+        models = {
+            model for model in {key[0] for key in self._orphans} if self._pool(model.fingerprint) is pool
+        }
+        sizes = {key: len(cached) for key, (_, cached) in self._orphans.items() if key[0] in models}
+        excess = self._open_tokens(pool) + sum(sizes.values()) - pool.tokens
+        for key, size in sizes.items():
+            if excess > 0:
+                self._end(*key, self._orphans.pop(key)[1])
+                excess -= size
 
     def _leave(self, place: _Place) -> tuple[Model, int] | None:
         """The session's key, if that was its last place."""

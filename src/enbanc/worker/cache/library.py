@@ -4,6 +4,7 @@ A text is only ever read here, never taken from a session that began with it.
 So whether it is warm says nothing about who has used it.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -32,7 +33,9 @@ class _Text:
 
 
 class Library:
-    def __init__(self, shelf: Shelf, chores: list[Chore]) -> None:
+    def __init__(self, shelf: Shelf, chores: list[Chore], has_room: Callable[[Model, int], bool]) -> None:
+        """Reading waits while a model has no room for the text beside its open sessions."""
+        self._has_room = has_room
         self._shelf = shelf
         self._chores = chores
         self._texts: dict[tuple[Model, bytes], _Text] = {}
@@ -75,7 +78,7 @@ class Library:
         while text := next(iter(self._queue), None):
             model, tokens = text.entry.model, text.entry.tokens
             room = (max(model.read_tokens // 8, 1) if allowance is None else allowance) - total
-            if room <= 0:
+            if room <= 0 or not self._has_room(model, len(tokens)):
                 break
             if not text.read and not self._begin(text, now):
                 continue

@@ -1,0 +1,36 @@
+"""An engine's side of the servers' leases: the room that it has been given, and what it asks for."""
+
+import secrets
+
+from enbanc.wire.leases import Claim, Lease
+
+Place = tuple[int, int]
+"""A firm and a server's number."""
+
+
+class Tenancy:
+    def __init__(self) -> None:
+        self.leases: dict[Place, Lease | None] = {}
+        """Of the servers that have a limit. None until the first has come, and nothing starts there."""
+        self._ticket, self._last = (0, secrets.randbits(61)), 0
+        self._wanted = self._queued = 0
+        self._suitable: set[Place] = set()
+
+    @property
+    def pressed(self) -> bool:
+        return any(lease and lease.pressed for lease in self.leases.values())
+
+    def hear(self, place: Place, lease: Lease) -> None:
+        self.leases[place], self._last = lease, max(self._last, lease.last)
+
+    def want(self, size: int, queued: int, suitable: set[Place]) -> None:
+        """A session of this size awaits room, which any of the `suitable` servers could have."""
+        self._wanted, self._queued, self._suitable = size, queued, suitable
+
+    def served(self) -> None:
+        """A session has started, so the next goes behind every lane that is known to wait."""
+        self._ticket = self._last + 1, self._ticket[1]
+
+    def claim(self, place: Place, lane: int, *, stuck: bool) -> Claim:
+        sizes = (self._wanted, self._queued) if place in self._suitable else (0, 0)
+        return Claim(lane, self._ticket, *sizes, stuck)

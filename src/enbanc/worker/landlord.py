@@ -1,0 +1,82 @@
+"""Shares out a model's `open_tokens` among the lanes that use it. It has no clock and no socket.
+
+While each lane needs less than an even share, that is its lease, and nothing more is said. Otherwise open
+sessions keep their room, and those that wait get the rest in the order of their tickets. None passes one that
+does not fit. The lowest ticket is first at every firm, so no two firms can keep room for each other's loser.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from enbanc.wire.leases import FILL, Claim, Lease
+
+_GROWTH = 4
+"""A lane's sessions may grow by one part in this many while its lease is on the way."""
+_SLIGHT = 16
+"""A lane that does not wait is not told of a change below one part in this many."""
+
+
+class Tenant(NamedTuple):
+    held: int
+    """The room that its homes take."""
+    claim: Claim
+
+
+def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
+    """Both are by feed."""
+    order = sorted(tenants, key=lambda feed: tenants[feed].claim.ticket)
+    claims, fill = {feed: tenants[feed].claim for feed in order}, int(FILL * whole)
+    waiting = [feed for feed in order if claims[feed].wanted and not claims[feed].stuck]
+    kept: dict[int, int] = {}
+    granted: dict[int, int] = {}
+
+    def taken() -> int:
+        return sum(kept.values()) + sum(granted.values())
+
+    def keep(*, stuck: bool) -> None:
+        for feed in order:
+            if claims[feed].stuck == stuck:
+                kept[feed] = min(tenants[feed].held, max(whole - taken(), 0))
+
+    keep(stuck=False)
+    for feed in waiting:
+        if taken() and taken() + claims[feed].wanted > fill:
+            break
+        granted[feed] = claims[feed].wanted
+    keep(stuck=True)
+    blocked = waiting[len(granted) :]
+    each = max(fill - taken(), 0) // max(len(granted), 1)
+    for feed in granted:
+        behind = 0 if blocked else max(claims[feed].queued - claims[feed].wanted, 0)
+        granted[feed] += min(each, kept[feed] // _GROWTH + behind)
+    needs = {feed: kept[feed] + granted.get(feed, 0) for feed in order}
+    if blocked:
+        openings = {feed: needs[feed] if feed in granted else 0 for feed in order}
+        openings[blocked[0]] = max(fill - taken() + kept[blocked[0]], 0)
+    else:
+        level = _level(list(needs.values()), fill)
+        openings = {feed: max(need, level) for feed, need in needs.items()}
+    level, leases = _level(list(needs.values()), whole), {}
+    last = max((claims[feed].ticket[0] for feed in waiting), default=0)
+    for feed, need in needs.items():
+        share = min(max(need, level), whole)
+        ceiling = kept[feed] if kept[feed] < tenants[feed].held else whole
+        leases[feed] = Lease(claims[feed].lane, whole, share, openings[feed], ceiling, bool(blocked), last)
+    return leases
+
+
+def is_news(lease: Lease, told: Lease | None, claim: Claim) -> bool:
+    if told is None or claim.wanted:
+        return lease != told
+    sizes = (lease.share, told.share), (lease.opening, told.opening)
+    return (lease.ceiling, lease.pressed, lease.last) != (told.ceiling, told.pressed, told.last) or any(
+        abs(new - old) * _SLIGHT > old for new, old in sizes
+    )
+
+
+def _level(needs: Sequence[int], total: int) -> int:
+    """The most to which all the smaller needs can be raised, within a total."""
+    rest = sorted(needs)
+    while rest and rest[-1] * len(rest) > total:
+        total -= rest.pop()
+    return total // len(rest) if rest else 0
