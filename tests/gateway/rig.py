@@ -33,12 +33,12 @@ async def until(condition: Callable[[], Any]) -> None:
             await asyncio.sleep(0.01)
 
 
-def issue_certificate(folder: Path) -> ssl.SSLContext:
+def issue_certificate(folder: Path, days: float = 30) -> ssl.SSLContext:
     """Write a certificate for loopback from a new authority, and trust only that."""
     root, key = Root.create("test"), new_key()
     (folder / "key.pem").write_bytes(key_pem(key))
     (folder / "cert.pem").write_bytes(
-        root.sign(key.public_key(), "gateway", role="gateway", days=30, hosts=["127.0.0.1"])
+        root.sign(key.public_key(), "gateway", role="gateway", days=days, hosts=["127.0.0.1"])
     )
     return ssl.create_default_context(cadata=root.pem().decode())
 

@@ -1,20 +1,23 @@
 """The operator's report, from scripted statuses."""
 
 import asyncio
+from pathlib import Path
 from typing import Any
 
 import pytest
 
+from enbanc.config import GatewayConfig
 from enbanc.coordinator.delays import with_sample
 from enbanc.coordinator.placement.lag import Lag
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
+from enbanc.gateway.node import serving
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
 from enbanc.wire import link
 from enbanc.wire.feed import Delays, Queued, ServerStatus, Spenders, Status
 from enbanc.wire.frames import PREAMBLE, VERSION
-from tests.gateway.rig import Client, Rig, until
+from tests.gateway.rig import Client, Rig, issue_certificate, until
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
 NOW = 1e9
@@ -216,3 +219,40 @@ async def test_a_coordinator_of_another_version_is_named_while_it_runs(rig: Rig)
         [line] = await named()
         assert f"version {VERSION + 1} of the protocol, not {VERSION}: {address}" in line
     await until(forgotten)
+
+
+async def test_a_coordinator_that_is_no_longer_heard_is_named_until_it_is_forgotten(rig: Rig) -> None:
+    async def problems() -> str:
+        return " ".join((await rig.admin.get("/v1/admin/status"))["problems"])
+
+    async def named() -> bool:
+        return "enbanc status --forget puppet" in await problems()
+
+    assert not await named()
+    rig.puppet.crash()
+    await until(named)
+    assert {firm["state"] for firm in (await rig.admin.get("/v1/admin/status"))["firms"]} == {"unknown"}
+    await rig.admin.call("DELETE", "/v1/admin/servers/puppet/0")
+    assert not await named()
+
+
+async def test_any_gateway_reports_anothers_expiring_certificate(rig: Rig, tmp_path: Path) -> None:
+    issue_certificate(tmp_path, days=1)
+    await rig.stack.enter_async_context(
+        serving(
+            GatewayConfig(
+                store="given",
+                name="front-2",
+                listen="127.0.0.1:0",
+                tls_cert=str(tmp_path / "cert.pem"),
+                tls_key=str(tmp_path / "key.pem"),
+            ),
+            rig.store,
+        )
+    )
+
+    async def named() -> bool:
+        problems = (await rig.admin.get("/v1/admin/status"))["problems"]
+        return any("certificate of front-2 https expires" in each for each in problems)
+
+    await until(named)

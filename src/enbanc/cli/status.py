@@ -18,7 +18,7 @@ from enbanc.domain.health import Report
 app = typer.Typer()
 
 _BARS = "▁▂▃▄▅▆▇█"
-_COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red", "unseated": "dim"}
+_COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red", "unseated": "dim", "unknown": "dim"}
 _FIGURES = {
     "sessions": ("Open sessions", "{:,}"),
     "paused": ("Paused", "{:,}"),
@@ -36,7 +36,7 @@ _FIGURES = {
 def status(
     as_json: Annotated[bool, Option("--json", help="Print the whole report as JSON.")] = False,
     forget: Annotated[
-        str | None, Option(metavar="FIRM/N", help="First stop missing this server, which is gone for good.")
+        str | None, Option(metavar="NAME", help="First stop missing this FIRM/N or coordinator for good.")
     ] = None,
     trust: Annotated[
         str | None, Option(metavar="FIRM/N", help="First trust this disputed server, which was found sound.")
@@ -49,7 +49,8 @@ def status(
     """Show each firm's health and the load. It needs the admin key, and exits with 1 on any problem."""
     client = remote.connect(url, key, ca_file, directory, admin=True, patience_s=2)
     if forget:
-        client.call("DELETE", f"/v1/admin/servers/{_path(forget, '--forget')}", dict)
+        server = forget if "/" in forget else f"{forget}/0"
+        client.call("DELETE", f"/v1/admin/servers/{_path(server, '--forget')}", dict)
     if trust:
         client.call("DELETE", f"/v1/admin/disputes/{_path(trust, '--trust')}", dict)
     report = client.call("GET", "/v1/admin/status", Report)

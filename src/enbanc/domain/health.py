@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-FirmState = Literal["serving", "degraded", "silent", "unseated"]
+FirmState = Literal["serving", "degraded", "silent", "unseated", "unknown"]
 """A degraded firm answers, but has a server that does not. A silent one pauses sessions.
 An unseated one is connected, but no session can use it."""
 Limit = Literal["compute", "link", "distance", "space"]

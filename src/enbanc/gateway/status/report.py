@@ -6,6 +6,7 @@ import msgspec
 
 from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
+from enbanc.gateway.status.certificates import warnings
 from enbanc.gateway.status.pace import pace
 from enbanc.gateway.status.readings import Gauges, Interval, merge
 from enbanc.gateway.status.servers import Servers
@@ -14,8 +15,6 @@ from enbanc.wire.frames import VERSION
 
 _RECENT = 12
 """How many intervals the headline figures cover."""
-_DAY_S = 86_400
-_EXPIRY_WARNING_S = 14 * _DAY_S
 
 
 def report(
@@ -79,7 +78,9 @@ def _firm(
     judged_by = roster if name in weights else None
     lacking = [name in _lacked(status, judged_by) for status in statuses]
     state: FirmState = "serving"
-    if all(lacking):
+    if not statuses:
+        state = "unknown"
+    elif all(lacking):
         state = "silent"
     elif name not in weights and not any(server.coordinators for server in servers):
         state = "unseated"
@@ -145,6 +146,4 @@ def _problems(
                 name = f"{firm.name}/{server.number}"
                 yield f"{name} is silent. If it is gone for good: enbanc status --forget {name}"
     expiries = [(firm.name, firm.expires_at) for firm in firms]
-    for name, expires_at in [*expiries, *((status.coordinator, status.expires_at) for status in statuses)]:
-        if expires_at and expires_at - now < _EXPIRY_WARNING_S:
-            yield f"The certificate of {name} expires in {max(0, expires_at - now) / _DAY_S:.1f} days."
+    yield from warnings([*expiries, *((each.coordinator, each.expires_at) for each in statuses)], now)

@@ -9,15 +9,17 @@ from typing import NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from enbanc.gateway.context import GATEWAY, require_admin, whole_number
+from enbanc.chores import persist
+from enbanc.gateway.context import GATEWAY, Gateway, require_admin, whole_number
 from enbanc.gateway.replies import ApiError, reply
-from enbanc.gateway.status import servers
+from enbanc.gateway.status import certificates, servers
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import other_versions, report
 from enbanc.gateway.status.store import StoreWatch
 from enbanc.gateway.views import Deleted
 from enbanc.store import StoreError, Unavailable
 from enbanc.store.standing import ServerId, Standings
+from enbanc.wire.feed import Status
 
 routes = web.RouteTableDef()
 
@@ -38,8 +40,8 @@ async def status(request: web.Request) -> web.Response:
         async with asyncio.timeout(_STORE_WAIT_S):
             await require_admin(request)
             statuses = gateway.coordinators.feeds.statuses
-            roster, expected = await asyncio.gather(
-                gateway.store.rosters.current(), servers.expected(gateway.store, statuses)
+            roster, (expected, missed, expiries) = await asyncio.gather(
+                gateway.store.rosters.current(), _noted(gateway, statuses)
             )
     except (TimeoutError, Unavailable):
         causes = " ".join([f"The store did not answer within {_STORE_WAIT_S:g} s.", *watch.problems()])
@@ -47,6 +49,10 @@ async def status(request: web.Request) -> web.Response:
     found = report(roster, statuses, expected, list(request.app[_READINGS].intervals), time.time())
     stranded = sorted({name for each in statuses for name in each.stranded})
     problems = [f"{name} cannot reach the store, and sends its clients elsewhere." for name in stranded]
+    problems += [
+        f"{name} is not heard. If it is gone for good: enbanc status --forget {name}" for name in missed
+    ]
+    problems += certificates.warnings(expiries.items(), time.time())
     problems += other_versions(gateway.coordinators.feeds.other_versions.recent, statuses)
     return reply(replace(found, problems=problems + watch.problems() + found.problems))
 
@@ -71,6 +77,18 @@ async def trust(request: web.Request) -> web.Response:
     return reply(Deleted(str(server)))
 
 
+async def _noted(
+    gateway: Gateway, statuses: list[Status]
+) -> tuple[servers.Servers, list[str], dict[str, float]]:
+    """What the store remembers for the report, once it has been told what is new."""
+    own = {name: expiry() for name, expiry in gateway.metrics.expiries.items()}
+    return await asyncio.gather(
+        servers.expected(gateway.store, statuses),
+        servers.missed_coordinators(gateway.store, statuses),
+        certificates.of_gateways(gateway.store, own, time.time()),
+    )
+
+
 async def recording(app: web.Application) -> AsyncIterator[None]:
     """Take readings for as long as the gateway runs, so that the charts open with a past."""
     readings = app[_READINGS] = Readings(_KEEP)
@@ -86,9 +104,9 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
         while True:
             await asyncio.sleep(_NOTE_SERVERS_S)
             with contextlib.suppress(StoreError):
-                await servers.expected(app[GATEWAY].store, app[GATEWAY].coordinators.feeds.statuses)
+                await _noted(app[GATEWAY], app[GATEWAY].coordinators.feeds.statuses)
 
-    tasks = [asyncio.create_task(job) for job in (record(), note_servers(), watch.run())]
+    tasks = [asyncio.create_task(persist(job)) for job in (record, note_servers, watch.run)]
     yield
     for task in tasks:
         task.cancel()

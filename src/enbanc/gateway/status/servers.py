@@ -1,9 +1,9 @@
-"""Which servers ought to be connected. Coordinators know only those that are.
+"""Which servers and coordinators ought to be connected. A status tells only of those that are.
 
 The list is in the store, so that a lost server is still missed after every node has restarted.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import msgspec
 
@@ -11,32 +11,45 @@ from enbanc.store import Store
 from enbanc.store.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
-_DOCUMENT = "servers"
+_SERVERS, _COORDINATORS = "servers", "served coordinators"
 Servers = set[tuple[str, int]]
 """Each server's firm and number."""
 
 
-async def expected(store: Store, statuses: Iterable[Status]) -> Servers:
+async def expected(store: Store, statuses: Sequence[Status]) -> Servers:
     """Every server that has served and was not forgotten. Notes any that serve for the first time."""
-    known = await _load(store)
     serving = {(s.firm, s.server) for status in statuses for s in status.servers if s.state == "serving"}
-    if serving - known:  # If two gateways write at once, the next call mends the list.
-        await _save(store, known | serving)
-    return known | serving
+    return await _note(store, _SERVERS, serving)
+
+
+async def missed_coordinators(store: Store, statuses: Sequence[Status]) -> list[str]:
+    """Those that were heard before and are not now. Each is listed as if it were a firm's server 0."""
+    heard = {(status.coordinator, 0) for status in statuses}
+    return sorted(name for name, _ in await _note(store, _COORDINATORS, heard) - heard)
 
 
 async def forget(store: Store, firm: str, number: int) -> bool:
     """Whether the server was expected. It is again if it comes back."""
-    known, standings, server = await _load(store), Standings(store), ServerId(firm, number)
-    counted_on = server in (await standings.read()).caps
+    standings, server = Standings(store), ServerId(firm, number)
+    found = server in (await standings.read()).caps
     await standings.forget_cap(server)
-    await _save(store, known - {server})
-    return counted_on or server in known
+    for document in (_SERVERS, _COORDINATORS):
+        if server in (known := await _load(store, document)):
+            await _save(store, document, known - {server})
+            found = True
+    return found
 
 
-async def _load(store: Store) -> Servers:
-    return msgspec.json.decode(await store.registry.get(_DOCUMENT) or b"[]", type=Servers)
+async def _note(store: Store, document: str, present: Servers) -> Servers:
+    known = await _load(store, document)
+    if present - known:  # If two gateways write at once, the next call mends the list.
+        await _save(store, document, known | present)
+    return known | present
 
 
-async def _save(store: Store, servers: Servers) -> None:
-    await store.registry.put(_DOCUMENT, msgspec.json.encode(sorted(servers)))
+async def _load(store: Store, document: str) -> Servers:
+    return msgspec.json.decode(await store.registry.get(document) or b"[]", type=Servers)
+
+
+async def _save(store: Store, document: str, servers: Servers) -> None:
+    await store.registry.put(document, msgspec.json.encode(sorted(servers)))

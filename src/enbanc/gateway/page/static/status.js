@@ -8,7 +8,7 @@ import { signIn } from "./signin.js";
 const EVERY_MS = 2000;
 const TIMEOUT_MS = 6000;
 const DAY_S = 86_400;
-const TONES = { serving: "good", degraded: "wait", draining: "wait", unseated: "plain" };
+const TONES = { serving: "good", degraded: "wait", draining: "wait", unseated: "plain", unknown: "plain" };
 const FIGURES = [
   ["sessions", "Open sessions", number],
   ["paused", "Paused sessions", number],
