@@ -1,5 +1,5 @@
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 import aiohttp
@@ -20,11 +20,17 @@ def tokenizer() -> Tokenizer:
 
 @pytest.fixture
 async def rig(tmp_path: Path, tokenizer: Tokenizer) -> AsyncIterator[Rig]:
+    async with rig_on(tmp_path / "store.db", tokenizer) as made:
+        yield made
+
+
+@asynccontextmanager
+async def rig_on(address: str | Path, tokenizer: Tokenizer) -> AsyncIterator[Rig]:
     members = tuple(Member(f"firm-0{seat}", seat + 1.0, f"model-{seat}") for seat in range(3))
     roster = Roster(members, tokenizer.vocabulary, 32768)
     async with AsyncExitStack() as stack:
         stack.enter_context(structlog.testing.capture_logs())  # or they would mix with a command's output
-        store = await stack.enter_async_context(await open_store(tmp_path / "store.db"))
+        store = await stack.enter_async_context(await open_store(address))
         await store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
         await store.rosters.add(roster)
         puppet = Puppet(store, roster, tokenizer)

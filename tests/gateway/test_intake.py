@@ -1,4 +1,4 @@
-"""A usual submit asks the store only for its write, and loses nothing by that."""
+"""A usual submit does not read the roster, and loses nothing by that."""
 
 import pytest
 
@@ -7,16 +7,13 @@ from tests.gateway.rig import Rig
 from tests.gateway.test_admission import replace_roster
 
 
-async def test_a_new_key_is_not_looked_up_and_a_repeated_one_is_still_found(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch
-) -> None:
+async def test_a_repeated_key_is_found(rig: Rig) -> None:
     async def submit(prompt: str) -> tuple[int, str | None]:
         once = {"Idempotency-Key": "once"}
         async with rig.user.request("POST", "/v1/sessions", json={"prompt": prompt}, headers=once) as answer:
             return answer.status, (await answer.json()).get("id")
 
     await rig.user.create()
-    monkeypatch.setattr(rig.store.sessions, "by_idempotency_key", None)
     first = await submit("The")
     assert (first[0], await submit("The"), await submit("A")) == (201, first, (422, None))
 

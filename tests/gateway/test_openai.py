@@ -289,6 +289,9 @@ async def test_a_refused_prompt_of_a_list_leaves_none_of_the_others(rig: Rig) ->
     await rig.user.call(
         "POST", "/v1/completions", 400, json={"model": "enbanc", "prompt": ["a", "a " * 20_000]}
     )
+    assert await rig.store.database.read("SELECT id FROM sessions UNION SELECT id FROM tombstones") == []
+    full = await rig.client("Ada", await rig.gateway(max_sessions=1, queue_wait_s=0.1))
+    await full.call("POST", "/v1/completions", 429, json={"model": "enbanc", "prompt": ["a", "b"]})
     started = await rig.puppet.next_session()
     await until(lambda: Cancel(started, deleted=True) in rig.puppet.heard)
     assert (await rig.user.get("/v1/sessions"))["data"] == []

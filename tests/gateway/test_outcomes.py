@@ -91,7 +91,7 @@ async def test_other_changes_are_unknown_too_but_a_read_is_refused(
     monkeypatch.setattr(rig.store.sessions, "cancel", away)
     monkeypatch.setattr(rig.store.sessions, "delete", away)
     monkeypatch.setattr(rig.store.history, "history", away)
-    monkeypatch.setattr(rig.store.registry, "put", away)
+    monkeypatch.setattr(rig.store.registry, "replace", away)
     await user.call("POST", f"/v1/sessions/{session}/cancel", 504)
     await user.call("DELETE", f"/v1/sessions/{session}", 504)
     await admin.call("PUT", "/v1/admin/retention", 504, json={"days": 9})

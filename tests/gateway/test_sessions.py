@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.domain.tokenizer import SentencePiece
-from enbanc.store import Unavailable
+from enbanc.store import NoSuchSession, Unavailable
 from enbanc.wire.feed import Cancel, Nudge
 from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
@@ -263,23 +263,17 @@ async def test_a_refused_session_is_removed_even_if_its_write_shows_late(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """As on PostgreSQL, where a commit that waits for a standby is not yet visible."""
-    sessions, waiting, landed = rig.store.sessions, [], []
-    create, find = sessions.create, sessions.by_idempotency_key
+    sessions, waiting, create = rig.store.sessions, [], rig.store.sessions.create
 
     async def give_up(new, **options):
-        if not waiting:
-            waiting.append(create(new, **options))
+        waiting.append((new, options))
         raise Unavailable("no standby")
 
-    async def outlast(user, key):
-        found = await find(user, key)
-        if waiting:
-            landed.append((await waiting.pop())[0].id)
-        return found
-
     monkeypatch.setattr(sessions, "create", give_up)
-    monkeypatch.setattr(sessions, "by_idempotency_key", outlast)
     user = await rig.client("Ada", await rig.gateway(store_wait_s=0))
     await user.call("POST", "/v1/sessions", 504, json={"prompt": "The"})
-    await until(lambda: landed)
-    await until(lambda: sessions.deleted_at(landed[0]))
+    new, options = waiting[0]
+    await until(lambda: sessions.deleted_at(options["session_id"]))
+    with pytest.raises(NoSuchSession):
+        await create(new, **options)
+    assert (await user.get("/v1/sessions"))["data"] == []

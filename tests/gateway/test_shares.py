@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from enbanc.gateway.intake import Intake
+from enbanc.gateway.drafts import Drafts
 from enbanc.gateway.limits import bounds, shares
 from enbanc.gateway.limits.metering import MeteredThreads, metered
 from enbanc.gateway.limits.shares import LIGHT_TURNS, TURNS, OverShare, Shares, Visit
@@ -116,8 +116,8 @@ async def test_many_small_submits_may_be_under_way_at_once(
         async with rig.user.request("POST", "/v1/sessions", data=body, headers=once) as response:
             return response.status
 
-    draw_up = Intake.draw_up
-    monkeypatch.setattr(Intake, "draw_up", slowly)
+    draw_up = Drafts.draw_up
+    monkeypatch.setattr(Drafts, "draw_up", slowly)
     submits = [asyncio.create_task(submit(number)) for number in range(count)]
     await until(lambda: visits and len(asked) >= at_once and len(asked) + visits[0]._shares.waiting == count)
     assert len(asked) == at_once

@@ -20,6 +20,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
+from enbanc.store.terms import matter_key
 from tests.store.samples import ROSTER, append, create, request, roster, tokens
 from tests.store.server import Server
 
@@ -72,7 +73,9 @@ def content(name: str) -> bytes:
 
 async def hide(store: Store, matter: str, term: str) -> None:
     await create(store, matter=matter)
-    await store.terms.remember("ann", matter, {}, {term: "hide"})
+    await store.database.write(
+        "INSERT INTO terms VALUES ('ann', $1, $2, $2, 'hide', '[]')", matter_key(matter), term
+    )
 
 
 async def terms(store: Store) -> set[str]:
@@ -267,7 +270,7 @@ async def test_a_record_of_removals_holds_nothing_that_was_typed(store: Store, a
     assert f"hidden after {as_of} may be forgotten" in said.decode()
     assert "Publish again the 1 precedents" in said.decode()
     async with await open_store("new.db") as restored:
-        assert await restored.terms.get("ann", "Okonkwo v Quillon") == {"Marguerite Okonkwo": "hide"}
+        assert await terms(restored) == {"Marguerite Okonkwo"}
         assert [key.label for key in await restored.accounts.keys()] == ["For Okonkwo"]
         assert [await restored.precedents.get(each) for each in await restored.precedents.ids()] == [kept]
 

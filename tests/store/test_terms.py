@@ -1,59 +1,89 @@
 """What masking asks of each database."""
 
-from enbanc.store import Store
-from tests.store.samples import create
+import asyncio
+
+import pytest
+
+from enbanc.domain.masks import HIDE, Choice
+from enbanc.domain.session import Session
+from enbanc.store import NoSuchSession, Store
+from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.opening import connect
+from enbanc.store.schema import migrate
+from enbanc.store.sessions import Conditions, Outdated, new_id
+from enbanc.store.terms import Change, matter_key
+from tests.store.samples import create, request
 
 
-async def test_choices_overrule_detection_and_go_with_the_last_session(store: Store) -> None:
-    first, second, other = [await create(store, matter=matter) for matter in ("Sale", "Sale", "Lease")]
-    await store.terms.remember("ann", "Sale", {"Acme": "Party"}, {"Roe": "release"})
-    await store.terms.remember("ann", "Sale", {"Roe": "Person", "heron": "hide"}, {"ACME": "release"})
-    await store.terms.remember("ann", "Lease", {"Beta": "Party"}, {})
-    await store.sessions.delete(second.id)
-    assert await store.terms.get("ann", "Sale") == {"ACME": "release", "Roe": "release", "heron": "hide"}
-    assert await store.terms.get("bob", "Sale") == {}
-    await store.sessions.delete(first.id)
-    await store.terms.remember("ann", "Sale", {}, {"Late": "hide"})
-    assert [row[0] for row in await store.database.read("SELECT term FROM terms")] == ["Beta"]
-    assert await store.terms.get("ann", other.matter) == {"Beta": "Party"}
+async def hiding(store: Store, matter: str, term: str) -> Conditions:
+    before = await store.terms.get("ann", key := matter_key(matter))
+    choices = [*before.choices.values(), Choice(term, HIDE, (1.0,))]
+    return Conditions(change=Change({key: before}, choices, {"Acme": "Party"}))
 
 
-async def test_a_choice_that_was_only_inherited_does_not_undo_a_later_one(store: Store) -> None:
-    await create(store, matter="Sale")
-    await store.terms.remember("ann", "Sale", {}, {"Roe": "hide", "He\0ron": "hide"})
-    await store.terms.remember("ann", "Sale", {"ROE": "release"}, {})
-    assert await store.terms.get("ann", "Sale") == {"Roe": "hide", "Heron": "hide"}
+async def hide(store: Store, matter: str, term: str) -> Session:
+    conditions = await hiding(store, matter, term)
+    return (await store.sessions.create(request(matter=matter), conditions=conditions))[0]
 
 
-async def test_labels_that_differ_in_case_share_their_terms_until_the_last_goes(store: Store) -> None:
-    first = await create(store, matter="Éclair  Sale")
-    await store.terms.remember("ann", first.matter, {"Acme": "Party"}, {})
-    second = await create(store, matter="éclair sale")
-    await store.terms.remember("ann", second.matter, {}, {"heron": "hide"})
-    third = await create(store, matter="ÉCLAIR SALE")
-    await store.terms.remember("ann", third.matter, {}, {"Roe": "hide"})
-    for session in (first, third):
+async def chosen(store: Store, matter: str) -> list[str]:
+    return sorted(each.term for each in (await store.terms.get("ann", matter_key(matter))).choices.values())
+
+
+async def test_all_spellings_of_a_label_share_one_copy_until_the_last_session_goes(store: Store) -> None:
+    first, second = await hide(store, "Éclair  Sale", "heron"), await hide(store, "ÉCLAIR SALE", "He\0n")
+    unmasked = await create(store, matter="eclair sale")
+    for session in (first, second):
         await store.sessions.delete(session.id)
-    assert await store.terms.get("ann", "Éclair sale") == {"Acme": "Party", "heron": "hide", "Roe": "hide"}
-    await store.sessions.delete(second.id)
+    assert await chosen(store, "Éclair sale") == ["Hen", "heron"]
+    assert len(await store.database.read("SELECT term FROM terms")) == 3
+    await store.sessions.delete(unmasked.id)
     assert await store.database.read("SELECT term FROM terms") == []
 
 
-async def test_where_stored_terms_merge_hide_wins_until_she_chooses_again(store: Store) -> None:
-    for matter in ("Sale", "sale"):
-        await create(store, matter=matter)
-    for row in [
-        ("Sale", "heron", "Heron", "hide"),
-        ("sale", "heron", "heron", "release"),
-        ("Sale", "zoe roe", "Zoe Roe", "release"),
-        ("Sale", "zoë roe", "Zoë Roe", "hide"),
-    ]:
-        await store.database.write("INSERT INTO terms VALUES ('ann', $1, $2, $3, $4) RETURNING 1", *row)
-    for _ in range(2):
-        assert await store.terms.get("ann", "sale") == {"Heron": "hide", "Zoë Roe": "hide"}
-        await store.terms.remember("ann", "sale", {"heron": "release"}, {})
-    await store.terms.remember("ann", "sale", {}, {"HERON": "release", "zoe roe": "release"})
-    assert await store.terms.get("ann", "Sale") == {"HERON": "release", "zoe roe": "release"}
+async def test_the_last_two_sessions_erase_their_terms_when_deleted_together(store: Store) -> None:
+    for _ in range(25):
+        both = [await hide(store, "Sale", term) for term in ("heron", "elk")]
+        await asyncio.gather(*(store.sessions.delete(session.id) for session in both))
+        assert await store.database.read("SELECT term FROM terms") == []
+
+
+async def test_a_session_drawn_up_from_outdated_choices_writes_nothing(store: Store) -> None:
+    stale = await hiding(store, "Sale", "elk")
+    first = await hide(store, "Sale", "heron")
+    with pytest.raises(Outdated):
+        await store.sessions.create(request(matter="Sale"), conditions=stale)
+    assert [each.id for each in await store.sessions.history("ann")] == [first.id]
+    assert await chosen(store, "Sale") == ["heron"]
+
+
+async def test_a_write_that_races_its_own_undoing_leaves_nothing(store: Store) -> None:
+    for _ in range(25):
+        name, new = new_id(), request()
+        racing = store.sessions.create(new, session_id=name), store.sessions.bar(name, new, None)
+        await asyncio.gather(*racing, return_exceptions=True)
+        with pytest.raises(NoSuchSession):
+            await store.sessions.create(new, session_id=name)
+    assert await store.sessions.history("ann") == []
+
+
+async def test_terms_of_version_5_are_kept_under_short_keys(address: str) -> None:
+    async with Store(database := connect(address)) as store:
+        await migrate(database, MIGRATIONS[:5])
+        for name in ("Sale", "sale"):
+            await database.write(
+                """INSERT INTO sessions (id, user_id, roster, matter, created_at, request)
+                   VALUES ($1, 'ann', 'r', $1, 0, {no_bytes})""",
+                name,
+            )
+        for row in [("Sale", "x" * 2000, "Heron"), ("sale", "heron", "Heron"), ("gone", "elk", "elk")]:
+            await database.write("INSERT INTO terms VALUES ('ann', $1, $2, $3, 'hide')", *row)
+        await migrate(database)
+        assert [row[0] for row in await database.read("SELECT length(id) FROM terms")] == [1, 1]
+        await store.sessions.delete("Sale")
+        assert await chosen(store, "SALE") == ["Heron"]
+        await store.sessions.delete("sale")
+        assert await database.read("SELECT term FROM terms") == []
 
 
 async def test_published_texts_are_found_by_their_start(store: Store) -> None:

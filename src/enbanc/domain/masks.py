@@ -12,6 +12,8 @@ from enbanc.domain.turn import Turn
 MAX_TERMS = 500
 MAX_MASKS = 2000
 LONGEST_TERM = 200
+LONGEST_MASK = 1000
+"""Characters. A longer span gets several placeholders, or the models could swell a text by repeating one."""
 RULE: Literal[2] = 2
 """How a new session's placeholders are read. A session keeps its rule, so its text never changes."""
 
@@ -51,14 +53,33 @@ _CUT = re.compile(rf"(?:\[[A-Za-z]{{0,10}}(?: [0-9-]{{0,11}})?|{LABEL.pattern}-?
 CONTEXT = 40
 """The characters before a text that can change how it is revealed."""
 
-_Terms = Annotated[tuple[Annotated[str, Meta(max_length=LONGEST_TERM)], ...], Meta(max_length=MAX_TERMS)]
+HIDE, RELEASE = "hide", "release"
 
 
 class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A user's own choices: words to `hide` that are not detected, and detected ones to `release`."""
 
-    hide: _Terms = ()
-    release: _Terms = ()
+    hide: tuple[str, ...] = ()
+    release: tuple[str, ...] = ()
+
+
+class AskedTerms(Terms, frozen=True):
+    """Words to `hide` that are not detected, and hidden ones to `release`."""
+
+    hide: Annotated[
+        tuple[Annotated[str, Meta(max_length=LONGEST_TERM)], ...], Meta(max_length=MAX_TERMS)
+    ] = ()
+    release: Annotated[
+        tuple[Annotated[str, Meta(max_length=LONGEST_MASK)], ...], Meta(max_length=MAX_TERMS)
+    ] = ()
+
+
+class Choice(msgspec.Struct, frozen=True, array_like=True):
+    """One spelling of a term that she chose. `gateway/masking/choices.py` says what the stamps mean."""
+
+    term: str
+    kind: str
+    stamps: tuple[float, ...] = ()
 
 
 class Mask(msgspec.Struct, frozen=True):

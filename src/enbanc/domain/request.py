@@ -14,7 +14,7 @@ from typing import Annotated, ClassVar, TypeVar
 import msgspec
 from msgspec import Meta
 
-from enbanc.domain.masks import Terms
+from enbanc.domain.masks import AskedTerms
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
@@ -73,7 +73,7 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     date: datetime.date | None = None
     """For a chat template that states the date. None is today."""
     matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
-    mask: bool | Terms | None = None
+    mask: bool | AskedTerms | None = None
     """Whether to hide names from the firms, perhaps with terms of one's own. None follows the parent."""
 
 
@@ -111,6 +111,8 @@ class ResponseSessionRequest(SessionRequest, frozen=True, kw_only=True):
 
     default_max_tokens: ClassVar[int] = sys.maxsize
     instructions_length: int | None = None
+    referred: tuple[str, ...] = ()
+    """The sessions whose texts it holds. What any of them hid stays hidden."""
 
 
 def parse_request(body: bytes) -> SessionRequest:
@@ -136,9 +138,11 @@ def tidied(request: SessionRequest) -> SessionRequest:
     return msgspec.structs.replace(request, prompt=text, clause_start=clause_start)
 
 
-def dated(request: SessionRequest) -> SessionRequest:
+def dated(request: SessionRequest, date: datetime.date | None = None) -> SessionRequest:
     """The request with its date settled. Only messages have one."""
-    return msgspec.structs.replace(request, date=(request.date or today()) if request.messages else None)
+    return msgspec.structs.replace(
+        request, date=(request.date or date or today()) if request.messages else None
+    )
 
 
 def resolve(
@@ -153,10 +157,21 @@ def resolve(
 
     Without `limits`, only the roster's own context and vocabulary bound the request.
     """
+    return resolve_tidied(dated(tidied(request)), roster, encode, limits, chat=chat)
+
+
+def resolve_tidied(
+    request: SessionRequest,
+    roster: Roster,
+    encode: Encode,
+    limits: Limits | None,
+    *,
+    chat: EncodeMessages | None,
+) -> tuple[list[int], Settings]:
+    """`resolve` for a request that is `tidied` and `dated` already."""
     limits = limits or Limits(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
-    request = dated(tidied(request))
     field = "messages" if request.messages else "prompt"
     try:
         if request.messages:

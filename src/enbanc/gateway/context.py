@@ -2,8 +2,9 @@
 
 import asyncio
 import re
-from collections.abc import Callable
-from contextlib import AbstractAsyncContextManager
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from typing import TypeVar
 
 import msgspec
@@ -15,7 +16,7 @@ from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.history import History
 from enbanc.gateway.hub import Hub
-from enbanc.gateway.intake import Intake
+from enbanc.gateway.intake import Asker, Intake
 from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares, visit
 from enbanc.gateway.metrics import Metrics
@@ -33,6 +34,11 @@ ID = "{id:[0-9A-Za-z_-]+}"
 GO_ON_IF_ISOLATED = web.RequestKey[Callable[[], None]]("go on if isolated")
 CALLER = web.RequestKey("caller", User)
 """Set once the key has been checked. Until then, the request has changed nothing."""
+ARRIVED = web.RequestKey("arrived", float)
+_ASKER = web.RequestKey("asker", Asker)
+_CHECKED = web.RequestKey[tuple[float, bool]]("checked")
+"""When the key was last found valid, and whether the whole request had come before that."""
+_PROMPT_S = 0.05
 _BODY = web.RequestKey("body", bytes)
 _UPLOAD_S = 60.0
 _WHOLE_NUMBER = re.compile(r"[0-9]{1,15}")
@@ -78,14 +84,39 @@ async def caller(request: web.Request, *, light: bool = False) -> User:
     A route is `light` if it does little and holds little unless its body is large.
     """
     light &= not request.body_exists or (request.content_length or _MAX_BODY) <= _LIGHT_BODY
-    user = await request.app[GATEWAY].store.accounts.authenticate(bearer(request))
-    if user is None:
-        raise invalid_key()
+    user = await _authenticate(request)
     if not user.admin:
         async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
             await visit().begin(user.id, light=light)
+    await _check_again(request, arrived=False)
     request[CALLER] = user
     return user
+
+
+async def _authenticate(request: web.Request) -> User:
+    whole = request.content.is_eof()
+    user = await request.app[GATEWAY].store.accounts.authenticate(bearer(request))
+    if user is None:
+        raise invalid_key()
+    request[_CHECKED] = time.monotonic(), whole
+    return user
+
+
+async def _check_again(request: web.Request, *, arrived: bool = True) -> None:
+    """A key may be revoked while its request waits, or before its body has `arrived`."""
+    if _CHECKED in request:
+        checked_at, whole = request[_CHECKED]
+        if (arrived and not whole) or time.monotonic() - checked_at > _PROMPT_S:
+            await _authenticate(request)
+
+
+@asynccontextmanager
+async def asking(request: web.Request) -> AsyncIterator[Asker]:
+    """For a block that draws up sessions for the `caller`. It ends with a 401 if her key is revoked."""
+    if _ASKER not in request:
+        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), request[ARRIVED])
+    async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
+        yield request[_ASKER]
 
 
 def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:
@@ -113,6 +144,7 @@ async def upload(request: web.Request, limit: int) -> bytes:
             while max(request.content_length or 0, len(received)) <= limit:
                 if not (chunk := await request.content.readany()):
                     request[_BODY] = whole = bytes(received)
+                    await _check_again(request)
                     return whole
                 visit().hold(len(chunk))
                 received += chunk
@@ -129,6 +161,7 @@ async def fields(request: web.Request, limit: int = _MAX_BODY) -> dict[str, obje
     if limit == _MAX_BODY and content.count(b"[") + content.count(b"{") > _MOST_BRACKETS:
         raise RequestError(f"the body has over {_MOST_BRACKETS:,} opening brackets", code="invalid_json")
     await visit().pace()  # or all that she uploaded together would be parsed before the first was charged
+    await _check_again(request)
     return parse_object(content)
 
 

@@ -1,11 +1,15 @@
 """Whether a request that repeats an `Idempotency-Key` is the one that first used it."""
 
 import hashlib
+import itertools
+from collections.abc import Iterator
 
 import msgspec
 
+from enbanc.domain.masks import AskedTerms
 from enbanc.domain.request import SessionRequest
 from enbanc.domain.session import NewSession
+from enbanc.domain.settings import Settings
 from enbanc.gateway.replies import ApiError
 
 _BLANK = msgspec.structs.asdict(SessionRequest())
@@ -19,9 +23,30 @@ def digest(request: SessionRequest) -> bytes:
 
 
 def require_same(request: SessionRequest, earlier: NewSession) -> None:
-    if not (digest(request) == earlier.request_digest if earlier.request_digest else _fits(request, earlier)):
+    recorded = earlier.request_digest
+    if not (recorded in map(digest, _wordings(request, earlier)) if recorded else _fits(request, earlier)):
         message = "this Idempotency-Key was used with another body; a new request needs a new key"
         raise ApiError(422, "idempotency_key_reused", message, "Idempotency-Key")
+
+
+def _wordings(request: SessionRequest, earlier: NewSession) -> Iterator[SessionRequest]:
+    """The request with each default left out or spelt out, since stored digests tell those apart."""
+    defaults, used = Settings(seed=0), earlier.settings
+    masked = earlier.masking is not None
+    alike: dict[str, list[object]] = {
+        "max_tokens": [None, defaults.max_tokens],
+        "k": [None, defaults.k],
+        "roster": [None, earlier.roster],
+        "stop": [used.stop, *used.stop[: len(used.stop) == 1]],
+        "mask": [True, AskedTerms()] if masked else [None, False],
+    }
+    alike = {
+        name: list(dict.fromkeys(values))
+        for name, values in alike.items()
+        if getattr(request, name) in values
+    }
+    for values in itertools.product(*alike.values()):
+        yield msgspec.structs.replace(request, **dict(zip(alike, values, strict=True)))
 
 
 def _fits(request: SessionRequest, earlier: NewSession) -> bool:

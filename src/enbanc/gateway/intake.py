@@ -1,47 +1,63 @@
-"""From a request to a durable session that a coordinator is working on."""
+"""From a request to durable sessions that a coordinator is working on.
+
+Each write carries its own conditions, so it is safe however late or often it lands: see `Sessions.create`.
+"""
 
 import asyncio
 import contextlib
 import math
-import secrets
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.request import (
-    Limits,
-    RequestError,
-    ResponseSessionRequest,
-    SessionRequest,
-    dated,
-    resolve,
-    tidied,
-)
-from enbanc.domain.roster import Roster
+from enbanc.domain.request import Limits, RequestError, SessionRequest, dated
 from enbanc.domain.session import NewSession, Session
+from enbanc.domain.turn import today
 from enbanc.gateway import idempotency
 from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.drafts import Draft, Drafts
 from enbanc.gateway.limits.admission import Admission
-from enbanc.gateway.masking import previews
-from enbanc.gateway.masking.masker import Masker
+from enbanc.gateway.masking.masker import Context
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.replies import ApiError, StoreAway, invalid_key
 from enbanc.gateway.sessions import Sessions
-from enbanc.gateway.tokenizing import Tokenizing
-from enbanc.store import RosterRetired, Store, User
+from enbanc.store import RosterRetired, Store, StoreError, User
+from enbanc.store.errors import KeyRevoked
+from enbanc.store.sessions import Conditions, Outdated, new_id
 
 _LAST_WRITES_S = 2.0
-_LATE_WRITE_S = 1.0
-_SHORT = 1 << 16
-"""Characters. A longer prompt is not tokenized before it is known to be needed."""
 _Result = TypeVar("_Result")
 _Started = tuple[Session, bool]
+Ask = Callable[[bool], list[SessionRequest]]
+"""Gives a request's sessions, told whether the roster has a chat template. They have one matter and mask."""
+
+
+@dataclass
+class Asker:
+    """One HTTP request, however often its handler runs."""
+
+    user: User
+    key_id: str
+    arrived: float
+    """Unix time."""
+    idempotency_key: str | None = None
+    deletions: int | None = None
+    """How many sessions with that key had been deleted when it came."""
+
+
+@dataclass
+class _Write:
+    id: str
+    new: NewSession
+    conditions: Conditions
 
 
 class Intake:
@@ -65,58 +81,29 @@ class Intake:
         self._admission = admission
         self._sessions = sessions
         self._metrics = metrics
-        self._tokenizing = Tokenizing()
-        self._masker = Masker(store, catalog)
-        self._token_ids: dict[int, int] = {}
-        """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
+        self._drafts = Drafts(store, catalog, self.limits)
+        self._matters: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
         self._errands: set[asyncio.Task[Any]] = set()
 
-    async def start(
-        self, user: User, request: SessionRequest, key: str | None = None
-    ) -> tuple[Session, bool]:
+    async def start(self, asker: Asker, request: SessionRequest) -> _Started:
         """The durable session, and whether it is new rather than an earlier one with this key."""
-        if user.admin:
-            raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
-        began = time.monotonic()
-        started = await self._start_unchecked(user, request, key)
-        session, created = started or await self._start_checked(user, request, key)
-        if created:
-            self._metrics.start_seconds.observe(time.monotonic() - began)
-        else:
+        earlier = await self._earlier(asker)
+        session, created = (earlier, False) if earlier else (await self._start(asker, lambda _: [request]))[0]
+        if not created:
             idempotency.require_same(request, session)
         return session, created
 
-    async def _start_unchecked(self, user: User, request: SessionRequest, key: str | None) -> _Started | None:
-        """The usual case takes one wait for the store, since the write itself finds a repeated key or a newer
-        roster. None if the request would have to wait or be refused, which a repeated one must not be.
-        """
-        entry = self._catalog.latest
-        if entry is None or request.mask or request.parent or request.preview or request.length > _SHORT:
-            return None
-        with contextlib.suppress(RequestError):
-            if self._is_clear(user, entry):
-                new = await self.draw_up(user, request, entry.roster)
-                if self._is_clear(user, entry):
-                    async with self._admission.place(user.id):
-                        return await self._save(user, request, new, key, if_current=True)
-        return None
+    async def start_all(self, asker: Asker, ask: Ask) -> list[Session]:
+        """Starts them all on one roster, or leaves none behind."""
+        return [session for session, _ in await self._start(asker, ask)]
 
-    def _is_clear(self, user: User, entry: Entry) -> bool:
-        return self._admission.has_room(user.id) and self._coordinators.feeds.absent(entry.id) == []
-
-    async def _start_checked(self, user: User, request: SessionRequest, key: str | None) -> _Started:
-        earlier, roster = await asyncio.gather(self._earlier(user, key), self._store.rosters.current())
-        if earlier:
-            return earlier, False
-        self._admission.refuse_if_full(user.id)  # before paying to tokenize
-        new = await self.draw_up(user, request, roster)
-        queued = not self._admission.has_room(user.id)
-        async with self._admission.place(user.id):
-            if queued and await self._outdated(new):
-                new = await self.draw_up(user, request)
-            while not (started := await self._save(user, request, new, key)):
-                new = await self.draw_up(user, request)
-        return started
+    async def preview(self, asker: Asker, request: SessionRequest) -> NewSession:
+        """The session that the request would start."""
+        async with self._drafts.context(asker.user, request, asker.arrived, starts=False) as context:
+            draft = await self._drafts.draw_up(
+                asker.user, dated(request), await self._catalog.current(), context
+            )
+            return (await draft.finish())[0]
 
     def abandon(self, user: User, session_id: str) -> None:
         """Cancel a session soon, whatever becomes of the request that asks."""
@@ -127,130 +114,121 @@ class Intake:
             await asyncio.wait(self._errands, timeout=_LAST_WRITES_S)
         for errand in self._errands:
             errand.cancel()
-        self._tokenizing.close()
-        self._masker.detector.close()
+        self._drafts.close()
 
-    async def _earlier(self, user: User, key: str | None) -> Session | None:
-        return await self._store.sessions.by_idempotency_key(user.id, key) if key else None
+    async def _earlier(self, asker: Asker) -> Session | None:
+        if (key := asker.idempotency_key) is None:
+            return None
+        earlier, deletions = await self._store.sessions.under_key(asker.user.id, key)
+        if asker.deletions is None:
+            asker.deletions = deletions
+        return earlier
 
-    async def draw_up(self, user: User, request: SessionRequest, roster: Roster | None = None) -> NewSession:
-        """The session that the request would start."""
-        entry = await (self._catalog.get(roster.id) if roster else self._catalog.current())
-        if request.roster not in (None, entry.id):
-            raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
-        parent = None
-        if request.parent is not None:
-            parent = await self._store.sessions.get(request.parent)
-            if parent is None or parent.user != user.id:
-                raise RequestError("parent must be the id of one of your sessions", "parent")
+    async def _start(self, asker: Asker, ask: Ask) -> list[_Started]:
+        """The usual request does not read the roster, since the write itself finds a newer one."""
+        if asker.user.admin:
+            raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
+        entry = self._catalog.latest
+        if entry is None or not self._is_clear(asker.user, entry):
+            entry = await self._catalog.current()
+        while True:
+            try:
+                return await self._start_on(entry, asker, ask(entry.roster.vocabulary.chat))
+            except RosterRetired:
+                entry = await self._catalog.current()
+            except (RequestError, ApiError) as error:
+                if isinstance(error, StoreAway) or getattr(error, "status", 400) in (401, 429):
+                    raise
+                tried, entry = entry, await self._catalog.current()
+                if entry.id == tried.id:
+                    raise
 
-        async def tokenize(text: SessionRequest) -> NewSession:
-            return await self._tokenizing.run(
-                user.id, text.length, partial(self._tokenize, user, text, entry)
-            )
+    def _is_clear(self, user: User, entry: Entry) -> bool:
+        return self._admission.has_room(user.id) and self._coordinators.feeds.absent(entry.id) == []
 
-        request = dated(request)  # Its masked form must have the same date.
-        new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
-        if request.mask or (parent and parent.masking and request.mask is None):
-            new = await self._masker.mask(new, request, parent, tokenize)
-        previews.require(request.preview, new)
-        return new
-
-    def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
-        request = tidied(request)
-        tokenizer, clause_start = entry.tokenizer, request.clause_start
-        prompt, settings = resolve(
-            request, entry.roster, tokenizer.encode_whole, self.limits, chat=tokenizer.encode_messages
-        )
-        if request.messages:
-            text = tokenizer.decode(prompt) + " " * settings.space_in_prompt
-            words = request.open_text if text.endswith(request.open_text) else request.open_text.strip()
-            clause_start = text.rfind(words) if words in text else max(len(text) - len(words), 0)
-        else:
-            text = request.open_text or tokenizer.decode(prompt)
-        if clause_start > len(text):
-            raise RequestError("clause_start lies past the end of the prompt", "clause_start")
-        return NewSession(
-            user=user.id,
-            roster=entry.id,
-            prompt=list(map(self._token_ids.setdefault, prompt, prompt)),
-            settings=settings,
-            prompt_text=text,
-            messages=request.messages,
-            matter=request.matter.strip(),
-            parent=request.parent,
-            clause_start=clause_start,
-            instructions_length=(
-                request.instructions_length if isinstance(request, ResponseSessionRequest) else None
-            ),
-            servers_registered=True,
-        )
-
-    async def _outdated(self, new: NewSession) -> bool:
-        return (await self._catalog.current()).id != new.roster
+    async def _start_on(self, entry: Entry, asker: Asker, asked: list[SessionRequest]) -> list[_Started]:
+        user, date, began = asker.user, today(), time.monotonic()
+        self._admission.refuse_if_full(user.id)  # before paying to tokenize
+        digest = idempotency.digest(asked[0]) if asker.idempotency_key else b""
+        writes: dict[str, _Write] = {}
+        started = []
+        try:
+            async with self._drafts.context(user, asked[0], asker.arrived) as context:
+                drafts = [
+                    await self._drafts.draw_up(user, dated(each, date), entry, context) for each in asked
+                ]
+                for draft in drafts:
+                    async with self._admission.place(user.id):
+                        started.append(await self._save(asker, draft, context, digest, writes))
+                    self._metrics.start_seconds.observe(time.monotonic() - began)
+                    began = time.monotonic()
+        except BaseException as error:
+            if writes and not asker.idempotency_key:  # Nobody will ever ask for these sessions.
+                undoing = self._errand(self._undo(list(writes.values())))
+                if isinstance(error, Exception) and not isinstance(error, StoreAway):
+                    await asyncio.wait([undoing], timeout=self._config.store_wait_s)
+            raise
+        return started
 
     async def _save(
-        self,
-        user: User,
-        request: SessionRequest,
-        new: NewSession,
-        key: str | None,
-        *,
-        if_current: bool = False,
-    ) -> _Started | None:
-        """None if the roster that `new` was drawn up for cannot serve, and another has replaced it."""
-        new = replace(new, request_digest=idempotency.digest(request) if key else b"")
-        affinity = self._coordinators.affinities.of(new)
-        try:
-            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
-        except ApiError:
-            if await self._outdated(new):
-                return None
-            raise
-        self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
-        # The store's answer may be lost, so even a request with no key is written under one.
-        once = key or secrets.token_hex(16)
-        writing = self._errand(self._create(request, new, once, owner, if_current))
-        try:
-            session, created = await asyncio.shield(writing)
-        except RosterRetired:
-            return None
-        except (ApiError, asyncio.CancelledError):
-            if not key:  # Nobody will ever ask for this session.
-                self._errand(self._undo(writing, user, once))
-            raise
-        return session, created or not key
-
-    async def _create(
-        self, request: SessionRequest, new: NewSession, once: str, owner: str, if_current: bool
+        self, asker: Asker, draft: Draft, context: Context | None, digest: bytes, writes: dict[str, _Write]
     ) -> _Started:
+        """Notes in `writes` what it sends to the store."""
+        new, _ = await draft.finish()
+        if (
+            self._coordinators.feeds.absent(new.roster) != []
+            and (await self._catalog.current()).id != new.roster
+        ):
+            raise RosterRetired("it was replaced while the request waited")
+        affinity = self._coordinators.affinities.of(new)
+        owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
+        self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
+        session_id = new_id()
+        async with self._turn(context):
+            while True:
+                new, change = await draft.finish()
+                conditions = Conditions(True, asker.key_id, asker.deletions, change)
+                writes[session_id] = write = _Write(
+                    session_id, replace(new, request_digest=digest), conditions
+                )
+                try:
+                    return await asyncio.shield(
+                        self._errand(self._create(write, asker.idempotency_key, owner))
+                    )
+                except KeyRevoked:
+                    raise invalid_key() from None
+                except Outdated:
+                    if context:
+                        await self._drafts.masker.refresh(context)
+
+    def _turn(self, context: Context | None) -> asyncio.Lock:
+        """The store keeps a matter right. This only spares its requests from outdating one another."""
+        if context is None or context.key is None:
+            return asyncio.Lock()
+        return self._matters.setdefault((context.user, context.key), asyncio.Lock())
+
+    async def _create(self, write: _Write, key: str | None, owner: str) -> _Started:
         session, created = await outwait(
             lambda: self._store.sessions.create(
-                new, idempotency_key=once, owner=owner, if_current=if_current
+                write.new, idempotency_key=key, owner=owner, session_id=write.id, conditions=write.conditions
             ),
             self._config.store_wait_s,
         )
         self._coordinators.feeds.nudge(session, new=created)
-        if session.masking and session.request_digest == new.request_digest:  # or the key was reused
-            await outwait(partial(self._masker.remember, session, request), math.inf)
         return session, created
 
-    async def _undo(self, writing: asyncio.Task[Any], user: User, once: str) -> None:
-        await asyncio.wait([writing])
-        find = partial(self._store.sessions.by_idempotency_key, user.id, once)
-        if (session := await outwait(find, math.inf)) is None:
-            # A write that was waiting for a standby shows only after the first read that outlasted it.
-            await asyncio.sleep(_LATE_WRITE_S)
-            session = await outwait(find, math.inf)
-        if session:
-            await outwait(partial(self._sessions.delete, session.id), math.inf)
+    async def _undo(self, writes: list[_Write]) -> None:
+        for write in reversed(writes):
+            barring = partial(self._store.sessions.bar, write.id, write.new, write.conditions.change)
+            await outwait(barring, math.inf)
+            self._sessions.closed(write.id, deleted=True)
 
     def _errand(self, work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         """Work that must outlive its request."""
 
         def forget(task: asyncio.Task[_Result]) -> None:
             self._errands.discard(task)
-            with contextlib.suppress(ApiError, RosterRetired, asyncio.CancelledError):
+            with contextlib.suppress(ApiError, StoreError, asyncio.CancelledError):
                 task.result()
 
         task = asyncio.create_task(work)

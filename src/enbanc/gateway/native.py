@@ -8,7 +8,7 @@ from enbanc.domain.events import Commit
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import Transcript
 from enbanc.gateway import retention, sse, views
-from enbanc.gateway.context import GATEWAY, ID, Gateway, body, caller, query_text, whole_number
+from enbanc.gateway.context import GATEWAY, ID, Gateway, asking, body, caller, query_text, whole_number
 from enbanc.gateway.events import Event, Heartbeat
 from enbanc.gateway.masking import previews
 from enbanc.gateway.outage import outwait
@@ -27,7 +27,10 @@ async def create(request: web.Request) -> web.Response:
     key = request.headers.get("Idempotency-Key")
     if key is not None and not 1 <= len(key) <= _MAX_KEY_LENGTH:
         raise RequestError(f"Idempotency-Key must have 1 to {_MAX_KEY_LENGTH} characters", "Idempotency-Key")
-    session, created = await gateway.intake.start(user, await body(request, SessionRequest), key)
+    asked = await body(request, SessionRequest)
+    async with asking(request) as asker:
+        asker.idempotency_key = key
+        session, created = await gateway.intake.start(asker, asked)
     transcript = Transcript(session, 0, []) if created else await gateway.sessions.read(user, session.id)
     response = reply(await _view(gateway, transcript), 201)
     response.headers["Location"] = f"/v1/sessions/{session.id}"
@@ -38,9 +41,12 @@ async def create(request: web.Request) -> web.Response:
 
 @routes.post("/v1/masks")
 async def masks(request: web.Request) -> web.Response:
-    gateway, user = request.app[GATEWAY], await caller(request)
+    await caller(request)
     asked = await body(request, SessionRequest)
-    new = await gateway.intake.draw_up(user, replace(asked, mask=asked.mask or True, preview=None))
+    async with asking(request) as asker:
+        new = await request.app[GATEWAY].intake.preview(
+            asker, replace(asked, mask=asked.mask or True, preview=None)
+        )
     return reply(previews.of(new))
 
 
@@ -49,6 +55,8 @@ async def history(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     limit = whole_number("limit", request.query.get("limit", "50"), 1, 200)
     query, before, matter = (query_text(request, name) for name in ("q", "before", "matter"))
+    if before is not None and not await gateway.store.history.has_place(user.id, before):
+        raise RequestError("before must be the id of one of your sessions", "before")
     found = [
         views.summary(session, gateway.coordinators.waiting_for(session), match)
         async for session, match in gateway.history.find(

@@ -1,5 +1,6 @@
 """What can be done with a session that exists, apart from how any route spells it."""
 
+import time
 from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing, asynccontextmanager
@@ -49,13 +50,13 @@ class Sessions:
     async def cancel(self, user: User, session_id: str) -> None:
         if (await self.get(user, session_id)).open:
             await self._store.sessions.cancel(session_id)
-            self._closed(session_id)
+            self.closed(session_id)
 
     async def delete(self, session_id: str) -> None:
         """Erase a session, whoever owns it."""
         if not await self._store.sessions.delete(session_id):
             raise no_such_session()
-        self._closed(session_id, deleted=True)
+        self.closed(session_id, deleted=True)
 
     @asynccontextmanager
     async def follow(self, user: User, session_id: str, after: int) -> AsyncIterator[Events]:
@@ -90,13 +91,22 @@ class Sessions:
     async def _events(self, session: Session, tail: Tail, after: int, *, resumable: bool) -> Events:
         text = await self._catalog.text_stream(session)
 
+        known, heard_at = 0, time.monotonic()
+
         def leave() -> bool:
-            return self._hub.draining or self._coordinators.isolated if resumable else self._hub.closing
+            nonlocal known, heard_at
+            if resumable:
+                return self._hub.draining or self._coordinators.isolated
+            if not self._coordinators.isolated or len(tail.tokens) > known or text.count < known:
+                known, heard_at = len(tail.tokens), time.monotonic()
+            elif time.monotonic() - heard_at > self._config.store_wait_s:
+                raise self._coordinators.isolation.refusal()  # or heartbeats would keep its client for ever
+            return self._hub.closing
 
         return events(
             session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave
         )
 
-    def _closed(self, session_id: str, *, deleted: bool = False) -> None:
+    def closed(self, session_id: str, *, deleted: bool = False) -> None:
         self._feeds.cancel(session_id, deleted=deleted)
         self._hub.check([session_id])

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from enbanc.store.database import Batch, Database, Reader, Row, Statement
 from enbanc.store.layout import SESSION_ID, Layout, Table
 from enbanc.store.stamps import OWN
+from enbanc.store.terms import MatterTerms
 from enbanc.store.uptime import MINUTES, Uptime
 
 Progress = Callable[[int], None]
@@ -36,8 +37,6 @@ _MOVING = ("epoch", "count", "dropped")
 _CUT_SHORT = ("cancelled", "failed", "roster_retired")
 """The ends that a resumed session would not come to again by itself."""
 _BLANK = {"TEXT": "''", "{blob}": "{no_bytes}", "BOOLEAN": "FALSE"}
-_ORPHANED_TERMS = """DELETE FROM terms WHERE NOT EXISTS
-    (SELECT 1 FROM sessions AS s WHERE s.user_id = terms.user_id AND s.matter = terms.matter)"""
 
 
 async def copy_all(source: Reader, target: Database, tables: Layout, progress: Progress) -> None:
@@ -121,7 +120,7 @@ async def update_private(later: Reader, target: Database, tables: Layout, *, rep
 
 async def erase_orphans(database: Database) -> None:
     """Terms go with their matter's last session, so nothing would ever erase those of a matter with none."""
-    await database.write(_ORPHANED_TERMS)
+    await MatterTerms(database).erase_orphans()
 
 
 async def clear(database: Database, tables: Layout) -> None:

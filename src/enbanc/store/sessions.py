@@ -5,13 +5,14 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
 from enbanc.domain.session import FinishReason, NewSession, Session, Span, Transcript
-from enbanc.store import segments
-from enbanc.store.database import Batch, Database, Row, Value
-from enbanc.store.errors import NoSuchSession, RosterRetired
+from enbanc.store import segments, terms
+from enbanc.store.database import Batch, Database, Row, Statement, Value
+from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.lookups import Lookups
 from enbanc.store.rosters import CURRENT
 from enbanc.store.uptime import MINUTES
@@ -31,6 +32,26 @@ _WITH_OUTPUT = f"""
 It is one statement, since each waits for a standby."""
 
 
+class Conditions(NamedTuple):
+    """What must hold at the moment when a session is written."""
+
+    current: bool = False
+    """Its roster is the current one."""
+    key_id: str | None = None
+    """This key is valid."""
+    deletions: int | None = None
+    """No more sessions with its idempotency key have been deleted than these."""
+    change: terms.Change | None = None
+    """The choices that it was masked by still stand. Its matter is changed with it."""
+
+
+_ALWAYS = Conditions()
+
+
+class Outdated(StoreError):
+    """Nothing was written, and the session must be drawn up again."""
+
+
 class Sessions:
     """Nothing here checks who is asking: compare `Session.user` before showing a session."""
 
@@ -45,35 +66,75 @@ class Sessions:
         *,
         idempotency_key: str | None = None,
         owner: str | None = None,
-        if_current: bool = False,
+        session_id: str | None = None,
+        conditions: Conditions = _ALWAYS,
     ) -> tuple[Session, bool]:
         """The session, and whether this call made it rather than an earlier one with the same key.
 
-        A coordinator named as `owner` can append at epoch 0, with no further write. With `if_current`, any
-        roster but the current one counts as retired.
+        A coordinator named as `owner` can append at epoch 0, with no further write. Raises `NoSuchSession`
+        if its tombstone came first, and `RosterRetired`, `KeyRevoked` or `Outdated` for the conditions.
         """
-        session_id, now = secrets.token_hex(12), time.time()
+        session_id, now = session_id or new_id(), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
-        if await self._database.write(
+        key = terms.matter_key(new.matter) if new.matter else None
+        checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
+        roster = "id = $6 AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
+        insert = Statement(
             f"""INSERT INTO sessions
-                (id, user_id, roster, once, request, matter, created_at, owner, minute)
-                SELECT $1, $2, id, $4, $5, $6, $7, $8, ({MINUTES}) FROM rosters
-                WHERE id = $3 AND retired_at IS NULL {f"AND id IN ({CURRENT})" * if_current} {{for_share}}
+                (id, once, created_at, roster, user_id, request, matter, matter_key, owner, minute)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, ({MINUTES}) FROM rosters
+                WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
-            *(session_id, new.user, new.roster, once, msgspec.msgpack.encode(new), new.matter),
-            *(now, owner),
+            (*checked, new.user, msgspec.msgpack.encode(new), new.matter, key, owner),
+            guard=True,
+        )
+        changes = terms.changing(new.user, key, conditions.change) if conditions.change else []
+        if await self._database.transact(
+            insert, *changes, lock=_lock(session_id, new.user, new.matter, once)
         ):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         for session in await self._find("s.id = $1 OR s.once = $2", session_id, once):
             return session, session.id == session_id
-        raise RosterRetired(f"roster {new.roster} is retired or unknown")
+        [(unbarred, valid, usable)] = await self._database.read(
+            f"SELECT {_UNBARRED}, {_KEY_VALID}, EXISTS (SELECT 1 FROM rosters WHERE {roster})", *checked
+        )
+        if not unbarred:
+            raise NoSuchSession(f"session {session_id} was deleted")
+        if not valid:
+            raise KeyRevoked("the key was revoked")
+        if not usable:
+            raise RosterRetired(f"roster {new.roster} is retired, replaced or unknown")
+        raise Outdated("what the session was drawn up from has changed")
+
+    async def bar(self, session: str, new: NewSession, change: terms.Change | None) -> None:
+        """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
+        now, lock = time.time(), _lock(session, new.user, new.matter, None)
+        made = Statement("SELECT 1 FROM sessions WHERE id = $1", (session,), guard=True)
+        undone = (
+            terms.taking_back(new.user, terms.matter_key(new.matter), change) if change and new.matter else []
+        )
+        sql = """INSERT INTO tombstones (id, number, deleted_at)
+                 SELECT $1, 0, $2
+                 WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1) ON CONFLICT DO NOTHING"""
+        await self._database.transact(Statement(sql, (session, now)), lock=lock)
+        await self._database.transact(made, *undone, *_burying([session]), lock=lock)
 
     async def get(self, session: str) -> Session | None:
         return next(iter(await self._find("s.id = $1", session)), None)
 
     async def by_idempotency_key(self, user: str, key: str) -> Session | None:
-        session = await self._keyed.get(_digest(user, key))
-        return None if session is None else await self.get(session)
+        return (await self.under_key(user, key))[0]
+
+    async def under_key(self, user: str, key: str) -> tuple[Session | None, int]:
+        """The session that has this idempotency key, and how many that had it were deleted."""
+        session, deletions = await self._keyed.get(_digest(user, key)) or (None, 0)
+        return None if session is None else await self.get(session), deletions
+
+    async def has_place(self, user: str, session: str) -> bool:
+        """Whether her history can go on from this session, which may have been deleted."""
+        sql = """SELECT 1 FROM sessions WHERE id = $1 AND user_id = $2
+                 UNION ALL SELECT 1 FROM tombstones WHERE id = $1"""
+        return bool(await self._database.read(sql, session, user))
 
     async def get_many(self, sessions: Sequence[str]) -> list[Session]:
         return await self._find("s.id IN (SELECT id FROM {batch})", batch=_ids(sessions))
@@ -153,17 +214,27 @@ class Sessions:
 
         It is one write, so no reader finds the session merely cancelled.
         """
-        await self._database.write(f"{_BURY} WHERE id = $2 ON CONFLICT DO NOTHING", time.time(), session)
-        return await self.deleted_at(session) is not None
+        return bool(await self._erase("id = $1", session)) or await self.deleted_at(session) is not None
 
     async def delete_older(self, minute: int, *, limit: int = 200) -> int:
         """Erases up to `limit` ended sessions that began before this minute of uptime, and says how many."""
-        rows = await self._database.write(
-            f"""{_BURY} WHERE minute < $2 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $3
-                ON CONFLICT DO NOTHING RETURNING 1""",
-            *(time.time(), minute, limit),
+        return await self._erase(
+            "minute < $1 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $2", minute, limit
         )
-        return len(rows)
+
+    async def _erase(self, where: str, *arguments: Value) -> int:
+        found = await self._database.read(
+            f"SELECT id, user_id, matter, once FROM sessions WHERE {where}", *arguments
+        )
+        for user in {user for _, user, matter, _ in found if matter}:
+            await terms.MatterTerms(self._database).give_keys(user)
+        groups: defaultdict[str, list[str]] = defaultdict(list)
+        for row in found:
+            groups[_lock(*row)].append(row[0])
+        erased = 0
+        for lock, sessions in groups.items():
+            erased += len((await self._database.transact(*_burying(sessions), lock=lock) or [()])[-1])
+        return erased
 
     async def deleted_at(self, session: str) -> float | None:
         rows = await self._database.read("SELECT deleted_at FROM tombstones WHERE id = $1", session)
@@ -176,12 +247,14 @@ class Sessions:
         )
         return [session for (session,) in rows]
 
-    async def _ids_by_digest(self, digests: list[bytes]) -> dict[bytes, str]:
+    async def _ids_by_digest(self, digests: list[bytes]) -> dict[bytes, tuple[str | None, int]]:
         rows = await self._database.read(
-            "SELECT once, id FROM sessions WHERE once IN (SELECT digest FROM {batch}) AND once IS NOT NULL",
+            """SELECT digest, (SELECT id FROM sessions WHERE once = digest AND once IS NOT NULL),
+                      (SELECT count(*) FROM tombstones WHERE once = digest AND once IS NOT NULL)
+               FROM {batch}""",
             batch=Batch("digest {blob}", [(digest,) for digest in digests]),
         )
-        return {row[0]: row[1] for row in rows}
+        return {row[0]: (row[1], row[2]) for row in rows}
 
     async def _transcripts(self, sessions: list[str]) -> dict[str, Transcript]:
         return {transcript.session.id: transcript for transcript in await self.read_many(sessions)}
@@ -205,7 +278,33 @@ def number_of(session: str) -> str:
                 UNION ALL SELECT number FROM tombstones WHERE id = {session} LIMIT 1)"""
 
 
-_BURY = "INSERT INTO tombstones (id, number, deleted_at) SELECT id, number, $1 FROM sessions"
+def new_id() -> str:
+    return secrets.token_hex(12)
+
+
+def _lock(session: str, user: str, matter: str, once: bytes | None) -> str:
+    """Keeps a session's deletion apart from any write that would make it, or that would keep its matter."""
+    return terms.lock_of(user) if matter else once.hex() if once else session
+
+
+def _burying(sessions: Sequence[str]) -> list[Statement]:
+    """A new tombstone erases its session. An older release could leave one beside it."""
+    chosen = "FROM sessions WHERE id IN (SELECT id FROM {batch})"
+    return [
+        Statement(f"DELETE FROM tombstones WHERE id IN (SELECT id {chosen})", (), _ids(sessions)),
+        Statement(
+            f"""INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $1 {chosen}
+                ON CONFLICT DO NOTHING RETURNING 1""",
+            (time.time(),),
+            _ids(sessions),
+        ),
+    ]
+
+
+_UNBARRED = """(NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1) AND (CAST($3 AS BIGINT) IS NULL
+               OR $3 >= (SELECT count(*) FROM tombstones WHERE once = $2 AND once IS NOT NULL)))"""
+_KEY_VALID = """(CAST($4 AS TEXT) IS NULL OR EXISTS (SELECT 1 FROM keys WHERE id = $4 AND revoked_at IS NULL
+                AND (expires_at IS NULL OR expires_at > $5) {for_share}))"""
 _PROGRESS = (
     "id",
     "created_at",

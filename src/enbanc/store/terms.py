@@ -1,90 +1,168 @@
-"""The terms that a matter remembers. They are private to one user.
+"""The terms that a matter remembers. They are private to one user, and go with the matter's last session.
 
-Labels that differ only in case or spacing name one matter. Rows go with the last session of their own label,
-so every label that is in use has a copy of them.
+Labels that differ only in case or spacing name one matter. What the terms mean is the gateway's business:
+here they are only read, and changed in the transaction that makes a session.
 """
 
-from collections.abc import Iterable, Mapping
+import hashlib
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
-from enbanc.domain.spelling import label_key, term_key
-from enbanc.store.database import Batch, Database, Row
+import msgspec
 
-HIDE, RELEASE = "hide", "release"
-"""The kinds of term that the user chose. Any other kind was detected, and never overrules these."""
+from enbanc.domain.masks import HIDE, RELEASE, Choice
+from enbanc.domain.spelling import label_key
+from enbanc.store.database import Batch, Database, Statement
+
 _MOST_DETECTED = 2000
+_CHOSEN = f"kind IN ('{HIDE}', '{RELEASE}')"
+_OF_MATTER = "user_id = $1 AND matter = $2"
+_UNKEYED = "matter <> '' AND matter_key IS NULL"
+_stamps = msgspec.json.Decoder(tuple[float, ...]).decode
 
 
-def merged(terms: Iterable[tuple[str, str]]) -> dict[str, tuple[str, str]]:
-    """One term and kind for each key. With no telling which choice came last, Hide wins."""
-    ranks = {HIDE: 2, RELEASE: 1}
-    ordered = sorted(terms, key=lambda each: (ranks.get(each[1], 0), not each[0].islower()))
-    return {term_key(term): (term, kind) for term, kind in ordered}
+class Remembered(NamedTuple):
+    detected: dict[str, str]
+    """Each term's kind."""
+    choices: dict[str, Choice]
+    """By the id of their row, which changes with the choice."""
+
+
+class Change(NamedTuple):
+    """What a new session does to its matter, provided that the choices are still those that were `read`."""
+
+    read: Mapping[str, Remembered]
+    """By `matter_key`. The matters of its parents are among them."""
+    choices: Sequence[Choice]
+    """All that its matter has afterwards."""
+    detected: Mapping[str, str]
+
+
+def matter_key(label: str) -> str:
+    """The tab keeps it apart from any label, under which older releases stored their terms."""
+    return "\t" + _digest(label_key(label))
+
+
+def lock_of(user: str) -> str:
+    """Held by whatever changes her matters, or deletes one of their sessions."""
+    return f"matters of {user}"
 
 
 class MatterTerms:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def get(self, user: str, matter: str) -> dict[str, str]:
-        """Each term's kind."""
-        rows = await self._rows(user, await self._labels(user, matter))
-        return dict(merged((term, kind) for _, _, term, kind in rows).values())
+    async def get(self, user: str, key: str) -> Remembered:
+        rows = await self._database.read(
+            f"SELECT id, term, kind, stamps FROM terms WHERE {_OF_MATTER} ORDER BY term, kind", user, key
+        )
+        found = Remembered({}, {})
+        for row, term, kind, stamps in rows:
+            if kind in (HIDE, RELEASE):
+                found.choices[row] = Choice(term, kind, _stamps(stamps))
+            else:
+                found.detected[term] = kind
+        return found
 
-    async def remember(
-        self, user: str, matter: str, known: Mapping[str, str], chosen: Mapping[str, str]
-    ) -> None:
-        """Adds terms to a matter that has a session. Only those just `chosen` overrule an earlier choice."""
-        labels = await self._labels(user, matter)
-        rows = await self._rows(user, labels)
-        stored, latest = merged((term, kind) for _, _, term, kind in rows), merged(_storable(chosen))
-        terms = stored | latest
-        for key, (term, kind) in merged(_storable(known)).items():
-            if kind in (HIDE, RELEASE) and key in terms and terms[key][1] not in (HIDE, RELEASE):
-                del terms[key]
-            if key not in terms and (kind in (HIDE, RELEASE) or len(terms) < _MOST_DETECTED):
-                terms[key] = term, kind
-        kept = {(label, key): kind for label, key, _, kind in rows}
-        changes = {
-            (label, key): (term, kind, key in latest)
-            for label in labels
-            for key, (term, kind) in terms.items()
-            if key in latest or kept.get((label, key)) != kind
-        }
-        # A row's key is the one of the release that wrote it, so a term may have several.
-        changes |= {
-            (label, key): (*latest[now], True)
-            for label, key, term, _ in rows
-            if (now := term_key(term)) in latest
-        }
-        for overrules in (False, True):
-            if batch := [(*row, *change[:2]) for row, change in changes.items() if change[2] == overrules]:
-                await self._write(user, batch, overrules=overrules)
+    async def give_keys(self, user: str) -> None:
+        """Gathers what an older release stored under each label. It must precede a `get` or a deletion."""
+        sql = f"SELECT DISTINCT matter FROM sessions WHERE user_id = $1 AND {_UNKEYED} LIMIT 500"
+        while labels := await self._database.read(sql, user):
+            batch = Batch("label TEXT, keyed TEXT", [(label, matter_key(label)) for (label,) in labels])
+            statements = (
+                """INSERT INTO terms SELECT $1, keyed, min(id), term, kind, stamps FROM {batch} JOIN terms
+                   ON user_id = $1 AND matter = label WHERE TRUE GROUP BY keyed, term, kind, stamps
+                   ON CONFLICT DO NOTHING""",
+                "DELETE FROM terms WHERE user_id = $1 AND matter IN (SELECT label FROM {batch})",
+                "UPDATE sessions SET matter_key = keyed FROM {batch} WHERE user_id = $1 AND matter = label",
+            )
+            await self._database.transact(
+                *(Statement(each, (user,), batch) for each in statements), lock=lock_of(user)
+            )
 
-    async def _write(self, user: str, rows: list[tuple[str, str, str, str]], *, overrules: bool) -> None:
-        choice = f"IN ('{HIDE}', '{RELEASE}')"
+    async def erase_orphans(self) -> None:
+        """Erases the terms of matters that have no session, as a restore can leave them."""
+        for (user,) in await self._database.read(f"SELECT DISTINCT user_id FROM sessions WHERE {_UNKEYED}"):
+            await self.give_keys(user)
         await self._database.write(
-            f"""INSERT INTO terms (user_id, matter, folded, term, kind)
-                SELECT $1, batch.matter, batch.folded, batch.term, batch.kind FROM {{batch}}
-                WHERE EXISTS (SELECT 1 FROM sessions AS s WHERE s.user_id = $1 AND s.matter = batch.matter)
-                ON CONFLICT (user_id, matter, folded) DO UPDATE SET term = excluded.term, kind = excluded.kind
-                WHERE {"TRUE" if overrules else f"excluded.kind {choice} AND terms.kind NOT {choice}"}
-                RETURNING 1""",
-            user,
-            batch=Batch("matter TEXT, folded TEXT, term TEXT, kind TEXT", rows),
+            """DELETE FROM terms WHERE NOT EXISTS (SELECT 1 FROM sessions AS s
+               WHERE s.user_id = terms.user_id AND s.matter_key = terms.matter AND s.matter <> '')"""
         )
 
-    async def _labels(self, user: str, matter: str) -> list[str]:
-        rows = await self._database.read("SELECT DISTINCT matter FROM sessions WHERE user_id = $1", user)
-        key = label_key(matter)
-        return [label for (label,) in rows if label and label_key(label) == key]
 
-    async def _rows(self, user: str, labels: list[str]) -> list[Row]:
-        sql = """SELECT terms.matter, folded, term, kind FROM {batch} JOIN terms
-                 ON user_id = $1 AND terms.matter = batch.matter ORDER BY folded, terms.matter"""
-        batch = Batch("matter TEXT", [(label,) for label in labels])
-        return list(await self._database.read(sql, user, batch=batch)) if labels else []
+def changing(user: str, key: str | None, change: Change) -> list[Statement]:
+    """Guards, and then the writes to the session's own matter, if it has one."""
+    statements = [
+        Statement(
+            f"""SELECT 1 FROM (SELECT count(*) AS stored, count(batch.id) AS known
+                               FROM terms LEFT JOIN {{batch}} ON batch.id = terms.id
+                               WHERE {_OF_MATTER} AND {_CHOSEN}) AS counts
+                WHERE stored = $3 AND known = $3""",
+            (user, matter, len(remembered.choices)),
+            _ids(remembered.choices),
+            guard=True,
+        )
+        for matter, remembered in change.read.items()
+    ]
+    if key is None:
+        return statements
+    before, after = change.read[key], _rows(change.choices)
+    if gone := before.choices.keys() - after.keys():
+        statements.append(_removing(user, key, gone))
+    if added := {row: choice for row, choice in after.items() if row not in before.choices}:
+        statements.append(_adding(user, key, added))
+    detected = {_storable(term): kind for term, kind in change.detected.items()}
+    if rows := [
+        (_digest(term), term, kind) for term, kind in detected.items() if term not in before.detected
+    ]:
+        sql = f"""INSERT INTO terms SELECT $1, $2, id, term, kind, '[]' FROM {{batch}}
+                  WHERE place + (SELECT count(*) FROM terms WHERE {_OF_MATTER} AND NOT {_CHOSEN}) < $3
+                  ON CONFLICT DO NOTHING"""
+        placed = [(*row, place) for place, row in enumerate(rows)]
+        batch = Batch("id TEXT, term TEXT, kind TEXT, place INTEGER", placed)
+        statements.append(Statement(sql, (user, key, _MOST_DETECTED), batch))
+    return statements
 
 
-def _storable(terms: Mapping[str, str]) -> list[tuple[str, str]]:
+def taking_back(user: str, key: str, change: Change) -> list[Statement]:
+    """Undoes the releases of a change. Its Hides stay, since a later session may rely on them."""
+    before, after = change.read[key].choices, _rows(change.choices)
+    added = [row for row, choice in after.items() if row not in before and choice.kind == RELEASE]
+    lost = {row: choice for row, choice in before.items() if row not in after}
+    return [_removing(user, key, added), _adding(user, key, lost)] if added else []
+
+
+def _adding(user: str, key: str, choices: Mapping[str, Choice]) -> Statement:
+    rows = [
+        (row, _storable(choice.term), choice.kind, msgspec.json.encode(choice.stamps).decode())
+        for row, choice in choices.items()
+    ]
+    return Statement(
+        """INSERT INTO terms SELECT $1, $2, id, term, kind, stamps FROM {batch} WHERE TRUE
+           ON CONFLICT DO NOTHING""",
+        (user, key),
+        Batch("id TEXT, term TEXT, kind TEXT, stamps TEXT", rows),
+    )
+
+
+def _removing(user: str, key: str, rows: Collection[str]) -> Statement:
+    sql = f"DELETE FROM terms WHERE {_OF_MATTER} AND id IN (SELECT id FROM {{batch}})"
+    return Statement(sql, (user, key), _ids(rows))
+
+
+def _rows(choices: Iterable[Choice]) -> dict[str, Choice]:
+    return {_digest(choice): choice for choice in choices}
+
+
+def _ids(rows: Iterable[str]) -> Batch:
+    return Batch("id TEXT", [(row,) for row in rows])
+
+
+def _digest(value: object) -> str:
+    """Short enough for PostgreSQL's index, which a term or a folded label may not be."""
+    return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:32]
+
+
+def _storable(term: str) -> str:
     """PostgreSQL's text cannot hold NUL, and no match depends on one."""
-    return [(term.replace("\0", ""), kind) for term, kind in terms.items() if term_key(term)]
+    return term.replace("\0", "")

@@ -46,7 +46,7 @@ async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, aga
         await expect(page.locator("#would-get")).to_contain_text("[Person 1] sends")
     new = await rig.store.sessions.get(await press(page, again))
     assert new.masking.prompt.startswith("[Person 1] sends")
-    assert (await rig.store.terms.get(new.user, "Sale"))["Ida Marlowe"] == "hide"
+    assert ("Ida Marlowe", "hide") in await rig.store.database.read("SELECT term, kind FROM terms")
 
 
 async def test_her_terms_stay_hidden_if_the_draft_that_she_edits_is_deleted(page: Page, rig: Rig) -> None:  # noqa: F811

@@ -107,3 +107,37 @@ async def test_another_seed_does_not_warn_of_an_inherited_term(page: Page, rig: 
     await press(page, "Try another seed")
     await expect(page.locator("#draft-state")).to_have_text("Writing")
     await expect(page.locator("#draft-problem")).to_be_hidden()
+
+
+async def test_a_long_link_can_be_released(page: Page, rig: Rig) -> None:
+    link = "https://files.example.org/" + "folder/" * 40 + "deed"
+    await sign_in(page, rig.url, rig.user.key)
+    await page.locator("[name=matter]").fill("Sale")
+    await page.get_by_label("Opening words").fill(f"See {link} and")
+    await page.locator("#masks button", has_text="example.org").click()
+    assert await sent(rig, await press(page, "Start drafting")) == f"See {link} and"
+
+
+async def test_a_continuation_does_not_bring_back_details_that_she_removed(page: Page, rig: Rig) -> None:
+    first = await rig.user.create(f"{NAME} shall pay £45,000", matter="Sale", mask=True)
+    await sign_in(page, f"{rig.url}/#/edit/{first}", rig.user.key)
+    await page.get_by_label("The clause so far").fill("The Tenant shall pay")
+    await page.locator("[name=matter]").fill("Lease")
+    await rig.puppet.commit(
+        await press(page, "Continue drafting"), rig.spell("[Amount 1] to [Party 1] today")
+    )
+    await expect(page.locator("#generated")).to_have_text("[Amount 1] to [Party 1] today")
+
+
+async def test_a_hide_outlasts_the_draft_that_made_it(page: Page, rig: Rig) -> None:
+    await rig.user.create(NAME, matter="Sale", mask={"release": [NAME]})
+    hiding = await rig.user.create(f"{NAME} shall", mask={"hide": [NAME]})
+    await sign_in(page, f"{rig.url}/#/edit/{hiding}", rig.user.key)
+    await page.get_by_label("The clause so far").fill(f"{NAME} shall pay")
+    await page.locator("[name=matter]").fill("Sale")
+    await press(page, "Continue drafting")
+    await button(page, "Edit and continue").click()
+    middle = await press(page, "Continue drafting")
+    await rig.user.call("DELETE", f"/v1/sessions/{hiding}")
+    for session in (middle, await press(page, "Try another seed")):
+        assert await sent(rig, session) == "[Party 1] shall pay"

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from enbanc.domain.masks import LABEL, MAX_MASKS, Mask, Terms
+from enbanc.domain.masks import LABEL, LONGEST_MASK, MAX_MASKS, Mask, Terms
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import term_key
 from enbanc.gateway.masking.matching import Effort, Haystack, Term
@@ -13,8 +13,6 @@ from enbanc.gateway.masking.words import Ordinary
 
 OWN = "Name"
 """The kind of a term that the user named and that was not detected."""
-_LONGEST_MASK = 1000
-"""Characters. A longer span gets several placeholders, or the models could swell a text by repeating one."""
 
 _Span = tuple[int, int, str]
 """Start, end and kind."""
@@ -50,9 +48,12 @@ def hide(
     starts = [*public, *[0] * (len(texts) - len(public))]
     spans, matched = _spans(haystack, kinds, terms, starts)
     spellings = {text[a:b]: kind for text, own in zip(texts, spans, strict=True) for a, b, kind in own}
-    if len(spellings.keys() | placeholders.keys()) > MAX_MASKS:
-        raise RequestError(f"with its parent's, the prompt needs over {MAX_MASKS:,} placeholders", "mask")
     _name(spellings, placeholders, taken)
+    # The models may write any placeholder, and one that is not in this prompt must not become a name.
+    shown = {_label(placeholders[text]) for text in spellings}
+    placeholders = {text: each for text, each in placeholders.items() if _label(each) in shown}
+    if len(placeholders) > MAX_MASKS:
+        raise RequestError(f"the prompt needs over {MAX_MASKS:,} placeholders", "mask")
     masked = []
     for text, own in zip(texts, spans, strict=True):
         parts, at = [], 0
@@ -93,9 +94,9 @@ def _spans(
                 matched.add(term)
     clipped = [
         [
-            (at, min(at + _LONGEST_MASK, end), kind)
+            (at, min(at + LONGEST_MASK, end), kind)
             for start, end, kind in _merged(own)
-            for at in range(max(start, least), end, _LONGEST_MASK)
+            for at in range(max(start, least), end, LONGEST_MASK)
         ]
         for own, least in zip(spans, starts, strict=True)
     ]

@@ -1,94 +1,157 @@
-"""Decides what is hidden in a new session, from its text, its matter, its parent and the user's choices."""
+"""Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
+import contextlib
 import os
-import re
-from collections.abc import Awaitable, Callable, Iterable
+import time
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from enbanc.domain.layouts import precedent_at
-from enbanc.domain.masks import LABEL, LONGEST_TERM, RULE, Masking, Terms
+from enbanc.domain.masks import HIDE, LONGEST_TERM, RULE, Choice, Masking, Terms
 from enbanc.domain.request import RequestError, SessionRequest
-from enbanc.domain.session import NewSession, Session
+from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
-from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.masking import choices
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.hiding import OWN, Hidden, hide, kind_of
 from enbanc.gateway.masking.matching import Effort
 from enbanc.gateway.masking.names import short_forms
+from enbanc.gateway.masking.sources import Sources
 from enbanc.gateway.masking.words import Ordinary
 from enbanc.store import Store
-from enbanc.store.terms import HIDE, RELEASE
+from enbanc.store.terms import Change, Remembered, matter_key
 
 Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
 
 _FORGOTTEN = ("Amount", OWN)
 """The kinds that a matter need not remember: an amount shows itself, and her own terms are choices."""
-_WORD_WITH_PLACEHOLDER = re.compile(rf"\w{{0,40}}(?:\[?({LABEL.pattern})\]?\w{{0,40}}){{1,4}}")
-_SEAM = 16
-"""The tokens of a prompt that its output may join into one word."""
+
+
+@dataclass(eq=False)
+class Context:
+    """What the sessions of one request are masked with, apart from their texts."""
+
+    user: str
+    key: str | None
+    """Its matter's."""
+    asked: Terms
+    stamp: float
+    sources: Sources
+    followed: set[float] = field(default_factory=set)
+    read: dict[str, Remembered] = field(default_factory=dict)
+    """Its own matter and those of its sources, as they last were."""
+
+
+class Masked(NamedTuple):
+    new: NewSession
+    change: Change
 
 
 class Masker:
-    def __init__(self, store: Store, catalog: Catalog) -> None:
-        self._store, self._catalog = store, catalog
+    def __init__(self, store: Store) -> None:
+        self._store = store
         self.detector = Detector()
+        self._under_way: dict[str, list[Context]] = {}
 
-    async def mask(
-        self, new: NewSession, request: SessionRequest, parent: Session | None, tokenize: Tokenize
-    ) -> NewSession:
-        """`new`, which `tokenize` made from `request`, with tokens that spell placeholders."""
+    @contextlib.contextmanager
+    def expecting(self, context: Context) -> Iterator[None]:
+        """A request's Hides count for her other requests to this gateway before they are saved."""
+        hers = self._under_way.setdefault(context.user, [])
+        hers.append(context)
+        try:
+            yield
+        finally:
+            hers.remove(context)
+            if not hers:
+                del self._under_way[context.user]
+
+    async def begin(self, context: Context) -> None:
+        """Learns which Hides came before the request. Its releases take back no others."""
+        if context.key or context.sources.matters:
+            await self._store.terms.give_keys(context.user)
+        await self.refresh(context)
+        stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
+        known = [*stored, *context.sources.choices, *self._unsaved(context)]
+        context.followed = choices.preceding(known, context.stamp, time.time())
+
+    async def refresh(self, context: Context) -> None:
+        keys = filter(None, {context.key, *map(matter_key, context.sources.matters)})
+        context.read = {key: await self._store.terms.get(context.user, key) for key in keys}
+
+    async def detect(self, new: NewSession, request: SessionRequest) -> tuple[dict[str, str], list[int]]:
+        """The terms in its texts, and how many characters at the start of each are published."""
         if not isinstance(request.prompt, str):
             raise RequestError("a prompt of token ids cannot be masked; send text, or mask: false", "mask")
-        asked, inherited = _asked(request), parent.masking if parent else None
-        remembered = since = await self._remembered(new)
-        if parent and parent.matter != new.matter:
-            since = await self._remembered(parent)
-        terms = choices.settled(asked, remembered, inherited.terms if inherited else Terms(), since)
-        masks = inherited.masks if inherited else ()
-        texts = [message.content for message in new.messages] or [new.prompt_text]
-        at = precedent_at(new.messages)  # Only the layout's own words come before it.
+        texts, at = _texts(new), precedent_at(new.messages)  # Only the layout's own words come before it.
         public = await self._published(texts[at])
-        found = await self.detector.terms(new.user, "\n\n".join(texts[at:]), public)
-        found |= {term: kind for term, kind in remembered.items() if kind not in (HIDE, RELEASE)}
-        found |= {mask.text: kind_of(mask.placeholder) for mask in masks}
-        joined, ordinary, effort = await self._joined(parent), await self.detector.ordinary(), Effort()
+        return await self.detector.terms(new.user, "\n\n".join(texts[at:]), public), [*[0] * at, public]
 
-        def work() -> Hidden:
-            kinds = joined | with_short_forms(found.items(), ordinary)
-            return hide(texts, kinds, terms, masks, ordinary, [*[0] * at, public], effort)
+    async def mask(
+        self,
+        new: NewSession,
+        request: SessionRequest,
+        context: Context,
+        detected: tuple[dict[str, str], list[int]],
+        tokenize: Tokenize,
+    ) -> Masked:
+        """`new`, which `tokenize` made from `request`, with tokens that spell placeholders."""
+        ordinary, effort = await self.detector.ordinary(), Effort()
+        read, sources, unsaved = context.read, context.sources, self._unsaved(context)
+        asked = choices.made(context.asked, context.stamp)
+        matter = read[context.key] if context.key else Remembered({}, {})
+        near = [each for key in read if key != context.key for each in read[key].choices.values()] + unsaved
+
+        def settle(others: list[Choice]) -> choices.Settled:
+            return choices.settled(
+                asked, context.followed, matter.choices.values(), [*sources.choices, *others]
+            )
+
+        def work() -> tuple[Hidden, choices.Settled, dict[str, str]]:
+            # Of other matters, it takes the choices on its own terms, and the Hides that occur in its text.
+            keys = {term_key(each.term) for each in (*asked, *matter.choices.values(), *sources.choices)}
+            keyed = [(term_key(each.term), each) for each in near]
+            terms = choices.terms(settle([c for key, c in keyed if key in keys or c.kind == HIDE]).session)
+            kinds = with_short_forms((detected[0] | matter.detected | sources.found).items(), ordinary)
+            hidden = hide(_texts(new), kinds, terms, sources.masks, ordinary, detected[1], effort)
+            keys |= set(map(term_key, hidden.matched))
+            found = [
+                (mask.text, kind)
+                for mask in hidden.masks
+                if (kind := kind_of(mask.placeholder)) not in _FORGOTTEN and len(mask.text) <= LONGEST_TERM
+            ]
+            return hidden, settle([c for key, c in keyed if key in keys]), with_short_forms(found, ordinary)
 
         try:
-            hidden = await asyncio.to_thread(work)
+            hidden, settled, found = await asyncio.to_thread(work)
         finally:
             effort.abandoned = True
+        choices.require_room(settled.session, len(matter.choices))
         turns = zip(new.messages, hidden.texts, strict=False)
         messages = tuple(Turn(message.role, text) for message, text in turns)
         prompt = "" if messages else hidden.texts[0]
         sent = await tokenize(replace(request, prompt=prompt, messages=messages, clause_start=0))
-        matched = set(map(term_key, hidden.matched))
-        unmatched = tuple(term for term in asked.hide if term_key(term) not in matched)
+        unmatched = tuple(term for term in context.asked.hide if term.strip() not in hidden.matched)
+        terms = choices.terms(settled.session)
         masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE)
-        return replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking)
+        new = replace(
+            new, prompt=sent.prompt, settings=sent.settings, masking=masking, choices=tuple(settled.session)
+        )
+        return Masked(new, Change(read, settled.matter, found))
 
-    async def remember(self, session: Session, request: SessionRequest) -> None:
-        """Have the session's matter keep what was found, and the choices that `request` made."""
-        if session.matter and (masking := session.masking):
-            found = [
-                (mask.text, kind)
-                for mask in masking.masks
-                if (kind := kind_of(mask.placeholder)) not in _FORGOTTEN and len(mask.text) <= LONGEST_TERM
-            ]
-            known = with_short_forms(found, await self.detector.ordinary()) | choices.kinds(masking.terms)
-            await self._store.terms.remember(
-                session.user, session.matter, known, choices.kinds(_asked(request))
-            )
-
-    async def _remembered(self, session: NewSession) -> dict[str, str]:
-        return await self._store.terms.get(session.user, session.matter) if session.matter else {}
+    def _unsaved(self, context: Context) -> list[Choice]:
+        return list(
+            {
+                choice.term: choice
+                for other in self._under_way.get(context.user, ())
+                if other is not context and other.key in context.read
+                for choice in choices.made(Terms(other.asked.hide), other.stamp)
+            }.values()
+        )
 
     async def _published(self, text: str) -> int:
         """The length of the whole lines with which both `text` and a published precedent start."""
@@ -98,24 +161,9 @@ class Masker:
             lengths.append(shared.rfind("\n") + 1)
         return max(lengths)
 
-    async def _joined(self, parent: Session | None) -> dict[str, str]:
-        """The words that the parent's models built on a placeholder. [Person 1]ian was shown as Idaian."""
-        if not (
-            parent and (masking := parent.masking) and (draft := await self._store.sessions.read(parent.id))
-        ):
-            return {}
-        tokenizer = (await self._catalog.get(parent.roster)).tokenizer
-        written = tokenizer.decode([*parent.prompt[-_SEAM:], *draft.tokens])
-        return {
-            shown: kind_of(word[1])
-            for word in _WORD_WITH_PLACEHOLDER.finditer(written)
-            if word[0].removesuffix("s").strip("[]") != word[1]
-            and (shown := masking.reveal(word[0])) != word[0]
-        }
 
-
-def _asked(request: SessionRequest) -> Terms:
-    return request.mask if isinstance(request.mask, Terms) else Terms()
+def _texts(new: NewSession) -> list[str]:
+    return [message.content for message in new.messages] or [new.prompt_text]
 
 
 def with_short_forms(found: Iterable[tuple[str, str]], ordinary: Ordinary) -> dict[str, str]:

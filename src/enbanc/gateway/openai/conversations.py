@@ -9,33 +9,42 @@ from enbanc.gateway.openai.responses import session_of_item
 from enbanc.gateway.openai.shapes import Item, Message, ResponseRequest
 from enbanc.store import User
 
+_MOST_REFERRED = 1 << 20
+"""Characters, as in a body. A masked text can have many more than tokens."""
+
 
 class Conversation(NamedTuple):
     messages: list[Message]
     parent: str | None
     """The session whose masks the new one takes over."""
+    referred: tuple[str, ...]
+    """All that it names."""
 
 
 async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conversation:
-    sessions, messages, named = gateway.sessions, [], []
+    sessions, messages, parent = gateway.sessions, [], None
     if request.previous_response_id:
         previous = await sessions.read(user, request.previous_response_id)
-        named.append(previous.session)
         messages = so_far(previous.session, await sessions.text(previous))
+        parent = previous.session.id if previous.session.masking else None
     items = [Item("user", request.input)] if isinstance(request.input, str) else request.input
     if sum(item.type == "item_reference" for item in items) > MAX_MESSAGES:
         raise RequestError(f"input can refer to at most {MAX_MESSAGES:,} items", "input")
-    room, referred = gateway.intake.limits.prompt_tokens, []
+    tokens, characters, masked = gateway.intake.limits.prompt_tokens, _MOST_REFERRED, None
+    said: dict[str, tuple[str, int]] = {}
     for item in items:
         if item.type != "item_reference":
             messages.append(item)
             continue
-        earlier = await sessions.read(user, session_of_item(item.id))
-        if (room := room - len(earlier.tokens)) < 0:
+        if (name := session_of_item(item.id)) not in said:  # Its prompt is not kept.
+            earlier = await sessions.read(user, name)
+            said[name] = await sessions.text(earlier), len(earlier.tokens)
+            masked = name if earlier.session.masking else masked
+        text, count = said[name]
+        tokens, characters = tokens - count, characters - len(text)
+        if min(tokens, characters) < 0:
             message = "the items that input refers to are over the limit"
             raise RequestError(message, "input", "context_length_exceeded")
-        messages.append(Message("assistant", await sessions.text(earlier)))
-        referred.append(earlier.session)
-    # A masked session's text has the real names, which must stay hidden.
-    masked = (session.id for session in (*named, *reversed(referred)) if session.masking)
-    return Conversation(messages, next(masked, request.previous_response_id))
+        messages.append(Message("assistant", text))
+    named = tuple(filter(None, (request.previous_response_id, *said)))
+    return Conversation(messages, parent or masked or request.previous_response_id, named)

@@ -65,11 +65,14 @@ def completion(fields: Fields) -> tuple[list[SessionRequest], Choices]:
     return _choices(request, prompts, request.max_tokens), request
 
 
-def chat(fields: Fields, *, templated: bool) -> tuple[list[SessionRequest], Choices]:
+def chat(fields: Fields) -> ChatRequest:
+    return _parse(fields, ChatRequest)
+
+
+def chat_sessions(request: ChatRequest, templated: bool) -> list[SessionRequest]:
     """`templated` says whether the roster has a chat template."""
-    request = _parse(fields, ChatRequest)
     cap = _cap(request, request.max_completion_tokens)
-    return _choices(request, [_conversation(request.messages, templated)], cap), request
+    return _choices(request, [_conversation(request.messages, templated)], cap)
 
 
 def response(fields: Fields) -> ResponseRequest:
@@ -78,15 +81,23 @@ def response(fields: Fields) -> ResponseRequest:
     return _parse(fields, ResponseRequest)
 
 
-def response_session(
-    request: ResponseRequest, conversation: list[Message], parent: str | None, *, templated: bool
-) -> SessionRequest:
+def response_sessions(
+    request: ResponseRequest,
+    conversation: list[Message],
+    parent: str | None,
+    referred: tuple[str, ...],
+    templated: bool,
+) -> list[SessionRequest]:
     """`conversation` is all that follows the instructions."""
-    messages = [each for each in (Message("system", request.instructions), *conversation) if each.content]
+    # A template may insist that roles alternate, so a reply with no text keeps its turn.
+    messages = [
+        each
+        for each in (Message("system", request.instructions), *conversation)
+        if each.content or (each.role == "assistant" and each is not conversation[-1])
+    ]
     session = _session(request, _conversation(messages, templated), _cap(request, request.max_output_tokens))
-    return ResponseSessionRequest(
-        **asdict(replace(session, parent=parent)), instructions_length=stored_length(request.instructions)
-    )
+    given, length = asdict(replace(session, parent=parent)), stored_length(request.instructions)
+    return [ResponseSessionRequest(**given, instructions_length=length, referred=referred)]
 
 
 @contextmanager

@@ -1,11 +1,13 @@
 """The handlers. Unless it asks for the background, a request that ends early cancels its sessions."""
 
+from functools import partial
+
 from aiohttp import web
 
-from enbanc.domain.request import SessionRequest
 from enbanc.domain.session import Session
 from enbanc.gateway import native, sse
-from enbanc.gateway.context import GATEWAY, ID, caller, fields, while_authorised, whole_number
+from enbanc.gateway.context import GATEWAY, ID, asking, caller, fields, while_authorised, whole_number
+from enbanc.gateway.intake import Ask
 from enbanc.gateway.openai import conversations, requests, responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.responses import ResponseStream
@@ -35,17 +37,18 @@ async def model(request: web.Request) -> web.Response:
 
 @routes.post("/v1/completions")
 async def complete(request: web.Request) -> web.StreamResponse:
-    user, body = await caller(request, light=True), await _body(request)
-    with requests.explained(body):
-        return await _answer(request, user, Answer, *requests.completion(body))
+    await caller(request, light=True)
+    with requests.explained(body := await _body(request)):
+        asked, delivery = requests.completion(body)
+        return await _answer(request, Answer, lambda _: asked, delivery)
 
 
 @routes.post("/v1/chat/completions")
 async def chat(request: web.Request) -> web.StreamResponse:
-    user, body = await caller(request, light=True), await _body(request)
-    with requests.explained(body, "messages", "max_completion_tokens"):
-        asked, delivery = requests.chat(body, templated=await _templated(request))
-        return await _answer(request, user, ChatAnswer, asked, delivery)
+    await caller(request, light=True)
+    with requests.explained(body := await _body(request), "messages", "max_completion_tokens"):
+        delivery = requests.chat(body)
+        return await _answer(request, ChatAnswer, partial(requests.chat_sessions, delivery), delivery)
 
 
 @routes.post("/v1/responses")
@@ -53,11 +56,13 @@ async def respond(request: web.Request) -> web.StreamResponse:
     gateway, user, body = request.app[GATEWAY], await caller(request), await _body(request)
     with requests.explained(body, "input", "max_output_tokens"):
         delivery = requests.response(body)
-        messages, parent = await conversations.gather(gateway, user, delivery)
-        asked = requests.response_session(delivery, messages, parent, templated=await _templated(request))
+        ask = partial(
+            requests.response_sessions, delivery, *await conversations.gather(gateway, user, delivery)
+        )
         if not delivery.background:
-            return await _respond_now(request, user, asked, stream=delivery.stream)
-        session, _ = await gateway.intake.start(user, asked)
+            return await _respond_now(request, ask, stream=delivery.stream)
+        async with asking(request) as asker:
+            [session] = await gateway.intake.start_all(asker, ask)
     if not delivery.stream:
         return reply(responses.begun(session, background=True))
     async with gateway.sessions.follow_new(session, resumable=True) as events:
@@ -93,14 +98,10 @@ async def _body(request: web.Request) -> requests.Fields:
         raise requests.too_large(error) from None
 
 
-async def _templated(request: web.Request) -> bool:
-    return (await request.app[GATEWAY].catalog.current()).roster.vocabulary.chat
-
-
 async def _answer(
-    request: web.Request, user: User, kind: type[Answer], asked: list[SessionRequest], delivery: Choices
+    request: web.Request, kind: type[Answer], ask: Ask, delivery: Choices
 ) -> web.StreamResponse:
-    async with running(request.app[GATEWAY], user, asked) as (sessions, events):
+    async with running(request, ask) as (sessions, events):
         answer = kind(sessions, delivery)
         if delivery.stream:
             return await sse.send(request, events, answer.frames, answer.farewell, answer.opening())
@@ -108,11 +109,9 @@ async def _answer(
             return reply(await answer.whole(events))
 
 
-async def _respond_now(
-    request: web.Request, user: User, asked: SessionRequest, *, stream: bool
-) -> web.StreamResponse:
+async def _respond_now(request: web.Request, ask: Ask, *, stream: bool) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
-    async with running(gateway, user, [asked]) as run:
+    async with running(request, ask) as run:
         view = ResponseStream(run, await gateway.catalog.text_stream(run.sessions[0]), background=False)
         if stream:
             return await sse.send(request, run.events, view.frames, view.farewell, view.opening())

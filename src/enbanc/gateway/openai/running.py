@@ -2,18 +2,21 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager
 from typing import NamedTuple
 
-from enbanc.domain.events import Done
-from enbanc.domain.request import SessionRequest
-from enbanc.domain.session import Session
-from enbanc.gateway.context import Gateway
-from enbanc.gateway.events import Event
-from enbanc.gateway.replies import ApiError
-from enbanc.gateway.sessions import Events
-from enbanc.store import StoreError, User
+from aiohttp import web
 
+from enbanc.domain.events import Done
+from enbanc.domain.session import Session
+from enbanc.gateway.context import CALLER, GATEWAY, Gateway, asking
+from enbanc.gateway.events import Event
+from enbanc.gateway.intake import Ask
+from enbanc.gateway.sessions import Events
+from enbanc.store import StoreError
+
+_USAGE_S = 4.0
+"""A figure for the usage is not worth a longer silence, or a second one."""
 Indexed = tuple[int, Event]
 """An event, and the place of its session among the request's."""
 
@@ -26,24 +29,18 @@ class Running(NamedTuple):
 
 
 @asynccontextmanager
-async def running(gateway: Gateway, user: User, asked: list[SessionRequest]) -> AsyncIterator[Running]:
+async def running(request: web.Request, ask: Ask) -> AsyncIterator[Running]:
     """Start all the sessions, or leave none behind. Those still open when the block ends are cancelled."""
+    gateway, user = request.app[GATEWAY], request[CALLER]
     sessions: list[Session] = []
-    streams: list[Events] = []
-
     try:
+        async with asking(request) as asker:
+            sessions = await gateway.intake.start_all(asker, ask)
         async with AsyncExitStack() as stack:
-            for request in asked:
-                session, _ = await gateway.intake.start(user, request)
-                sessions.append(session)
-                streams.append(await stack.enter_async_context(gateway.sessions.follow_new(session)))
+            streams = [
+                await stack.enter_async_context(gateway.sessions.follow_new(each)) for each in sessions
+            ]
             yield await stack.enter_async_context(following(gateway, sessions, streams))
-    except Exception:
-        while 0 < len(sessions) < len(asked):
-            with suppress(ApiError):  # It is gone already.
-                await gateway.sessions.delete(sessions[-1].id)
-            sessions.pop()
-        raise
     finally:
         for session in sessions:
             if session.open:
@@ -57,13 +54,16 @@ async def following(
     """Sessions that go on when the block ends."""
 
     async def events() -> AsyncGenerator[Indexed, None]:
+        answering = True
         async with aclosing(_merged(streams)) as merged:
             async for index, event in merged:
-                if isinstance(event, Done):
-                    with suppress(StoreError):  # A figure for the usage is not worth failing the answer.
-                        sessions[index] = (
-                            await gateway.store.sessions.get(sessions[index].id) or sessions[index]
-                        )
+                if isinstance(event, Done) and answering and not gateway.coordinators.isolated:
+                    try:
+                        async with asyncio.timeout(_USAGE_S):
+                            stored = await gateway.store.sessions.get(sessions[index].id)
+                        sessions[index] = stored or sessions[index]
+                    except (StoreError, TimeoutError):
+                        answering = False
                 yield index, event
                 if isinstance(event, Done) and ended_early(event):
                     return

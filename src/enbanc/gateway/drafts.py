@@ -1,0 +1,130 @@
+"""From a request to the session that it would start. Nothing here writes."""
+
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from typing import NamedTuple
+
+from enbanc.domain.masks import Terms
+from enbanc.domain.request import (
+    Limits,
+    RequestError,
+    ResponseSessionRequest,
+    SessionRequest,
+    resolve_tidied,
+    tidied,
+)
+from enbanc.domain.session import NewSession
+from enbanc.gateway.catalog import Catalog, Entry
+from enbanc.gateway.masking import previews
+from enbanc.gateway.masking.masker import Context, Masker
+from enbanc.gateway.masking.sources import Sources
+from enbanc.gateway.tokenizing import Tokenizing
+from enbanc.store import Store, User
+from enbanc.store.terms import Change, matter_key
+
+Finished = tuple[NewSession, Change | None]
+
+
+class Draft(NamedTuple):
+    request: SessionRequest
+    finish: Callable[[], Awaitable[Finished]]
+    """Gives the session, masked by her choices as they were last read."""
+
+
+class Drafts:
+    def __init__(self, store: Store, catalog: Catalog, limits: Limits) -> None:
+        self.masker = Masker(store)
+        self._store, self._catalog, self._limits = store, catalog, limits
+        self._tokenizing = Tokenizing()
+        self._token_ids: dict[int, int] = {}
+        """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
+
+    def close(self) -> None:
+        self._tokenizing.close()
+        self.masker.detector.close()
+
+    @contextlib.asynccontextmanager
+    async def context(
+        self, user: User, request: SessionRequest, arrived: float, *, starts: bool = True
+    ) -> AsyncIterator[Context | None]:
+        """None if the request is not masked."""
+        sources = await self._sources(user, request)
+        if not (request.mask or (sources.masked and request.mask is None)):
+            yield None
+            return
+        sources.require_few()
+        asked, label = request.mask if isinstance(request.mask, Terms) else Terms(), request.matter.strip()
+        context = Context(user.id, matter_key(label) if label else None, asked, arrived, sources)
+        with self.masker.expecting(context) if starts else contextlib.nullcontext():
+            await self.masker.begin(context)
+            yield context
+
+    async def draw_up(
+        self, user: User, request: SessionRequest, entry: Entry, context: Context | None
+    ) -> Draft:
+        """Does the slow work, and refuses a bad request. Its date must be settled."""
+        if request.roster not in (None, entry.id):
+            raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
+
+        async def tokenize(text: SessionRequest) -> NewSession:
+            work = partial(self._tokenize, user, text, entry)
+            return await self._tokenizing.run(user.id, text.length, work)
+
+        new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
+        detected = context and await self.masker.detect(new, request)
+        last: Finished = new, None
+
+        async def finish() -> Finished:
+            nonlocal last
+            if context and detected and not (last[1] and last[1].read == context.read):
+                last = await self.masker.mask(new, request, context, detected, tokenize)
+            previews.require(request.preview, last[0])
+            return last
+
+        await finish()
+        return Draft(request, finish)
+
+    async def _sources(self, user: User, request: SessionRequest) -> Sources:
+        sources = Sources()
+        referred = request.referred if isinstance(request, ResponseSessionRequest) else ()
+        for name in dict.fromkeys(filter(None, (request.parent, *referred))):
+            draft = await self._store.sessions.read(name)
+            if draft is None or draft.session.user != user.id:
+                raise RequestError("parent must be the id of one of your sessions", "parent")
+            sources.add(draft, (await self._catalog.get(draft.session.roster)).tokenizer)
+            if sources.masked and request.mask is not False:
+                sources.require_few()
+            elif request.mask is False:
+                sources = Sources()
+        return sources
+
+    def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
+        request = tidied(request)
+        tokenizer, clause_start = entry.tokenizer, request.clause_start
+        prompt, settings = resolve_tidied(
+            request, entry.roster, tokenizer.encode_whole, self._limits, chat=tokenizer.encode_messages
+        )
+        if request.messages:
+            text = tokenizer.decode(prompt) + " " * settings.space_in_prompt
+            words = request.open_text if text.endswith(request.open_text) else request.open_text.strip()
+            clause_start = text.rfind(words) if words in text else max(len(text) - len(words), 0)
+        else:
+            text = request.open_text or tokenizer.decode(prompt)
+        if clause_start > len(text):
+            raise RequestError("clause_start lies past the end of the prompt", "clause_start")
+        return NewSession(
+            user=user.id,
+            roster=entry.id,
+            prompt=list(map(self._token_ids.setdefault, prompt, prompt)),
+            settings=settings,
+            prompt_text=text,
+            messages=request.messages,
+            matter=request.matter.strip(),
+            parent=request.parent,
+            clause_start=clause_start,
+            instructions_length=(
+                request.instructions_length if isinstance(request, ResponseSessionRequest) else None
+            ),
+            servers_registered=True,
+        )

@@ -1,0 +1,196 @@
+"""Gateways against a simple model of a user's choices, on each database."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import AsyncIterator
+from typing import Any
+from unittest.mock import AsyncMock
+
+import pytest
+
+from enbanc.gateway.masking.detector import Detector
+from enbanc.models.standins import standin_tokenizer
+from enbanc.store import StoreError, Unavailable
+from tests.gateway.conftest import rig_on
+from tests.gateway.rig import Rig, until
+
+TERMS = {"owl": ["night owl", "NightOwl"], "elk": ["elk", "ELK"], "kite": ["kite"]}
+PROMPT = "The night owl met the elk and the kite"
+SPELT = {"owl": "night owl", "elk": "elk", "kite": "kite"}
+
+
+@pytest.fixture
+async def rig(address: str, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Rig]:
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))  # The model is a large download.
+    monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=lambda word: word.islower()))
+    async with rig_on(address, standin_tokenizer()) as made:
+        yield made
+
+
+async def sent(rig: Rig, **fields: Any) -> str:
+    return (await rig.user.call("POST", "/v1/masks", json={"prompt": PROMPT, **fields}))["prompt"]
+
+
+class Model:
+    """Each place has the numbers of the Hides that stand there. A release ends those that it could see."""
+
+    def __init__(self) -> None:
+        self.matters: dict[str, set[tuple[int, str]]] = {}
+        self.sessions: dict[str, tuple[str, set[tuple[int, str]]]] = {}
+        self.ended: set[tuple[int, str]] = set()
+
+    def start(self, step: int, matter: str, parent: str | None, hide: list[str], release: list[str]) -> set:
+        theirs, inherited = self.sessions.get(parent or "", ("", set()))
+        seen = self.matters.get(matter, set()) | inherited | self.matters.get(theirs, set())
+        self.ended |= {each for each in seen if each[1] in release}
+        standing = seen - self.ended | {(step, term) for term in hide}
+        if matter:
+            self.matters[matter] = standing
+        return standing
+
+    def delete(self, session: str) -> None:
+        matter, _ = self.sessions.pop(session)
+        if all(other != matter for other, _ in self.sessions.values()):
+            self.matters.pop(matter, None)
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_a_term_stays_hidden_until_she_releases_it(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    choose, model, late = random.Random(seed), Model(), []
+    cut = await rig.client("Ada", await rig.gateway(store_wait_s=0))
+    create, fault = rig.store.sessions.create, ""
+
+    async def faulty(*arguments: Any, **options: Any) -> Any:
+        late.append((arguments, options))
+        made = None if fault == "lost write" else await create(*arguments, **options)
+        if fault:
+            raise Unavailable(fault)
+        return made
+
+    monkeypatch.setattr(rig.store.sessions, "create", faulty)
+    for step in range(50):
+        if model.sessions and choose.random() < 0.25:
+            model.delete(session := choose.choice(list(model.sessions)))
+            await rig.user.call("DELETE", f"/v1/sessions/{session}")
+        if late and choose.random() < 0.5:
+            arguments, options = choose.choice(late)
+            with contextlib.suppress(StoreError):
+                await create(*arguments, **options)
+        label, parent = (
+            choose.choice(["Sale", "SALE", "Lease", ""]),
+            choose.choice([None, *model.sessions][-4:]),
+        )
+        hide, release = ([term for term in TERMS if choose.random() < 0.15] for _ in range(2))
+        mask = {
+            "hide": [SPELT[term] for term in hide] + [choose.choice(TERMS[term]) for term in hide],
+            "release": [choose.choice(TERMS[term]) for term in release],
+        }
+        body = {"prompt": PROMPT, "matter": label, "parent": parent, "mask": mask}
+        once = {"Idempotency-Key": str(step)}
+        if fault := choose.choice(["", "", "lost write", "lost answer"]):
+            await cut.call("POST", "/v1/sessions", 504, json=body, headers=once)
+            fault = ""
+        session = await rig.user.call("POST", "/v1/sessions", 201, json=body, headers=once)
+        standing = model.start(step, label.lower(), parent, hide, release)
+        model.sessions[session["id"]] = label.lower(), standing
+        clear = {term for term in TERMS if SPELT[term] in session["masking"]["prompt"]}
+        assert not clear & {term for _, term in standing}, step
+        assert set(release) - set(hide) <= clear, step
+        stored = (await rig.user.get("/v1/sessions"))["data"]
+        assert {each["id"] for each in stored} == model.sessions.keys()
+    for session in model.sessions:
+        await rig.user.call("DELETE", f"/v1/sessions/{session}")
+    assert await rig.store.database.read("SELECT term FROM terms") == []
+
+
+@pytest.mark.parametrize("slow", ["release", "hide"])
+async def test_hide_wins_over_a_request_that_overlaps_it(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, slow: str
+) -> None:
+    began, go_on = asyncio.Event(), asyncio.Event()
+
+    async def terms(*_: object) -> dict[str, str]:
+        if not began.is_set():
+            began.set()
+            await go_on.wait()
+        return {"elk": "Party"}
+
+    monkeypatch.setattr(Detector, "terms", terms)
+    first = asyncio.create_task(rig.user.create(PROMPT, matter="Sale", mask={slow: ["elk", "kite"]}))
+    await began.wait()
+    second = await rig.user.create(PROMPT, matter="Sale", mask=slow == "hide" or {"hide": ["elk", "kite"]})
+    go_on.set()
+    for session in (await first, second):
+        masking = (await rig.user.get(f"/v1/sessions/{session}"))["masking"]
+        assert masking["prompt"] == "The night owl met the [Party 1] and the [Name 1]"
+    assert "kite" not in await sent(rig, matter="Sale")
+
+
+async def test_an_old_release_does_not_return_in_a_second_continuation(rig: Rig) -> None:
+    await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})
+    hiding = await rig.user.create(PROMPT, mask={"hide": ["elk"]})
+    child = await rig.user.create(PROMPT, matter="Sale", parent=hiding)
+    await rig.user.call("DELETE", f"/v1/sessions/{hiding}")
+    assert "elk" not in await sent(rig, matter="Sale", parent=child) + await sent(rig, matter="Sale")
+
+
+async def test_every_spelling_that_she_hid_is_kept(rig: Rig) -> None:
+    for spelling in TERMS["owl"]:
+        await rig.user.create(PROMPT, matter="Sale", mask={"hide": [spelling]})
+    assert "owl" not in await sent(rig, matter="Sale") + await sent(rig, mask={"hide": TERMS["owl"]})
+
+
+async def test_two_requests_cannot_overfill_a_matter(rig: Rig) -> None:
+    async def status(word: str) -> int:
+        body = {"prompt": PROMPT, "matter": "Sale", "mask": {"hide": [f"{word}{n}" for n in range(300)]}}
+        async with rig.user.request("POST", "/v1/sessions", json=body) as answer:
+            return answer.status
+
+    assert sorted(await asyncio.gather(status("a"), status("b"))) == [201, 400]
+    await rig.user.create(PROMPT, matter="Sale", mask={"release": []})
+
+
+async def test_a_refused_request_releases_nothing(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    kept, create = await rig.user.create(matter="Sale", mask={"hide": ["elk"]}), rig.store.sessions.create
+
+    async def lose_the_answer(*arguments: Any, **options: Any) -> None:
+        await create(*arguments, **options)
+        raise Unavailable("cut")
+
+    async def undone() -> bool:
+        return [each["id"] for each in (await rig.user.get("/v1/sessions"))["data"]] == [kept]
+
+    monkeypatch.setattr(rig.store.sessions, "create", lose_the_answer)
+    cut = await rig.client("Ada", await rig.gateway(store_wait_s=0))
+    body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": ["elk"]}}
+    await cut.call("POST", "/v1/sessions", 504, json=body)
+    await until(undone)
+    assert "elk" not in await sent(rig, matter="Sale")
+
+
+async def test_what_any_referred_response_hid_stays_hidden(rig: Rig) -> None:
+    named = [await rig.user.create(PROMPT, mask={"hide": [term]}) for term in ("elk", "kite")]
+    items = [{"id": f"msg_{name}"} for name in named] + [{"role": "user", "content": PROMPT}]
+    body = {"model": "enbanc", "input": items, "background": True}
+    response = await rig.user.call("POST", "/v1/responses", json=body)
+    masked = (await rig.user.get(f"/v1/sessions/{response['id']}"))["masking"]["prompt"]
+    assert "elk" not in masked
+    assert "kite" not in masked
+
+
+async def test_a_continuation_cannot_reveal_a_name_that_it_lacks(rig: Rig) -> None:
+    parent = await rig.user.create(PROMPT, mask={"hide": ["elk", "kite"]})
+    child = await rig.user.create("The kite and", parent=parent)
+    await rig.puppet.commit(child, rig.spell("[Name 1] and [Name 2]."))
+    assert (await rig.user.get(f"/v1/sessions/{child}"))["text"] == " [Name 1] and kite."
+
+
+async def test_a_placeholder_stands_for_no_more_than_can_be_released(rig: Rig) -> None:
+    session = await rig.user.create("The " + "-" * 5000, mask={"hide": ["-" * 9]})
+    masks = (await rig.user.get(f"/v1/sessions/{session}"))["masking"]["masks"]
+    assert max(len(mask["text"]) for mask in masks) == 1000
+    session = await rig.user.create(matter="Sale", mask={"release": ["\ufdfa" * 1000]})
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["masking"]["terms"]["release"]
