@@ -83,9 +83,7 @@ follow it, but etcd has no majority with which to admit a new member. That cure 
 - On real nodes, with restarted nodes trusted, the old-disk test fails with a read that goes back in time.
 - After the fix, 20 rounds of random overlapping faults on PostgreSQL 18 lost nothing and always recovered unaided (`tests/replica/soak.py`, seed 3).
 
-**Left open.** If Patroni's leader key is ever vacant, a deposed primary that wakes in that instant could take it before the nodes call an election. Patroni
-refuses once it has recorded the newer timeline, about a second after a promotion, and the lease is an hour so that the key is not left vacant by expiry. This was
-reasoned about and not reproduced.
+A deposed primary could take a vacant leader key. That was later [reproduced and fixed](bug-loss-2-leader-key.md).
 
 ## A damaged disk
 
@@ -106,5 +104,5 @@ runs but lets nobody in. So each start is followed by one login, and a database 
 
 A damaged node's vote counts only while no other is empty. The files stay where they are until a copy has replaced them, so a wrong verdict can be undone by a restart.
 
-**Left open.** A bad page in a table is not looked for, since that means reading the whole database before each vote. A former primary whose log is cut
+**Left open.** A bad page in a table was not looked for [until later](bug-loss-7-blank-page.md). A former primary whose log is cut
 short after its last checkpoint opens, and is taken for an old disk.

@@ -12,6 +12,7 @@ import pytest
 from enbanc.replica import patroni
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.status import https
+from enbanc.store import open_store
 from enbanc.store.postgres.servers import dial
 from enbanc.wire import address
 from tests.replica.load import loaded
@@ -88,6 +89,7 @@ async def test_a_database_that_only_fails_to_start_is_not_copied_again_and_again
 
 async def test_a_node_with_no_room_for_two_databases_rejoins(trio: Trio) -> None:
     primary, standby, _ = await trio.healthy()
+    await (await open_store(trio.address)).close()
     owner = await dial(trio.nodes[primary], trio.identity)
     await owner.execute("CREATE TABLE ballast AS SELECT repeat('x', 1000) FROM generate_series(1, 100000)")
     owner.terminate()

@@ -1,13 +1,17 @@
 """One node's database opens, but a page in it is damaged."""
 
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from enbanc.lab import processes
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import dial
-from tests.replica.test_rejoining import diverge, superuser
+from tests.replica.load import loaded
+from tests.replica.test_disks import leave_behind
+from tests.replica.test_rejoining import diverge, named, superuser
 from tests.replica.trio import Trio
 
 pytestmark = pytest.mark.heavy
@@ -80,3 +84,20 @@ async def test_unused_pages_are_no_damage(trio: Trio) -> None:
     file.write_bytes(file.read_bytes() + bytes(3 * PAGE))
     trio.start()
     assert (await trio.healthy())[0] == primary
+
+
+async def test_a_standby_that_was_damaged_while_it_ran_does_not_stay_in_office(trio: Trio) -> None:
+    primary, victim, laggard = await trio.healthy()
+    async with loaded(trio.address) as load:
+        await leave_behind(trio, load, laggard)
+        since = [len(trio.log(index)) for index in range(3)]
+        newest = max((trio.folder(victim) / "postgres/base").glob("[0-9]*"), key=lambda path: int(path.name))
+        overwritten(0, bytes(512))(newest / "pg_filenode.map")
+        receivers = named(trio, laggard, "walreceiver")
+        trio.kill(primary)
+        processes.send(receivers, signal.SIGKILL)
+        await trio.logged(laggard, "enbanc-recess-", since[laggard])  # or it would catch up from the other
+        trio.start(primary)
+        await trio.logged(victim, "the database is damaged", since[victim])
+        await trio.healthy()
+    assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == [victim]

@@ -79,10 +79,9 @@ async def test_one_of_only_two_copies_is_not_rewound(trio: Trio) -> None:
         await leave_behind(trio, load, laggard)
         await diverge(trio, first)
         since, receiver = len(trio.log(laggard)), trio.program(laggard, "walreceiver")
-        # It votes, but a receiver that ignores its orders to stop keeps it from following anybody.
         receiver.kill()
         await trio.logged(laggard, "enbanc-recess-", since)
-        (trio.folder(laggard) / "postgres/pg_wal").chmod(0o500)
+        (trio.folder(laggard) / "postgres/pg_wal").chmod(0o500)  # It can vote, but not catch up.
         try:
             await trio.wait_for(lambda roles: roles[second] == "primary")
             trio.signal(laggard, signal.SIGSTOP)

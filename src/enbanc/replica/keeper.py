@@ -6,30 +6,25 @@ import time
 from collections.abc import Awaitable, Coroutine
 from typing import Literal
 
-import asyncpg
 import structlog
 
-from enbanc.replica import damage, pages, patroni
+from enbanc.replica import damage, patroni
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.disk import Disk
 from enbanc.replica.election import Term
+from enbanc.replica.inspector import Inspector
 from enbanc.replica.member import RIVALS, Member
 from enbanc.replica.probe import Probe
 from enbanc.replica.programs import Process, ProgramFailed
 from enbanc.replica.settings import Settings
 from enbanc.replica.status import POLL_S
-from enbanc.store.postgres.servers import LOST
 
 _STUCK_S = 20.0
 """How long a running standby may neither receive nor replay, while there is a primary."""
 _STARTING_S = 300.0
 _MUTE_S = 10.0
 """How long the database may keep an election waiting before it is examined."""
-_INSPECT_EVERY_S = 60.0
-_REST = 50.0
-"""After the first, an inspection rests this many times as long as it works."""
 _NO_ROOM = "No space left on device", "Disk quota exceeded"
-_SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.CannotConnectNowError
 
 _Ending = Literal["restart", "diverged", "useless", "failed", "mute"]
 
@@ -56,8 +51,7 @@ class Keeper:
         self._settings = Settings(config, bind, disk)
         self._examined_in = ""
         """The recess for which the database was last examined. A long recovery is interrupted only once."""
-        self._cut_short = 0
-        """How many inspections in a row have lost their connection, as when they crash the server."""
+        self._inspector = Inspector(config, disk, member)
         self._copied = False
         """Whether the database is a copy that has not started yet."""
 
@@ -85,43 +79,19 @@ class Keeper:
                 await asyncio.sleep(1)
 
     async def inspect(self) -> None:
-        """Checks every page before the node may vote, and then at leisure, over and over."""
-        member, due, led, excuse = self._member, 0.0, False, ""
-        while self._config.check_pages:
-            await asyncio.sleep(POLL_S)
-            if not (reading := member.reading) or member.damaged:
-                continue
-            due, led = 0.0 if reading.primary and not led else due, reading.primary
-            if member.inspected and (time.monotonic() < due or member.duty() == "slow standby"):
-                continue
-            rest = _REST if member.inspected and not self._cut_short else 0
-            try:
-                found = await pages.damage(self._config.node, self._disk, rest)
-            except pages.NoInspector:
-                log.error("damaged pages go unnoticed: install PostgreSQL's contrib modules, for pageinspect")
-                break
-            except LOST as error:
-                self._cut_short += isinstance(error, _SIGNS_OF_A_CRASH)
-                if excuse != (excuse := str(error)):
-                    log.info("the check of the pages was interrupted", reason=excuse)
-                await asyncio.sleep(1)
-                continue
-            self._cut_short = 0
-            if found:
-                self._condemn(found)
-            member.inspected, due = not found, time.monotonic() + _INSPECT_EVERY_S
-        member.inspected = True
+        await self._inspector.run(self._condemn)
 
     async def _mend(self, ending: _Ending) -> bool:
         """True if the database was rewound. It is changed in place only while both others hold all of it.
 
         Otherwise it stays as it is, able to vote, until a complete copy is ready beside it.
         """
+        term = self._member.term
         if ending == "diverged" and await self._dispensable():
             self._disk.give_up()
-            if (primary := self._member.working_primary()) is not None:
+            if (primary := self._member.working_primary()) is not None and self._member.term == term:
                 log.info("rewinding the database", source=self._config.nodes[primary])
-                return await self._during(self._member.term, self._disk.rewind(self._config.nodes[primary]))
+                return await self._during(term, self._disk.rewind(self._config.nodes[primary]))
         elif ending in ("diverged", "useless"):
             await self._copy()
         elif ending == "failed":
@@ -139,8 +109,8 @@ class Keeper:
 
         It is ahead only if both other disks were lost or old, and the store went on without it.
         """
-        ours, primary = await self._disk.lineage(), self._member.working_primary()
-        if primary is None or not (theirs := self._member.primarys_lineage(primary)):
+        ours, theirs = await self._disk.lineage(), await self._member.primarys_lineage()
+        if not theirs:
             return None
         if ours and ours.system != theirs.system:
             return "rival"
@@ -223,7 +193,7 @@ class Keeper:
             log.error("the database does not recover", reason=str(error))
             await self._stop()
             return "failed"
-        self._copied, self._cut_short = False, 0
+        self._copied, self._inspector.cut_short = False, 0
         while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
         patroni.release(self._config, self._bind, self._disk)
@@ -238,7 +208,7 @@ class Keeper:
         while process.poll() is None and self._disk.exists and not self._member.damaged:
             if self._disk.diverged:
                 return "diverged"
-            if self._cut_short > 2:
+            if self._inspector.cut_short > 2:
                 return "mute"
             reading, term = self._member.reading, self._member.term
             if self._disk.surplus and reading:

@@ -46,7 +46,9 @@ class Member:
         self.damaged = False
         """Set by the keeper from when the database is found damaged until it has been replaced."""
         self.inspected = False
-        """Set by the keeper once the database's pages have been checked. Until then it does not vote."""
+        """Set by the inspector once the database's pages have been checked. Until then it does not vote."""
+        self.inspected_in = ""
+        """The reign, if any, in which the last such check began."""
         self.released_in: Term | None = None
         """Set by the keeper as it lets Patroni start, which will therefore never see an earlier term."""
         self._config = config
@@ -74,6 +76,7 @@ class Member:
             position=reading.position if reading and not self._disk.surplus else EMPTY,
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
+            unchecked=self.unchecked,
             disk="damaged" if self.damaged else self._pulse.state,
             flush_s=self._pulse.flush_s,
             hears=tuple(self._peers.current()),
@@ -96,9 +99,23 @@ class Member:
         theirs = None if primary is None else self._peers.current().get(primary)
         return bool(self.reading and theirs and self.reading.timeline == theirs.position.timeline)
 
-    def primarys_lineage(self, primary: int) -> Lineage | None:
-        peer = self._peers.current().get(primary)
-        return Lineage(peer.vote.system, peer.position.timeline) if peer and peer.vote else None
+    @property
+    def reign(self) -> str:
+        """The term in which this node is primary, if it is."""
+        return self._won if self._leads() and self.reading and self.reading.primary else ""
+
+    @property
+    def unchecked(self) -> bool:
+        return self.reign not in ("", self.inspected_in)
+
+    async def primarys_lineage(self) -> Lineage | None:
+        """It waits until the primary, if there is one, has checked its pages."""
+        while (primary := self.working_primary()) is not None:
+            peer = self._peers.current().get(primary)
+            if peer and peer.vote and not peer.unchecked:
+                return Lineage(peer.vote.system, peer.position.timeline)
+            await asyncio.sleep(POLL_S)
+        return None
 
     async def term_lasts(self, term: Term | None) -> bool:
         """By a majority's word now, since `term` may be what this node last heard."""

@@ -7,7 +7,7 @@ in an index, to a row or to a neighbour, may lead to such a page.
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import asyncpg
@@ -58,18 +58,18 @@ class _Lost(Exception):
     pass
 
 
-async def damage(node: str, disk: Disk, rest: float = 0.0) -> str:
-    """What is damaged, if anything. After each batch it rests for `rest` times as long as that took.
+async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> str:
+    """What is damaged, if anything. After each batch it rests for `rest()` times as long as that took.
 
     A table that is rebuilt meanwhile can look damaged, so it takes the same finding twice running.
     """
     last = ""
-    while (found := await _look(node, disk, 0.0 if last else rest)) not in ("", last):
+    while (found := await _look(node, disk, float if last else rest)) not in ("", last):
         last = found
     return found
 
 
-async def _look(node: str, disk: Disk, rest: float) -> str:
+async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     host, port = address.split(node)
     login = {"user": "postgres", "password": "", "database": "enbanc", "direct_tls": False}
     connection = None
@@ -89,7 +89,7 @@ async def _look(node: str, disk: Disk, rest: float) -> str:
 
 
 class _Inspection:
-    def __init__(self, connection: Connection, rest: float) -> None:
+    def __init__(self, connection: Connection, rest: Callable[[], float]) -> None:
         self._connection = connection
         self._rest = rest
         self._owed_s = 0.0
@@ -139,7 +139,7 @@ class _Inspection:
             except asyncpg.TransactionRollbackError:
                 continue  # a standby's replay went first
             finally:
-                self._owed_s = (time.monotonic() - began) * self._rest
+                self._owed_s = (time.monotonic() - began) * self._rest()
 
     async def _size(self, relation: str | None) -> int:
         return int((await self._ask(f"SELECT {_SIZE.format('$1')}", relation))[0][0] or 0)

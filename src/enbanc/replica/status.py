@@ -38,6 +38,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """All three tickets, if the node has helped to found an etcd cluster with this one."""
     leads: str = ""
     """The term in which it is a working primary."""
+    unchecked: bool = False
+    """Whether it has taken office and not yet checked its pages. Nobody copies it meanwhile."""
     suspects: str = ""
     """The term whose primary it wants replaced."""
     disk: DiskState = "sound"

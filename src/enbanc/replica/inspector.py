@@ -1,0 +1,68 @@
+"""When a node's pages are checked: before it first votes, as it takes office, and in between at leisure."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import asyncpg
+import structlog
+
+from enbanc.replica import pages
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.disk import Disk
+from enbanc.replica.member import Member
+from enbanc.replica.status import POLL_S
+from enbanc.store.postgres.servers import LOST
+
+_EVERY_S = 60.0
+_REST = 50.0
+"""At leisure, an inspection rests this many times as long as it works."""
+_SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.CannotConnectNowError
+
+log = structlog.get_logger()
+
+
+class Inspector:
+    def __init__(self, config: StoreConfig, disk: Disk, member: Member) -> None:
+        self.cut_short = 0
+        """How many inspections in a row have lost their connection, as when they crash the server."""
+        self._config = config
+        self._disk = disk
+        self._member = member
+
+    async def run(self, condemn: Callable[[str], None]) -> None:
+        member = self._member
+        try:
+            if self._config.check_pages:
+                await self._inspect(condemn)
+        except pages.NoInspector:
+            log.error("damaged pages go unnoticed: install PostgreSQL's contrib modules, for pageinspect")
+        while True:
+            member.inspected, member.inspected_in = True, member.reign
+            await asyncio.sleep(POLL_S)
+
+    async def _inspect(self, condemn: Callable[[str], None]) -> None:
+        member, due, excuse = self._member, 0.0, ""
+        while True:
+            await asyncio.sleep(POLL_S)
+            if not member.reading or member.damaged:
+                continue
+            if self._rest() and (time.monotonic() < due or member.duty() == "slow standby"):
+                continue
+            reign = member.reign
+            try:
+                found = await pages.damage(self._config.node, self._disk, self._rest)
+            except LOST as error:
+                self.cut_short += isinstance(error, _SIGNS_OF_A_CRASH)
+                if excuse != (excuse := str(error)):
+                    log.info("the check of the pages was interrupted", reason=excuse)
+                await asyncio.sleep(1)
+                continue
+            if found:
+                condemn(found)
+            member.inspected, member.inspected_in = not found, "" if found else reign
+            self.cut_short, due = 0, time.monotonic() + _EVERY_S
+
+    def _rest(self) -> float:
+        member = self._member
+        return 0.0 if not member.inspected or member.unchecked or self.cut_short else _REST
