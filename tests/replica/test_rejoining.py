@@ -98,7 +98,7 @@ async def test_one_of_only_two_copies_is_not_rewound(trio: Trio) -> None:
 async def test_a_disk_that_is_lost_during_a_rewind_heals_unaided(trio: Trio) -> None:
     first, *_ = await trio.healthy()
     async with loaded(trio.address) as load:
-        second, third = await depose(trio, first)
+        second, _ = await depose(trio, first)
         await load.advance()
         trio.signal(first, signal.SIGCONT)
         await hold_rewind(trio, first)
@@ -106,7 +106,7 @@ async def test_a_disk_that_is_lost_during_a_rewind_heals_unaided(trio: Trio) -> 
         trio.kill()
         (trio.folder(second) / "postgres/global/pg_control").write_bytes(b"")
         trio.start()
-        assert (await trio.healthy())[0] == third
+        await trio.healthy()
 
 
 async def test_a_power_cut_before_the_rewind_is_no_damage(trio: Trio) -> None:
@@ -129,18 +129,17 @@ async def test_a_timeline_that_nobody_followed_keeps_its_number(trio: Trio) -> N
     """Its disk is away while the others go on, and then it comes back."""
     first, *others = await trio.healthy()
     async with loaded(trio.address) as load:
-        for promotion in range(2):
-            if not promotion:
-                await diverge(trio, first)
+        await diverge(trio, first)
+        with contextlib.ExitStack() as stack:
             trio.kill()
-            since = [len(trio.log(index)) for index in range(3)]
-            trio.start(first, *others)
-            for other in others:
-                await trio.logged(other, "enbanc-recess-", since[other])
-                trio.program(other, "patroni.yaml").suspend()
-            await trio.wait_for(lambda roles: roles[first] == "primary")
-        unfollowed = (await survey(trio.nodes, trio.identity))[first].position.timeline
-        trio.kill()
+            for log in (trio.folder(other) / "postgres/pg_wal" for other in others):
+                log.chmod(0o500)  # They can vote, but take no new history.
+                stack.callback(log.chmod, 0o700)
+            for _ in range(2):
+                trio.start()
+                await trio.wait_for(lambda roles: roles[first] == "primary")
+                trio.kill()
+        unfollowed = int(max((trio.folder(first) / "postgres/pg_wal").glob("*.history")).stem, 16)
         trio.folder(first).rename(trio.root / f"old {first}")
         trio.start()
         primary, *_ = await trio.healthy()

@@ -197,7 +197,8 @@ class Disk:
     async def shut_down(self, *, sparing: Process | None = None) -> None:
         """Ends every program. Patroni goes first, or it would start PostgreSQL again."""
         self.programs.kill_started(sparing=sparing)
-        await self._stop_postgres()
+        if not self.swapped:  # another disk's file of process ids may name anybody
+            await self._stop_postgres()
         await self.programs.kill_all(sparing=sparing)
         self._diverged.unlink(missing_ok=True)
 

@@ -1,0 +1,21 @@
+# LOSS-3: timeline numbers were reused
+
+**Found by** the store tester, a model.
+
+**How it showed.** A node was promoted twice with nobody following, and then ran without its disk. The others went on with a lower number. When the
+disk came back it had the highest timeline, and won.
+
+**Cause.** PostgreSQL takes the first number for which it has no history file. Only the absent disk knew of the higher ones.
+
+**Fix.** A recess names its winner's number. A node votes only once it has promised that number to that recess, on its disk, and calls another recess
+if it knows of one as high. So two disks know of a number before it is used. The winner leaves empty history files for the numbers that it must skip.
+The promise is a file's name, which needs no free block. Without one, a node goes by its history files, so the folders of 0.2.0 need no conversion.
+
+**Test.** `test_a_timeline_that_nobody_followed_keeps_its_number` in `tests/replica/test_rejoining.py`, which failed on 0.2.0's nodes, and the model.
+That finds a shared number at once under the old rule, but a lost commit in only 7 of 40,000 schedules, so it checks the numbers.
+With promises, the rule that waits for an absent appointee matters only beside a node of 0.2.0. The model no longer needs it, so the test that
+weakened it there is gone, and a row of `test_winners` keeps it.
+
+**Cost.** One flush on each voter, while Patroni is still leaving the old primary. A node whose disk takes no write at all cannot vote.
+
+**Considered and dropped.** Giving each node its own numbers makes them unique, but does not order them.
