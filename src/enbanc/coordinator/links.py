@@ -25,6 +25,7 @@ from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluated
 from enbanc.wire.feed import SILENCE_S, Delays, ServerStatus
 from enbanc.wire.frames import LANES
+from enbanc.wire.leases import Lease
 from enbanc.wire.link import (
     Certificate,
     Describe,
@@ -171,6 +172,11 @@ class Downlink(Channel[FromWorker]):
                     panel.engine.overhear(seat, message.load)
                 self._sample()
                 self._renew()
+            case Lease(lane) if self.hello:
+                if lane in self._lanes:  # otherwise it crossed our release
+                    panel, seat = self._lanes[lane]
+                    panel.lease(seat, message)
+                    self._links.on_work()
             case Reused() if self.hello:
                 self._links.on_reuse(self.hello.firm, message)
             case Evaluated() if self.hello:

@@ -7,17 +7,22 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.placement.tenancy import Place
 from enbanc.coordinator.verify.servers import caps_of
 from enbanc.coordinator.waits import Waits
 from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store.standing import Cap, ServerId
+from enbanc.wire.channel import encode
 from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
+from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import Hello, Offer
 
 _IDLE_S = 0.5
 """The oldest that the echo of a server that owes nothing can be: too old to vouch for it, but not overdue."""
+_HUNG_S = 30.0
+"""A connected firm may be silent for this long before we give up room at the others. It may just be slow."""
 
 
 class Line(Protocol):
@@ -41,6 +46,10 @@ class Seat:
     proven: bool = False
     """Whether it has ever been out of debt. Reconnecting, alone, does not end a firm's silence."""
     waits: Waits = field(default_factory=Waits)
+    leased: Place | None = None
+    """Its place, if it has a limit."""
+    claim: Claim | None = None
+    """The last that it was sent."""
 
 
 class Panel:
@@ -52,6 +61,7 @@ class Panel:
         self.engine = engine
         self.seats: dict[int, Seat] = {}
         self._well_at = [now] * len(self.firms)
+        self._stuck = False
 
     def match(self, hello: Hello) -> Offer | str:
         """The model with which a server may sit here, or why it has none."""
@@ -72,10 +82,27 @@ class Panel:
         self.seats[link] = Seat(line, lane, firm, f"{hello.firm}/{hello.server}")
         self.engine.attach(link, firm, hello.server, max_entries=hello.max_entries, audits=hello.audits)
         self.engine.limit(link, open_tokens)
+        if open_tokens is not None:
+            self.seats[link].leased = place = firm, hello.server
+            self.engine.tenancy.leases[place] = None
 
     def unseat(self, link: int) -> None:
-        del self.seats[link]
+        if place := self.seats.pop(link).leased:
+            del self.engine.tenancy.leases[place]
         self.engine.detach(link)
+
+    def lease(self, link: int, lease: Lease) -> None:
+        if place := self.seats[link].leased:
+            self.engine.tenancy.hear(place, lease)
+            self.engine.limit(link, lease.share)
+
+    def claim(self) -> None:
+        """Tell the servers what has changed. Call it after sending a step's work, which they count too."""
+        for seat in [seat for seat in self.seats.values() if seat.leased]:
+            assert seat.leased
+            if (claim := self.engine.tenancy.claim(seat.leased, seat.lane, stuck=self._stuck)) != seat.claim:
+                seat.claim = claim
+                seat.line.write(encode(claim))
 
     def expect(self, caps: Mapping[ServerId, Cap]) -> None:
         """Count on those of these servers that hold the roster's models."""
@@ -114,7 +141,9 @@ class Panel:
 
     def roll_call(self, now: float) -> tuple[list[str], list[str]]:
         """The firms that could not answer now, and those of them that have been silent for long."""
-        silent = [firm for firm, lag in self._lags(now).items() if lag >= SILENCE_S]
+        lags = self._lags(now)
+        silent = [firm for firm, lag in lags.items() if lag >= SILENCE_S]
+        self._stuck = max(lags.values()) >= _HUNG_S or not self.unseated().isdisjoint(silent)
         absent = self.unseated().union(silent)
         return [firm for firm in self.firms if firm in absent], silent
 

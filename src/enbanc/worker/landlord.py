@@ -12,8 +12,8 @@ from enbanc.wire.leases import FILL, Claim, Lease
 
 _GROWTH = 4
 """A lane's sessions may grow by one part in this many while its lease is on the way."""
-_SLIGHT = 16
-"""A lane that does not wait is not told of a change below one part in this many."""
+_STEPS = 16
+"""An even share falls in this many steps. A lane that does not wait is told only of half a step or more."""
 
 
 class Tenant(NamedTuple):
@@ -57,6 +57,7 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
         level = _level(list(needs.values()), fill)
         openings = {feed: max(need, level) for feed, need in needs.items()}
     level, leases = _level(list(needs.values()), whole), {}
+    level -= level % max(whole // (_STEPS * len(needs)), 1)  # Copies fill a share, so it must never be stale.
     last = max((claims[feed].ticket[0] for feed in waiting), default=0)
     for feed, need in needs.items():
         share = min(max(need, level), whole)
@@ -70,7 +71,7 @@ def is_news(lease: Lease, told: Lease | None, claim: Claim) -> bool:
         return lease != told
     sizes = (lease.share, told.share), (lease.opening, told.opening)
     return (lease.ceiling, lease.pressed, lease.last) != (told.ceiling, told.pressed, told.last) or any(
-        abs(new - old) * _SLIGHT > old for new, old in sizes
+        abs(new - old) * 2 * _STEPS > old for new, old in sizes
     )
 
 

@@ -81,6 +81,7 @@ class Engine:
         self._admission = Admission(
             self.states, self._dispatch, self.fairness.must_wait, long_lists, self.counters
         )
+        self.tenancy = self._admission.tenancy
         self.disputes: set[Dispute] = set()
         """Found by `receive`. Its caller must take those servers away, and `distrust` them."""
         self._ceilings = Ceilings(roster.vocabulary.size)
