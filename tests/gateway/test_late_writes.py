@@ -4,11 +4,14 @@ import asyncio
 import json
 from collections.abc import AsyncIterator
 from typing import Any
+from unittest.mock import AsyncMock
 
 import pytest
 
 from enbanc.gateway import revocation
 from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.openai import requests
+from enbanc.gateway.openai.shapes import Message
 from enbanc.store import NoSuchSession, Unavailable
 from enbanc.store.accounts import key_id
 from tests.gateway.rig import Rig, Stream, until
@@ -164,3 +167,20 @@ async def test_finished_choices_do_not_wait_for_a_silent_store(
             for _ in range(3):
                 await rig.puppet.commit(await rig.puppet.next_session(), [500])
             assert (await Stream(answer).rest())[-1].data == "[DONE]"
+
+
+async def test_a_session_that_is_referred_to_often_is_not_read_as_often(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    items = [{"role": "user", "content": "The"}, *[{"id": f"msg_{await rig.user.create()}"}] * 500]
+    monkeypatch.setattr(rig.store.sessions, "read", read := AsyncMock(wraps=rig.store.sessions.read))
+    await rig.user.call("POST", "/v1/responses", json={"model": "enbanc", "input": items, "background": True})
+    assert read.call_count <= 2
+
+
+def test_a_reply_with_no_text_keeps_its_turn() -> None:
+    said = [Message("user", "Draft"), Message("assistant", ""), Message("user", "Again")]
+    [asked] = requests.response_sessions(
+        requests.response({"model": "enbanc", "input": "Again"}), said, None, (), True
+    )
+    assert [turn.role for turn in asked.messages] == ["user", "assistant", "user"]

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
@@ -34,6 +34,8 @@ from enbanc.store.errors import KeyRevoked
 from enbanc.store.sessions import Conditions, Outdated, new_id
 
 _LAST_WRITES_S = 2.0
+_TURN_S = 5.0
+"""Bounded, or in an outage each request would wait out the patience of all those before it."""
 _Result = TypeVar("_Result")
 _Started = tuple[Session, bool]
 Ask = Callable[[bool], list[SessionRequest]]
@@ -82,7 +84,7 @@ class Intake:
         self._sessions = sessions
         self._metrics = metrics
         self._drafts = Drafts(store, catalog, self.limits)
-        self._matters: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
+        self._writing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._errands: set[asyncio.Task[Any]] = set()
 
     async def start(self, asker: Asker, request: SessionRequest) -> _Started:
@@ -184,7 +186,7 @@ class Intake:
         owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
         session_id = new_id()
-        async with self._turn(context):
+        async with self._turn(new):
             while True:
                 new, change = await draft.finish()
                 conditions = Conditions(True, asker.key_id, asker.deletions, change)
@@ -201,11 +203,15 @@ class Intake:
                     if context:
                         await self._drafts.masker.refresh(context)
 
-    def _turn(self, context: Context | None) -> asyncio.Lock:
-        """The store keeps a matter right. This only spares its requests from outdating one another."""
-        if context is None or context.key is None:
-            return asyncio.Lock()
-        return self._matters.setdefault((context.user, context.key), asyncio.Lock())
+    @contextlib.asynccontextmanager
+    async def _turn(self, new: NewSession) -> AsyncIterator[None]:
+        """The store writes a user's matters one at a time. Waiting here spares its connections."""
+        async with contextlib.AsyncExitStack() as stack:
+            if new.matter:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_TURN_S):
+                        await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))
+            yield
 
     async def _create(self, write: _Write, key: str | None, owner: str) -> _Started:
         session, created = await outwait(
