@@ -1,7 +1,9 @@
+import msgspec
 from hypothesis import given
 from hypothesis import strategies as st
 
-from enbanc.wire.leases import Claim
+from enbanc.coordinator.placement.tenancy import Tenancy
+from enbanc.wire.leases import LAST_TICKET, Claim, Lease
 from enbanc.worker.landlord import Tenant, divide
 
 WHOLE = 1000
@@ -39,6 +41,16 @@ def test_a_stuck_lane_keeps_only_the_room_that_nobody_wants():
     assert leases(stuck, tenant(1))[0].ceiling == WHOLE
     assert [(x.ceiling, x.opening) for x in leases(stuck, tenant(1, wanted=600))][1] == (WHOLE, 600)
     assert leases(stuck, tenant(1, wanted=600))[0].ceiling == 400
+
+
+def test_a_faulty_servers_ticket_cannot_spoil_the_messages_of_the_others():
+    tenancy = Tenancy()
+    tenancy.hear((0, 0), Lease(1, WHOLE, WHOLE, WHOLE, WHOLE, last=LAST_TICKET))
+    tenancy.served()
+    tenancy.want(100, 100, {(1, 0)})
+    claim = tenancy.claim((1, 0), 1, stuck=False)
+    for message in (claim, *leases(Tenant(0, claim))):
+        assert msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=type(message)) == message
 
 
 SIZES = st.just(0) | st.integers(65, 1500)

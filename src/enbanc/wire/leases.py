@@ -16,7 +16,9 @@ DRAFTS = 64
 FILL = 0.8
 """New homes and copies fill only this share of a budget, so that those under way have room to grow."""
 
-_Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
+LAST_TICKET = 1 << 62
+
+_Count = Annotated[int, Meta(ge=0, le=LAST_TICKET)]
 _Lane = Annotated[int, Meta(ge=LANES[0], le=LANES[-1])]
 
 
@@ -24,7 +26,7 @@ class Claim(msgspec.Struct, frozen=True, tag=40):
     """What a lane needs beyond the sessions that it has open."""
 
     lane: _Lane
-    ticket: tuple[Annotated[int, Meta(ge=0)], _Count] = (0, 0)
+    ticket: tuple[_Count, _Count] = (0, 0)
     """The lowest goes first. Every firm is told the same one, so they all make room for the same lane."""
     wanted: _Count = 0
     """The size of the session that is next, if it awaits room and this server could be its home."""

@@ -2,7 +2,7 @@
 
 import secrets
 
-from enbanc.wire.leases import Claim, Lease
+from enbanc.wire.leases import LAST_TICKET, Claim, Lease
 
 Place = tuple[int, int]
 """A firm and a server's number."""
@@ -29,7 +29,7 @@ class Tenancy:
 
     def served(self) -> None:
         """A session has started, so the next goes behind every lane that is known to wait."""
-        self._ticket = self._last + 1, self._ticket[1]
+        self._ticket = min(self._last + 1, LAST_TICKET), self._ticket[1]
 
     def claim(self, place: Place, lane: int, *, stuck: bool) -> Claim:
         sizes = (self._wanted, self._queued) if place in self._suitable else (0, 0)
