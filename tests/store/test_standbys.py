@@ -1,5 +1,6 @@
 """Your own PostgreSQL confirms nothing that a failover could lose, and keeps no dead connection."""
 
+import psycopg
 import pytest
 
 from enbanc.store import Store, StoreError, Unavailable, open_store
@@ -30,7 +31,7 @@ from tests.store.server import Server
     ],
 )
 def test_every_standby_that_may_be_promoted_must_be_waited_for(setting, connected, away, safe_under):
-    safe = [each for each in ("any", "synchronous") if risk(each, setting, connected, away) is None]
+    safe = [each for each in ("any", "synchronous") if risk(each, setting, connected, away, []) is None]
     assert safe == safe_under.split()
 
 
@@ -93,3 +94,21 @@ async def test_a_pooler_that_drops_our_settings_is_refused(monkeypatch: pytest.M
     monkeypatch.delitem(servers._SETTINGS, "search_path")
     with Server() as server, pytest.raises(StoreError, match="pooler"):
         await open_store(server.address())
+
+
+def test_a_subscriber_that_may_acknowledge_for_a_standby_must_be_waited_for_too():
+    assert risk("any", "*", ["a"], [], ["reports"])
+    assert risk("any", "*", [], ["a"], ["reports"])
+    assert not risk("any", "a", ["a"], [], ["reports"])
+    assert not risk("any", "2 (*)", ["a"], [], ["reports"])
+    assert not risk("any", "", [], [], ["reports"])
+
+
+@pytest.mark.heavy
+async def test_a_subscriber_that_holds_no_slot_is_no_standby() -> None:
+    """As during its first copy."""
+    with Server() as server:
+        login = f"host={server.root} port={server.port} user=boss dbname=postgres replication=database"
+        with psycopg.connect(login, autocommit=True):
+            assert server.sql("SELECT count(*) FROM pg_stat_replication") == "1\n"
+            await (await open_store(server.address())).close()

@@ -50,7 +50,7 @@ class OrdinaryServers(Nodes):
             self._judge(*await glance(connection, _SURVEY, self._timeout_s))
             if self._promotes != "none":
                 self._judge_standbys(
-                    *await glance(connection, _OF_A_PRIMARY, self._timeout_s) or ("", [], [])
+                    *await glance(connection, _OF_A_PRIMARY, self._timeout_s) or ("", [], [], [])
                 )
         except BaseException:
             connection.terminate()
@@ -62,8 +62,8 @@ class OrdinaryServers(Nodes):
         if self._promotes != "none":
             self._judge_standbys(*(await fetch(connection, standbys.SURVEY))[0])
 
-    def _judge_standbys(self, synchronous: str, connected: list[str], away: list[str]) -> None:
-        if risk := standbys.risk(self._promotes, synchronous, connected, away):
+    def _judge_standbys(self, synchronous: str, *senders: list[str]) -> None:
+        if risk := standbys.risk(self._promotes, synchronous, *senders):
             raise Unfit(risk)
 
     def _judge(self, *settings: object) -> None:
