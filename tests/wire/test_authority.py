@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from cryptography import x509
 
+from enbanc.coordinator.notary import Notary
 from enbanc.wire import certificates, credentials
 from enbanc.wire.authority import Authority
 from enbanc.wire.certificates import load_key, public_pem, revoked_grants
@@ -95,3 +96,21 @@ async def test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since(cour
     assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
     assert await published(court) == {firm.identity.grant}
     assert "nothing was issued" in await revoke("b", court.authority, court.folder / "store.db")
+
+
+async def test_a_live_coordinator_takes_the_store_back_from_one_with_a_replaced_authority(court: Court):
+    await court.links.notary.review_revocations()
+    stale = Authority.create(court.folder / "former").issue(Role.COORDINATOR, "east", court.folder / "east")
+    await Notary(court.store, Credentials(stale, Role.COORDINATOR)).review_revocations()
+    await court.links.notary.review_revocations()
+    court.authority.invite("a", [])
+    assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
+
+
+async def test_a_folder_from_an_old_backup_revokes_a_kit_that_was_used_but_has_not_served(court: Court):
+    await enrol(court.authority.invite("a", [court.address]), court.folder / "firm")
+    await court.links.notary.review_revocations()
+    [grant] = court.authority.find("a")
+    (court.authority.folder / "issued" / f"{grant:040x}.pem").unlink()
+    assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
+    assert await published(court) == {grant}

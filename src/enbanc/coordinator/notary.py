@@ -28,7 +28,6 @@ class Notary:
     def __init__(self, store: Store, credentials: Credentials) -> None:
         self._store = store
         self.credentials = credentials
-        self._announced = False
         self._unlisted: set[tuple[str, int]] = set()
 
     async def pin(self, firm: str, server: int, model: str, probe: str, successor: str = "") -> bool:
@@ -48,6 +47,8 @@ class Notary:
         key = public_pem(load_public(public_key))
         if await self._store.registry.put_once(f"kit/{invited.grant:040x}", key) != key:
             raise ValueError("this kit has already been used; ask the operator to revoke it and send another")
+        self._unlisted.add((invited.name, invited.grant))
+        await self._list(invited.name, invited.grant)
         _log.info("firm enrolled", firm=invited.name)
         return self._certify(invited, key)
 
@@ -58,9 +59,8 @@ class Notary:
 
     async def review_revocations(self) -> None:
         self.credentials.refresh()  # No handshake would, if our certificate has expired.
-        if not self._announced:
+        if await self._store.registry.get(AUTHORITY_DOCUMENT) != self.credentials.trust:
             await self._store.registry.put(AUTHORITY_DOCUMENT, self.credentials.trust)
-            self._announced = True
         if published := await self._store.registry.get(REVOCATIONS_DOCUMENT):
             self.credentials.learn(published)
         for firm, grant in list(self._unlisted):

@@ -16,7 +16,7 @@ KEY, CERTIFICATE, TRUST, REVOCATIONS, FIRMS_ROOT = "key.pem", "cert.pem", "ca.pe
 REVOCATIONS_DOCUMENT = "revocations"
 """The name under which the store holds the list."""
 AUTHORITY_DOCUMENT = "authority"
-"""The name under which it holds the root that the last coordinator to start trusts."""
+"""The name under which it holds the root that the coordinators trust."""
 FIRM_DAYS = 90
 _REFRESH_S = 1.0
 _log = structlog.get_logger()
@@ -32,7 +32,7 @@ class Role(enum.StrEnum):
 
 
 def grants_document(firm: str) -> str:
-    """The name under which the store lists, in hexadecimal, every grant with which a firm has connected."""
+    """The name under which the store lists, in hexadecimal, every grant that a firm has used."""
     return f"grants/{firm}"
 
 
