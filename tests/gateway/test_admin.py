@@ -229,3 +229,17 @@ async def test_the_seats_of_a_retired_roster_can_return_under_a_new_id(rig: Rig)
     current = await rig.store.rosters.current()
     assert (current.members, current.edition) == (first.members, 1)
     assert current.id != first.id
+
+
+async def test_a_model_goes_by_its_former_fingerprint_only_if_a_roster_has_that(rig: Rig) -> None:
+    rig.puppet.offer({"firm-01": ["present", "model-1", "newer", "newer's former"]})
+    present, former, newer, unused = (offers := rig.puppet.servers[0].offers)
+    offers[:] = present, replace(former, successor="present"), newer, replace(unused, successor="newer")
+    rig.puppet.report([])
+
+    async def offered() -> bool:
+        return (await rig.admin.get("/v1/admin/rosters"))["offers"] == {"firm-01": ["model-1", "newer"]}
+
+    await until(offered)
+    assert "has model newer" in await enbanc(rig, "rosters", "roll-out", "firm-01")
+    assert "name it: model-1" in await enbanc(rig, "rosters", "roll-out", "firm-01", status=1)

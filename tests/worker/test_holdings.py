@@ -90,10 +90,11 @@ async def test_an_older_roster_is_served_under_the_former_fingerprint_by_one_mod
 
     first = await court.join(replace(HELLO, offers=offers("clipped")))
     assert await first.got.get() == Serve(1, "model-a")
-    assert [offer.model for offer in court.links.servers["a", 0].status().offers] == ["clipped"]
     twin = await court.join(replace(HELLO, server=1, offers=offers("unclipped")))
     assert "configured otherwise" in (await twin.got.get()).reason
     assert len(court.panel.seats) == 1
+    seatable = [[offer.model for offer in court.links.servers["a", n].status().offers] for n in (0, 1)]
+    assert seatable == [["clipped", "model-a"], ["unclipped"]]
 
 
 def test_a_folder_that_does_not_load_stops_a_start_only_if_it_is_the_only_one(tmp_path):

@@ -272,8 +272,10 @@ class Downlink(Channel[FromWorker]):
         offers = [  # from which the operator may make a roster
             offer
             for offer in hello.offers
-            if not (offer.successor or (hello.firm, hello.server) in self._links.disputed)
-            and self._links.probes.get((hello.firm, hello.server, offer.model, offer.probe, ""), True)
+            if (hello.firm, hello.server) not in self._links.disputed
+            and self._links.probes.get(
+                (hello.firm, hello.server, offer.model, offer.probe, offer.successor), True
+            )
         ]
         return ServerStatus(
             firm=hello.firm,

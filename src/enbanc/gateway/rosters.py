@@ -71,7 +71,7 @@ class StoredTokenizer(msgspec.Struct):
 @routes.get("/v1/admin/rosters")
 async def list_rosters(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
-    offers = {firm: sorted(models) for firm, models in sorted(_offers(gateway).items())}
+    offers = {firm: sorted(models) for firm, models in sorted((await _offers(gateway)).items())}
     return reply(RosterList(await gateway.store.rosters.all(), offers))
 
 
@@ -142,16 +142,26 @@ async def _plan(gateway: Gateway, new: NewRoster) -> tuple[Roster, int]:
     return roster, adoptions
 
 
-def _offers(gateway: Gateway) -> _Offers:
+async def _offers(gateway: Gateway) -> _Offers:
+    """A model with two fingerprints goes by those that a roster has had, or else by its present one."""
+    seated = {
+        (seat.firm, seat.model) for each in await gateway.store.rosters.all() for seat in each.roster.members
+    }
     offers: _Offers = defaultdict(dict)
     for status in gateway.coordinators.feeds.statuses:
         for server in status.servers:
             offers[server.firm].update({offer.model: offer for offer in server.offers})
+    for firm, models in offers.items():
+        for former in [offer for offer in models.values() if offer.successor]:
+            if (firm, former.model) not in seated:
+                del models[former.model]
+            elif (firm, former.successor) not in seated:
+                models.pop(former.successor, None)
     return dict(offers)
 
 
 async def _compose(gateway: Gateway, new: NewRoster, current: Roster | None) -> Roster:
-    seats, offers = new.members, _offers(gateway)
+    seats, offers = new.members, await _offers(gateway)
     # A firm that is away keeps its seat, or two absent firms could not be removed one after the other.
     sitting = (
         {
