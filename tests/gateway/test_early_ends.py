@@ -1,5 +1,6 @@
 """A response that ended early looks complete to no client, whichever field it reads."""
 
+import asyncio
 import json
 
 import pytest
@@ -22,3 +23,10 @@ async def test_a_response_that_ended_early_gives_a_reason_and_an_error(rig: Rig,
     async with rig.user.request("GET", f"/v1/responses/{session}?stream=true") as stream:
         last = json.loads((await stream.text()).rpartition("data: ")[2])
     assert last["response"]["incomplete_details"] == {"reason": reason}
+
+
+async def test_a_request_that_waits_for_its_whole_response_is_refused(rig: Rig) -> None:
+    body = {"model": "enbanc", "input": "The Licensee"}
+    asking = asyncio.create_task(rig.user.call("POST", "/v1/responses", 410, json=body))
+    await rig.user.call("POST", f"/v1/sessions/{await rig.puppet.next_session()}/cancel")
+    assert (await asking)["error"]["code"] == "cancelled"

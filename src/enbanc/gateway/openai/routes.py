@@ -120,6 +120,10 @@ async def _respond_now(request: web.Request, ask: Ask, *, stream: bool) -> web.S
                 view.frames(event)
         if view.final is None:
             raise draining()
+        if (problem := view.final.error) and (details := view.final.incomplete_details):
+            raise ApiError(
+                410, details["reason"], f"session {view.final.id} ended early: {problem['message']}"
+            )
         return reply(view.final)
 
 
