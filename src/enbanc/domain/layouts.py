@@ -4,18 +4,21 @@ Nothing of hers comes before the precedent, so the firms can keep a published on
 A session stores its messages, so a change here leaves earlier drafts as they were.
 """
 
+import re
 from collections.abc import Sequence
 
 from enbanc.domain.turn import Turn
 
 _AFTER_PRECEDENT = "\n\nFollow the precedent above.\n"
+_AFTER_REVISION = "\n\nReply with the revised clause only."
+_OURS = re.compile("|".join(map(re.escape, (_AFTER_PRECEDENT, _AFTER_REVISION))))
 LAYOUTS = {
     "instruct": (Turn("user", "{precedent}" + _AFTER_PRECEDENT + "{words}"),),
     # A redline is drawn against the assistant's earlier message.
     "revise": (
         Turn("user", "Give me the clause to revise."),
         Turn("assistant", "{precedent}"),
-        Turn("user", "{words}\n\nReply with the revised clause only."),
+        Turn("user", "{words}" + _AFTER_REVISION),
     ),
 }
 
@@ -36,3 +39,8 @@ def precedent_at(messages: Sequence[Turn]) -> int:
 def own_words(content: str) -> str:
     """A user's message without the precedent before it."""
     return content.rpartition(_AFTER_PRECEDENT)[2]
+
+
+def parts(content: str) -> list[str]:
+    """A message's precedent and her words, apart and without what a layout puts between and after them."""
+    return _OURS.split(content)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from enbanc.domain.layouts import precedent_at
+from enbanc.domain.layouts import parts, precedent_at
 from enbanc.domain.masks import HIDE, LONGEST_TERM, RULE, Choice, Masking, Terms
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
@@ -89,7 +89,13 @@ class Masker:
             raise RequestError("a prompt of token ids cannot be masked; send text, or mask: false", "mask")
         texts, at = _texts(new), precedent_at(new.messages)  # Only the layout's own words come before it.
         public = await self._published(texts[at])
-        return await self.detector.terms(new.user, "\n\n".join(texts[at:]), public), [*[0] * at, public]
+        # Each is read alone, or a name or an address would run on into the next.
+        first, *others = (part for text in texts[at:] for part in parts(text))
+        found = await self.detector.terms(new.user, first, public)
+        for part in others:
+            for term, kind in (await self.detector.terms(new.user, part)).items():
+                found.setdefault(term, kind)
+        return found, [*[0] * at, public]
 
     async def mask(
         self,
