@@ -9,7 +9,8 @@
 **Fix.** When a copy runs out of room, the node gives its own database up under [the rule for rewinds](bug-loss-1-rewind.md), removes it and
 `postgres.damaged`, and copies again. One that has already been given up is removed first.
 
-**Test.** `test_a_node_with_no_room_for_two_databases_rejoins` in `tests/replica/test_machines.py`. It needs root, to mount a small disk.
+**Test.** `test_a_node_with_no_room_for_two_databases_rejoins` in `tests/replica/test_machines.py`, which timed out on 0.2.0's nodes.
+It needs root, to mount a small disk.
 
 **Cost.** One wasted copy, and no `postgres.damaged` on such a disk. While the third node is down or must rejoin too, this one still needs the room.
 
