@@ -24,6 +24,9 @@ from tests.independent.record import Entry, now
 from tests.independent.recorder import Recorder
 
 HOLD_S = 4
+SURVIVE_S = 12
+SETTLE_S = 45
+"""For the first prompts, or the copies that an earlier fault took, to be read. Nothing outside shows that."""
 Fault = Callable[[], Awaitable[None]]
 
 
@@ -40,6 +43,8 @@ class Faults:
         faults["kill-link"] = partial(self.hit, "kill", "link")
         faults["kill-coordinators"] = self.kill_coordinators
         faults["blackout"] = self.blackout
+        if all(len(self.cluster.servers(firm)) > 1 for firm in self.firms):
+            faults |= {f"{how}-servers": partial(self.lose_servers, how) for how in ("kill", "freeze")}
         if self.cluster.nodes("store"):
             faults |= {
                 f"{how}-primary": partial(self.hit, how, "store") for how in ("kill", "freeze", "term")
@@ -75,6 +80,16 @@ class Faults:
         else:
             psutil.Process(node.pid).terminate()
             await until(f"{node.name} to exit", lambda: not psutil.pid_exists(node.pid))
+
+    async def lose_servers(self, how: str) -> None:
+        """Every firm is without one of its servers for a while, and sessions must carry on."""
+        await asyncio.sleep(SETTLE_S)
+        pids = [self.rng.choice(self.cluster.servers(firm)) for firm in self.firms]
+        with processes.held(self.cluster.supervisor):
+            async with self._frozen(pids if how == "freeze" else []):
+                await kill(pids if how == "kill" else [])
+                with self.episode(f"{how} a server of every firm", survivable=True):
+                    await asyncio.sleep(SURVIVE_S)
 
     async def reweigh(self) -> None:
         await enbanc("rosters", "weigh", "firm-01=2.5", "--dir", self.cluster.directory)
