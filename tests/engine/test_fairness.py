@@ -243,3 +243,13 @@ def test_a_negative_penalty_costs_more_since_each_firm_must_go_through_its_whole
         return rig.engine.fairness.spending(rig.now)[HEAVY] / rig.engine.counters["nodes"]
 
     assert spent(-0.1) > 4 * spent(0.1)
+
+
+def test_the_last_sessions_of_a_user_whose_debt_still_grows_give_way_too():
+    rig, fewest = court(lawyers=()), 6
+    submit(rig, "abcdef", SHORT, max_tokens=390, frequency_penalty=-0.1)
+    rig.engine.open("lawyer", SHORT, 0, Settings(seed=1, max_tokens=390), 0, user=LAWYERS[0])
+    while len(rig.written["lawyer"]) < 380:
+        play(rig, 1)
+        fewest = min(fewest, 6 - len(rig.engine.held_back))
+    assert fewest == 0

@@ -110,3 +110,14 @@ def test_thousands_of_sessions_with_the_shortest_lists_cannot_outgrow_a_mirror()
         rig.engine.open(str(seed), PROMPT, 0, Settings(seed=seed, k=1), 0)
     rig.step()
     assert 0 < rig.engine._drafts.shapes["quota"].sum() < MAX_NODES / 4
+
+
+def test_sessions_whose_drafts_each_cost_a_whole_row_share_a_few():
+    rig = Rig((1,))
+    for seed in range(21):
+        rig.engine.open(
+            str(seed), PROMPT, 0, Settings(seed=seed, frequency_penalty=-2 * bool(seed)), 0, user=seed
+        )
+    rig.step()
+    *dear, ordinary = np.sort(rig.engine._drafts.shapes["quota"])[-21:]
+    assert 0 < sum(dear) <= 128 < ordinary

@@ -46,7 +46,7 @@ _MEMORY_S = 8.0
 """About how long the rate of spending is remembered."""
 _ENTRIES_A_TOKEN = 16
 """A list of this many entries costs as much as scoring its node."""
-_MOST_EFFORT = _REWARDING_EFFORT = 16
+_MOST_EFFORT = 16
 _OPENING = 150
 """What a session costs the coordinator and the store, however short it is."""
 _LEAST_SHARE = 0.16
@@ -102,7 +102,7 @@ def _effort(terms: Terms) -> float:
     Under a penalty that rewards, it can rule no token out without scoring it.
     """
     if terms.reach and min(terms.frequency, terms.frequency + terms.presence) < 0:
-        return _REWARDING_EFFORT
+        return _MOST_EFFORT
     if terms.top_p >= UNIT:
         return 1
     return min(1 + _MOST_EFFORT * UNIT / 1000 / (UNIT - terms.top_p), _MOST_EFFORT)
@@ -218,7 +218,7 @@ class Fairness:
             slot
             for user, tokens in spent.items()
             if tokens > earned and self._list_debt(user) > _PARK * self._burst
-            for slot in self._longest_served(live[seats["user"][live] == user], 1 - earned / tokens)
+            for slot in self._longest_served(user, live, 1 - earned / tokens)
         ]
 
     @property
@@ -299,8 +299,13 @@ class Fairness:
             if not self._debt(user):
                 del self._accounts[user]
 
-    def _longest_served(self, slots: I64, part: float) -> Iterable[int]:
-        """That part of the slots. None goes without having written, so every session ends some time."""
+    def _longest_served(self, user: int, live: I64, part: float) -> Iterable[int]:
+        """That part of her slots. None goes without having written, so every session ends some time.
+
+        If some of her sessions wait already it is rounded up, since the last few still keep her in debt.
+        """
+        slots = live[self._seats["user"][live] == user]
         written = self._trees.trunks.size[slots] - self._seats["began_with"][slots]
-        order = np.argsort(-written)[: int(part * len(slots))]
+        rounded = math.ceil if self._present[user] > len(slots) else math.floor
+        order = np.argsort(-written)[: rounded(part * len(slots))]
         return list(slots[order[written[order] > 0]].tolist())

@@ -26,6 +26,8 @@ WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 _LEAST_ENTRIES = 8
 """A node counts for at least so many, which keeps their number far below what a mirror can hold."""
+_DEAR_NODES = 128
+"""For all sessions with a negative penalty. Each node costs the drafter and every firm a whole row."""
 STUCK_S = 1.5
 """With nothing decided for this long, a firm is away. Running further ahead would only swamp its return."""
 ORDINARY_K = 32
@@ -149,6 +151,10 @@ class Planner(Policy):
         shapes["bar"][live] = np.clip(bars * np.maximum(slots["k"] / ORDINARY_K, 1), LEAST_BAR, 1)
         entries = np.maximum(slots["k"], _LEAST_ENTRIES)
         quotas = np.minimum(window(len(setting.shares)) // (len(live) * entries), MAX_NODES)
+        dear = np.minimum(slots["frequency"], slots["frequency"] + slots["presence"]) < 0
+        # Such a text repeats, so its drafts are sure, and pass the bar however deep its user is in debt.
+        share = _DEAR_NODES * setting.fairness.standing["need"][live][dear] // max(dear.sum(), 1)
+        quotas[dear] = np.minimum(quotas[dear], share)
         shapes["quota"][live] = quotas * (1 - slots["audit"])
         shapes["horizon"][live] = np.minimum(slots["room"] - 1, slots["size"] + MAX_AHEAD - 1)
 
