@@ -8,7 +8,7 @@
 
 **Fix.** Each Hide has a stamp, which sessions and matters carry. A release lists the stamps that it takes back: those in its request's first read, less any that came after the request did. A term is hidden while one stamp stands. A matter keeps the Hides that its sessions inherit, but not their releases. The rule is in `gateway/masking/choices.py` alone. A gateway also applies the Hides of her requests that it has yet to save, which was a suspicion and did show.
 
-**Test.** The model test, `test_hide_wins_over_a_request_that_overlaps_it` and `test_an_old_release_does_not_return_in_a_second_continuation` in `tests/store/test_choices.py`. All failed without the fix. The record tester's script cuts the link at the answer to the INSERT, which is now inside a transaction and so is undone; that script can no longer reach its case.
+**Test.** The model test, `test_hide_wins_over_a_request_that_overlaps_it` and `test_an_old_release_does_not_return_in_a_second_continuation` in `tests/store/test_choices.py`. All failed without the fix.
 
 **Cost.** Choices from before 0.3.0 have no order, so an old session's Hide holds in its continuations until she releases the term once more. Two things cannot be seen: a Hide that another gateway has yet to save, and that a release which was never saved is a retry from before a Hide.
 
