@@ -124,6 +124,8 @@ def example(kind: inspect.Type) -> Any:
             return next(iter(kind.cls))
         case inspect.CollectionType():
             return [example(kind.item_type)] * max(kind.min_length or 1, 1)
+        case inspect.TupleType():
+            return [example(item) for item in kind.item_types]
         case inspect.DictType():
             return {example(kind.key_type): example(kind.value_type)}
         case inspect.StrType():
