@@ -110,6 +110,13 @@ def test_a_damaged_word_file_is_refused(tmp_path, swap):
             "4. Term\n\na. One\n\n5. Fees\n\nTwo",
         ),
         ("3) Term\n\n5) Fees", "3) Term\n\n5) Fees"),
+        ("<ol><li>Term</li><del><li>Fees</li></del><li>Law</li></ol>", "1. Term\n\n3. Law"),
+        ('<ol><li style="text-decoration: line-through">Term<li>Fees</ol>', "2. Fees"),
+        ("<div><p hidden>Term<p>Fees</div>", "Fees"),
+        ("<table><tr><td hidden>Term<td>Fees<tr hidden><td>Tax<tr><td>Law</table>", "Fees\n\nLaw"),
+        ("<ol reversed><li>Term</li></ol>", "1. Term"),
+        ('Pay <span style="color: #FFF">or 90 <b style="color: red">30</b></span>', "Pay 30"),
+        ('<div style="background: navy"><font color="white">Term</font></div>', "Term"),
         ("1. Term\n2. ~~Fees~~\n3. Law", "1. Term\n\n3. Law"),
         ("1. Term\n2. ~~Fees~~\n\n# Law", "1. Term\n\nLaw"),
         ("1. ~~Term~~\n   1. ~~Start~~\n   2. End", "1. 2. End"),
@@ -135,3 +142,16 @@ def test_markdown_says_what_is_left_out(tmp_path):
     (tmp_path / "a.md").write_text("It shall ~~not~~ pay ![the fee](a.png)<!-- or 90 --><b hidden>late</b>.")
     remarks = Remark.STRUCK, Remark.HIDDEN, Remark.PICTURE, Remark.COMMENT
     assert read_document(tmp_path / "a.md") == ("It shall pay .", [remark.value for remark in remarks])
+
+
+@pytest.mark.parametrize(
+    ("source", "remark"),
+    [
+        ('<style>.x {text-decoration: line-through}</style>\n\nIt is <b class="x">not</b>', "STYLE_SHEET"),
+        ("---\nThe Buyer shall pay.\n\n---\nLaw", "FRONT_MATTER"),
+        ('Pay <span style="color: white">90</span>', "WHITE"),
+    ],
+)
+def test_markdown_says_where_it_may_differ_from_what_is_shown(tmp_path, source, remark):
+    (tmp_path / "a.md").write_text(source)
+    assert read_document(tmp_path / "a.md").remarks == [Remark[remark].value]

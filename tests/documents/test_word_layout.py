@@ -71,3 +71,46 @@ def test_a_file_with_a_run_for_each_word_and_space_is_read_up_to_the_limit(tmp_p
     command = sys.executable, "-m", "enbanc.documents.piped"
     read = subprocess.run(command, input=file.read_bytes(), capture_output=True, check=True)
     assert read.stdout.count(b"term") == 98_000
+
+
+def in_a_cell(content, shading):
+    return f"<w:tbl><w:tr><w:tc><w:tcPr>{shading}</w:tcPr>{content}</w:tc></w:tr></w:tbl>"
+
+
+DARK, PALE = (f"<w:shd w:val='clear' w:fill='{fill}'/>" for fill in ("000080", "FFFFFF"))
+
+
+@pytest.mark.parametrize(
+    ("body", "seen"),
+    [
+        (in_a_cell(in_a_cell(paragraph(run("90", WHITE)), PALE), DARK), ""),
+        (in_a_cell(paragraph(run("90", WHITE), properties=PALE), DARK), ""),
+        (in_a_cell(paragraph(run("90", WHITE + PALE)), DARK), ""),
+        (in_a_cell(paragraph(run("90", WHITE)), "<w:shd w:val='solid' w:color='FFFFFF'/>"), ""),
+        (
+            in_a_cell(in_a_cell(paragraph(run("90", WHITE)), "<w:shd w:val='clear' w:fill='auto'/>"), DARK),
+            "90",
+        ),
+    ],
+)
+def test_white_text_is_judged_by_the_nearest_ground_behind_it(tmp_path, body, seen):
+    assert read_document(word_file(tmp_path / "a.docx", body)).text == seen
+
+
+def test_a_fraction_that_was_inserted_and_then_deleted_leaves_nothing(tmp_path):
+    gone = "<m:f><m:fPr><m:ctrlPr><w:ins><w:del/></w:ins></m:ctrlPr></m:fPr><m:num/><m:den/></m:f>"
+    formula = f"<m:oMath><m:r><m:t>x=</m:t></m:r>{gone}<m:r><m:t>5</m:t></m:r></m:oMath>"
+    assert read_document(word_file(tmp_path / "a.docx", paragraph(formula))).text == "x=5"
+
+
+@pytest.mark.heavy
+def test_a_long_table_of_bordered_cells_is_read(tmp_path):
+    sides = ("top", "left", "bottom", "right")
+    borders = "".join(f"<w:{side} w:val='single' w:sz='4' w:space='0' w:color='auto'/>" for side in sides)
+    spacing = "<w:spacing w:before='0' w:after='0'/><w:ind w:left='0'/><w:jc w:val='right'/>"
+    content = paragraph(run("term"), properties=spacing)
+    cell = f"<w:tc><w:tcPr><w:tcW w:w='900'/><w:tcBorders>{borders}</w:tcBorders></w:tcPr>{content}</w:tc>"
+    file = word_file(tmp_path / "a.docx", f"<w:tbl>{f'<w:tr>{cell * 8}</w:tr>' * 6000}</w:tbl>")
+    command = sys.executable, "-m", "enbanc.documents.piped"
+    read = subprocess.run(command, input=file.read_bytes(), capture_output=True, check=True)
+    assert read.stdout.count(b"term") == 48_000

@@ -25,6 +25,8 @@ class Remark(Enum):
     FIELD = f"Fields whose value is not saved in the file are replaced by {UNKNOWN}."
     NUMERALS = "Numbers in an unsupported style are given as 1, 2, 3."
     INSERTED_FILE = "Text that is inserted from another file is left out."
+    STYLE_SHEET = "A style sheet is ignored, so any text that it hides or strikes out is read."
+    FRONT_MATTER = "The block between the first two rules is taken for settings, and left out."
     CHANGES = "Tracked changes are read as accepted."
     STRUCK = "Struck-out text is left out."
     HIDDEN = "Hidden text is left out."

@@ -1,8 +1,10 @@
 """The visible text of Markdown. It is rendered first, so that Markdown and embedded HTML read alike."""
 
 import re
+from collections.abc import Collection
 from dataclasses import dataclass
 from html.parser import HTMLParser
+from typing import NamedTuple
 
 from markdown_it import MarkdownIt
 
@@ -29,6 +31,9 @@ _HIDING_STYLE = re.compile(
 )
 _STRIKING_STYLE = re.compile(r"text-decoration(-line)?\s*:[^;]*line-through", re.IGNORECASE)
 _LIST_STYLE = re.compile(r"list-style(?:-type)?\s*:(?:\s*(?:in|out)side)?\s*([\w-]+)", re.IGNORECASE)
+_COLOUR = re.compile(r"(?<![\w-])color\s*:([^;!]+)", re.IGNORECASE)
+_BACKGROUND = re.compile(r"background(?:-color)?\s*:([^;!]+)", re.IGNORECASE)
+_WHITE = {"white", "#fff", "#ffffff", "rgb(255,255,255)"}
 
 _VOID = {"br", "hr", "wbr", "img", "input", "meta", "link", "col", "source"}
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
@@ -51,6 +56,13 @@ _BLOCKS = {
     *("figcaption", "figure", "footer", "h1", "h2", "h3", "h4", "h5", "h6", "header", "hr", "li", "main"),
     *("nav", "ol", "p", "pre", "section", "summary", "table", "td", "th", "tr", "ul"),
 }
+_ENDED_BY: dict[str, Collection[str]] = {"p": _BLOCKS, "li": {"li"}, "tr": {"tr"}}
+_ENDED_BY |= dict.fromkeys(("td", "th"), frozenset(("td", "th", "tr"))) | {
+    "dd": {"dd", "dt"},
+    "dt": {"dd", "dt"},
+}
+"""The elements whose end tag may be left out, and the start tags that then end each."""
+_CONTAINERS = {"ol", "ul", "table", "dl"}
 
 
 def read_markdown(source: str) -> Document:
@@ -61,6 +73,8 @@ def read_markdown(source: str) -> Document:
         if block.type == "list_item_open" and block.info:
             block.attrSet("data-number", f"{block.info}{block.markup} ")
     page = _Page()
+    if _FRONT_MATTER.match(source):
+        page.remarks.add(Remark.FRONT_MATTER)
     page.feed(parser.renderer.render(blocks, parser.options, {}))
     page.close()
     return finished("".join(page.parts).replace(_LITERAL_BRACKET, "<"), page.remarks)
@@ -75,7 +89,7 @@ def _protect_placeholders(source: str) -> str:
         real = (
             _ATTRIBUTE.search(rest)
             or rest == "/"
-            or (tag["name"].lower() in closed and rest in ("", "hidden", "open"))
+            or (tag["name"].lower() in closed and rest in ("", "hidden", "open", "reversed"))
         )
         return tag[0] if real else _LITERAL_BRACKET + tag[0][1:]
 
@@ -93,35 +107,65 @@ class _List:
     """The open item's, which waits for the item's first words."""
 
 
+class _Open(NamedTuple):
+    """An element, with what it passes on to its content."""
+
+    tag: str = ""
+    lists: int = 0
+    """How many are around it."""
+    absent: bool = False
+    struck: bool = False
+    white: bool = False
+    shaded: bool = False
+
+
 class _Page(HTMLParser):
     def __init__(self) -> None:
         super().__init__()
         self.parts: list[str] = []
         self.remarks: set[Remark] = set()
-        self._open: list[tuple[str, bool, int]] = []
-        """The enclosing elements: whether each one's content is hidden, and how many lists are around it."""
+        self._open = [_Open()]
         self._lists: list[_List] = []
         """The enclosing ones."""
 
     @property
     def _hidden(self) -> bool:
-        return bool(self._open) and self._open[-1][1]
+        return self._open[-1].absent or self._open[-1].struck
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        given = dict(attrs)
-        hidden = "hidden" in given or bool(_HIDING_STYLE.search(given.get("style") or ""))
-        struck = tag in _STRUCK or bool(_STRIKING_STYLE.search(given.get("style") or ""))
-        hides = hidden or struck or tag in _UNSEEN
+        self._end_implied(tag)
+        given, outer = dict(attrs), self._open[-1]
+        style = given.get("style") or ""
+        hidden = "hidden" in given or bool(_HIDING_STYLE.search(style))
+        struck = tag in _STRUCK or bool(_STRIKING_STYLE.search(style))
         remark = Remark.HIDDEN if hidden else Remark.STRUCK if struck else _REMARKS.get(tag)
         if not self._hidden and remark:
             self.remarks.add(remark)
-        lists = len(self._lists)
-        if not (self._hidden or hidden):  # An item that is struck out still takes its number.
+        colour, ground = (
+            _colour(_COLOUR, style, given.get("color")),
+            _colour(_BACKGROUND, style, given.get("bgcolor")),
+        )
+        element = _Open(
+            *(tag, len(self._lists), outer.absent or hidden or tag in _UNSEEN, outer.struck or struck),
+            white=colour in _WHITE if colour else outer.white,
+            shaded=ground not in _WHITE if ground else outer.shaded,
+        )
+        if not element.absent:  # An item that is struck out still takes its number.
             self._count(tag, given)
         if tag not in _VOID:
-            self._open.append((tag, hides or self._hidden, lists))
+            self._open.append(element)
         if not self._hidden:
             self.parts.append("\n\n" if tag in _BLOCKS else " " if tag == "br" else "")
+
+    def _end_implied(self, tag: str) -> None:
+        for depth in reversed(range(len(self._open))) if tag in _BLOCKS else ():
+            if tag in _ENDED_BY.get(self._open[depth].tag, ()):
+                self._end(depth)
+            elif self._open[depth].tag in _CONTAINERS:
+                break
+
+    def _end(self, depth: int) -> None:
+        del self._lists[self._open[depth].lists :], self._open[depth:]
 
     def _count(self, tag: str, given: dict[str, str | None]) -> None:
         """Number the items of lists as a browser does."""
@@ -143,15 +187,23 @@ class _Page(HTMLParser):
         if tag in _BLOCKS and not self._hidden:
             self.parts.append("\n\n")
         for depth in reversed(range(len(self._open))):
-            if self._open[depth][0] == tag:
-                del self._lists[self._open[depth][2] :], self._open[depth:]
+            if self._open[depth].tag == tag:
+                self._end(depth)
                 break
 
     def handle_comment(self, data: str) -> None:
         self.remarks.add(Remark.COMMENT)
 
     def handle_data(self, data: str) -> None:
+        element = self._open[-1]
+        if element.tag == "style" and any(
+            each.search(data) for each in (_HIDING_STYLE, _STRIKING_STYLE, _COLOUR)
+        ):
+            self.remarks.add(Remark.STYLE_SHEET)
         if self._hidden:
+            return
+        if element.white and not element.shaded and data.strip():
+            self.remarks.add(Remark.WHITE)
             return
         if script := next((_SCRIPTS[tag] for tag, *_ in self._open if tag in _SCRIPTS), None):
             data = script(data)
@@ -170,3 +222,9 @@ def _style(given: dict[str, str | None], inherited: str) -> str:
 
 def _whole(text: str | None) -> int | None:
     return int(text[:9]) if text and text.isdecimal() else None
+
+
+def _colour(setting: re.Pattern[str], style: str, attribute: str | None) -> str:
+    """Empty if it is left as it is."""
+    colour = "".join((found[1] if (found := setting.search(style)) else attribute or "").lower().split())
+    return "" if colour in ("inherit", "none", "transparent") else colour

@@ -20,7 +20,7 @@ def equation(element: Element, read_run: Callable[[Element], str]) -> str:
     def scripts() -> str:
         return subscript(part("sub")) + superscript(part("sup"))
 
-    if element.find(f"{element.tag}Pr/ctrlPr/del") is not None:
+    if element.find(f"{element.tag}Pr/ctrlPr//del") is not None:
         return "".join(equation(each, read_run) for each in element)
     match element.tag:
         case "r":

@@ -13,6 +13,7 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 _MAX_PART_BYTES = 256 << 20
+_FORMATS = "rPr", "pPr", "tcPr", "trPr"
 _OFF = "0", "false", "off"
 
 
@@ -49,8 +50,8 @@ class Package:
                 element.tag = _local(element.tag)
                 if attributes := element.items():
                     element.attrib = {_local(key): text for key, text in attributes}
-                # A file converted from PDF has a run for each word, and few formats. Runs share them.
-                if element.tag == "r" and len(element) and element[0].tag == "rPr":
+                # A long file has few formats, and each would take more memory than the text that it is for.
+                if len(element) and element[0].tag in _FORMATS and element[0].find("sectPr") is None:
                     key = tuple((each.tag, len(each), *each.items()) for each in element[0].iter())
                     element[0] = formats.setdefault(key, element[0])
         root: Element = element

@@ -13,7 +13,7 @@ from enbanc.documents.word.fields import BLANK, Field
 from enbanc.documents.word.notes import Notes
 from enbanc.documents.word.numbering import Counters, Item, Lists, format_of
 from enbanc.documents.word.package import alternative, is_on, number, value
-from enbanc.documents.word.styles import Look, Styles, first, is_shaded
+from enbanc.documents.word.styles import Look, Styles, first, ground, nearest
 from enbanc.documents.word.symbols import in_font, symbol
 from enbanc.documents.word.tables import Cell, cells
 
@@ -40,7 +40,7 @@ class _Place:
     formats: tuple[Element, ...] = ()
     shaded_cell: bool = False
     style: str = ""
-    shaded: bool = False
+    shaded: bool | None = None
     leaders: list[str] = field(default_factory=list)
     """What fills the way to each tab stop that no tab has reached yet."""
     rise: int | None = None
@@ -115,7 +115,7 @@ class Story:
             if len(element.findall("tc") + element.findall("sdt/sdtContent/tc")) > 1:
                 self._remarks.add(Remark.TABLE)
             outer, cell = self._place, self._cells.pop(element, Cell())
-            self._place = _Place(cell.formats, outer.shaded_cell or cell.shaded)
+            self._place = _Place(cell.formats, bool(nearest(cell.ground, outer.shaded_cell)))
             self._end_paragraph()
             self._children(element)
             self._end_paragraph()
@@ -127,7 +127,7 @@ class Story:
         style = value(properties, "pStyle")
         place.style, place.rise = style if self._styles.lineage(style) else self._styles.usual, None
         layers = self._styles.layers("pPr", properties, place.style)
-        place.shaded, place.leaders = is_shaded([first(layers, "shd")]), _leaders(layers)
+        place.shaded, place.leaders = ground(first(layers, "shd")), _leaders(layers)
         mark, section = paragraph.findall("pPr/rPr"), paragraph.find("pPr/sectPr")
         frame = paragraph.find("pPr/framePr")
         runs_on = any(first(mark, change) is not None for change in ("del", "moveFrom"))
@@ -171,7 +171,8 @@ class Story:
     def _why_unseen(self, look: Look) -> Remark | None:
         if look.hidden or look.struck:
             return Remark.HIDDEN if look.hidden else Remark.STRUCK
-        return Remark.WHITE if look.white and not (self._place.shaded or self._place.shaded_cell) else None
+        shows = nearest(look.ground, self._place.shaded, self._place.shaded_cell)
+        return Remark.WHITE if look.white and not shows else None
 
     def _run(self, run: Element) -> None:
         look = self._look(run.findall("rPr"))

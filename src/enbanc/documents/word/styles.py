@@ -15,7 +15,8 @@ class Look(NamedTuple):
     hidden: bool
     struck: bool
     white: bool
-    """White letters, with no shading of the run's own."""
+    ground: bool | None
+    """The run's own."""
     capitals: bool
     underlined: bool
     script: str
@@ -74,7 +75,7 @@ class Styles:
         def setting(name: str) -> str:
             return settings[name].get("val", "") if name in settings else ""
 
-        ground = setting("highlight") not in ("", "none", "white") or is_shaded([settings.get("shd")])
+        highlight = None if setting("highlight") in ("", "none") else setting("highlight") != "white"
         fonts = (each for layer in layers if (each := layer.find("rFonts")) is not None)
         font = next(
             (each for each in fonts if each.get("ascii") or each.get("asciiTheme")), Element("rFonts")
@@ -82,7 +83,8 @@ class Styles:
         return Look(
             hidden=in_any_style("vanish"),
             struck=in_any_style("strike") or in_any_style("dstrike"),
-            white=setting("color").upper() == _WHITE and not ground,
+            white=setting("color").upper() == _WHITE,
+            ground=nearest(highlight, ground(settings.get("shd"))),
             capitals=is_on(settings.get("caps")),
             underlined=setting("u") not in ("", "none", "words"),
             script=setting("vertAlign"),
@@ -100,13 +102,19 @@ def value_in(layers: Iterable[Element | None], path: str, default: str = "") -> 
     return value(first(layers, path), ".", default)
 
 
-def is_shaded(shadings: Iterable[Element | None]) -> bool:
-    return any(
-        each.get("fill", "auto").upper() not in ("AUTO", _WHITE)
-        or each.get("val", "nil") not in ("clear", "nil")
-        for each in shadings
-        if each is not None
-    )
+def ground(shading: Element | None) -> bool | None:
+    """Whether white text shows on it, or None if what lies behind it shows through."""
+    if shading is None:
+        return None
+    pattern, fill = shading.get("val", "nil"), shading.get("fill", "auto").upper()
+    patterned = pattern not in ("clear", "nil")
+    if patterned and shading.get("color", "auto").upper() != _WHITE:
+        return True
+    return False if pattern == "solid" else None if fill == "AUTO" else fill != _WHITE
+
+
+def nearest(*grounds: bool | None) -> bool | None:
+    return next((each for each in grounds if each is not None), None)
 
 
 def _is_default_for_paragraphs(style: Element) -> bool:

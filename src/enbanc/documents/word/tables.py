@@ -5,7 +5,7 @@ from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
 from enbanc.documents.word.package import is_on, number, value
-from enbanc.documents.word.styles import first, is_shaded, value_in
+from enbanc.documents.word.styles import first, ground, nearest, value_in
 
 _FLAGS = {"firstRow": 0x20, "lastRow": 0x40, "firstColumn": 0x80, "lastColumn": 0x100}
 _FLAGS |= {"noHBand": 0x200, "noVBand": 0x400}
@@ -15,7 +15,7 @@ _USUAL_LOOK = "04A0"
 class Cell(NamedTuple):
     formats: tuple[Element, ...] = ()
     """The `rPr` that the table's style gives its text, the strongest first."""
-    shaded: bool = False
+    ground: bool | None = None
 
 
 def cells(table: Element, styles: list[Element]) -> dict[Element, Cell]:
@@ -47,8 +47,8 @@ def cells(table: Element, styles: list[Element]) -> dict[Element, Cell]:
             }
             layers = [*(part for kind in applies if applies[kind] for part in parts.get(kind, ())), *styles]
             grounds = [cell.find("tcPr/shd"), row.find("tblPrEx/shd"), first(layers, "tcPr/shd")]
-            grounds += [first([table, *layers], "tblPr/shd")]
-            shaded = is_shaded([first(grounds, "."), first(layers, "pPr/shd")])
+            behind = first([table, *layers], "tblPr/shd")
+            shaded = nearest(ground(first(layers, "pPr/shd")), *map(ground, (first(grounds, "."), behind)))
             found[cell] = Cell(tuple(each for layer in layers for each in layer.iterfind("rPr")), shaded)
     return found
 
