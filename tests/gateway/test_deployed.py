@@ -136,10 +136,10 @@ async def test_nginx_serves_everybody_while_one_gateway_is_sound(tmp_path: Path,
             return response.status, await response.read()
 
     async def all_are_served() -> None:
-        assert [await post() for _ in range(8)] == [(200, b"a clause")] * 8
+        assert [await post() for _ in range(20)] == [(200, b"a clause")] * 20
 
     servers = [await start(number) for number in range(2)]
-    with nginx(tmp_path, [f"http://127.0.0.1:{each.port}" for each in servers], idle_s=20) as (url, trust):
+    with nginx(tmp_path, [f"http://localhost:{each.port}" for each in servers], idle_s=20) as (url, trust):
         async with aiohttp.ClientSession() as http:
             if fault == "restarted in turn":
                 for number, port in enumerate([each.port for each in servers]):
