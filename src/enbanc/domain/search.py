@@ -6,7 +6,7 @@ import unicodedata
 import msgspec
 
 from enbanc.domain.normal_forms import decomposed
-from enbanc.domain.spelling import _STROKED
+from enbanc.domain.spelling import STROKED
 
 MOST_WORDS = 16
 _LONGEST_WORD = 200
@@ -30,7 +30,7 @@ class Match(msgspec.Struct, frozen=True):
 def fold(text: str) -> str:
     """One spelling for all that read alike. `fold(a + b)` is as long as `fold(a) + fold(b)`."""
     text = _IGNORED.sub("", decomposed(decomposed(text).casefold()))
-    for stroked, plain in _STROKED.items():
+    for stroked, plain in STROKED.items():
         text = text.replace(stroked, plain)
     for plain, others in _PLAIN.items():
         for other in others:

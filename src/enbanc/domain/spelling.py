@@ -7,10 +7,10 @@ import re
 import unicodedata
 from collections.abc import Callable, Sequence
 
-_STROKED = dict(zip("øØłŁđĐðÐħĦı", "oOlLdDdDhHi", strict=True))
+STROKED = dict(zip("øØłŁđĐðÐħĦı", "oOlLdDdDhHi", strict=True))
 _JOINED = {"æ": "ae", "Æ": "Ae", "œ": "oe", "Œ": "Oe", "þ": "th", "Þ": "Th", "ß": "ss", "ẞ": "SS"}
 _PLAIN = (
-    _STROKED
+    STROKED
     | _JOINED
     | dict.fromkeys("‘’‚‛ʼʻ´`′", "'")
     | dict.fromkeys("“”„‟«»″", '"')
