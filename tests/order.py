@@ -49,6 +49,9 @@ TOGETHER = {
     "replica/test_disks.py": 160,
     "replica/test_failover.py": 230,
     "replica/test_guarantees.py": 230,
+    "replica/test_machines.py": 90,
+    "replica/test_pages.py": 100,
+    "replica/test_rejoining.py": 170,
 }
 """The seconds of a whole file."""
 
