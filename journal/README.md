@@ -5,6 +5,20 @@ that it names. [The manual](../README.md#documentation) describes the product as
 
 The last column says whether an entry's choice still describes the code. A *record* holds measurements and decides nothing.
 
+## Bugs
+
+Each `bug-KIND-N-words.md` records one cause of a bug that 0.3.0 mends: who found it, how it showed, the fix, its test and its cost. The testers were models.
+`N` numbers the bugs of that kind that were known in 0.2.0, worst first, and `new` marks one that was found or confirmed later. A bug with several causes has several files,
+and a cause of several bugs is filed under one of them.
+
+| Kind | Means |
+| --- | --- |
+| `loss` | Something confirmed was lost or undone, or a store or backup failed its owner |
+| `wrong` | A wrong text or answer |
+| `leak` | A hidden name got out, or the wrong person got in |
+| `stop` | A crash or a hang |
+| `other` | Any other broken promise |
+
 ## The rule and what firms send
 
 | Entry | Decides | Still so? |
@@ -12,8 +26,8 @@ The last column says whether an entry's choice still describes the code. A *reco
 | [accept-rule](accept-rule.md) | Shared noise picks each token, and a draft is accepted only if it is equal | Yes |
 | [reconstructions](reconstructions.md) | `exact` is the default, beside two plain reconstructions | Yes |
 | [upload-rules](upload-rules.md) | Which entries a first list holds, and their encoding | Yes; [disclosure](disclosure.md) changed the follow-ups |
-| [disclosure](disclosure.md) | Follow-ups name tokens, so a cap of 128 suffices | Yes |
-| [endings](endings.md) | Every answer has a state with a way out, and a failing model ends only its session | Yes |
+| [disclosure](disclosure.md) | Follow-ups name tokens, so a cap of 128 suffices | Yes; [ties](bug-wrong-17-ties.md) are now proven by rank |
+| [endings](endings.md) | Every answer has a state with a way out, and a failing model ends only its session | Yes, once [the firm's other servers](bug-wrong-16-absent-server.md) have failed too |
 | [penalties](penalties.md) | Penalties act on the blend, and a session can stop at its clause's end | Yes |
 | [evaluating](evaluating.md) | The blend's loss is measured without showing any firm's | Yes |
 
@@ -25,12 +39,12 @@ The last column says whether an entry's choice still describes the code. A *reco
 | [learnt-odds](learnt-odds.md) | A guess's chance is learnt from verdicts | Yes |
 | [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | Yes, but [homes](homes.md) replaced its second servers |
 | [slower-firm](slower-firm.md) | A slower firm is sent only drafts that are nearly sure | Yes |
-| [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | Yes |
+| [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | The homes; [every session now has a copy](bug-stop-5-copies.md) |
 | [spans](spans.md) | Each coordinator keeps to a few groups of servers | Yes |
-| [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes |
-| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Yes |
-| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes |
-| [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes |
+| [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bug-stop-5-copies.md) |
+| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bug-stop-5-copies.md) |
+| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but room is now [leased](bug-stop-4-big-sessions-not-alone.md) |
+| [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes; [a negative penalty](bug-stop-new-negative-penalties.md) now costs more |
 | [prefix-cache](prefix-cache.md) | A cache is private to each user, and published precedents are warm for all | Yes, but [session-states](session-states.md) replaced its budget for open sessions |
 | [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
 | [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
@@ -64,7 +78,7 @@ The last column says whether an entry's choice still describes the code. A *reco
 | [kernels](kernels.md) | A stand-in chooses its list without a dense row, and proofs cost less | Yes; its timings are of the first scheduler |
 | [nucleus](nucleus.md) | `top_p` and long prefixes are cheap in the stand-ins | Yes |
 | [transformers](transformers.md) | A network runs in one fixed order of arithmetic, so its bits never vary | The arithmetic; [traced-networks](traced-networks.md) replaced how it runs |
-| [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes |
+| [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes; the [fingerprint](bug-wrong-6-fingerprint.md) now covers that record |
 | [conventions](conventions.md) | BOS, EOS and the chat template belong to the roster | Yes |
 | [as-transformers](as-transformers.md) | A folder is read as Transformers reads it, or refused | Yes |
 
@@ -77,24 +91,24 @@ The last column says whether an entry's choice still describes the code. A *reco
 | [shares](shares.md) | Users share a gateway's time and memory | Yes |
 | [responses](responses.md) | The Responses API has one event for each token, so it resumes anywhere | Yes |
 | [tidying](tidying.md) | The gateway tidies text prompts, and holds back a trailing space | Yes |
-| [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on |
+| [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
 | [documents](documents.md) | Files are read as a reader sees them, with a remark on what is left out | Yes |
-| [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes |
-| [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out |
+| [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes, but [every sign-in now asks for a login](bug-leak-5-provider-not-asked.md) |
+| [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out, and a start is [held to its preview](bug-leak-4-stale-preview.md) |
 | [search](search.md) | Gateways index ended sessions, with a filter for each block | Yes |
 
 ## The store and faults
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [store](store.md) | SQLite and PostgreSQL share their SQL and the layout of tokens | Yes |
+| [store](store.md) | SQLite and PostgreSQL share their SQL and the layout of tokens | Yes; the record of removals now [names what it holds](bug-leak-1-removals-record.md) |
 | [sqlite](sqlite.md) | SQLite's statements run in child processes | Yes |
-| [own-database](own-database.md) | Backups follow the migrations, and unsafe servers and settings are refused | Yes |
+| [own-database](own-database.md) | Backups follow the migrations, and unsafe servers and settings are refused | Yes, but an asynchronous standby is now [refused too](bug-loss-6-asynchronous-standby.md), and a backup is [one moment](bug-loss-9-backup-is-one-moment.md) |
 | [retention](retention.md) | A session ages by minutes of service, and not by dates | Yes |
-| [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes |
+| [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes, with new rules for [rewinds](bug-loss-1-rewind.md), [the leader key](bug-loss-2-leader-key.md), [timelines](bug-loss-3-timelines.md) and [pages](bug-loss-7-blank-page.md) |
 | [half-working](half-working.md) | A primary that half works is replaced too | Yes |
 | [ownership](ownership.md) | Epochs fence owners, and a session moves only when that helps it | Yes, as "The redesign" leaves it |
-| [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes |
+| [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bug-stop-12-hung-servers.md) adds to it |
 | [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes |
 
 ## Measuring and checking

@@ -1,6 +1,6 @@
 # LEAK-10 again: one start of a stale coordinator turned `ca revoke` round
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** After a machine came back with a replaced authority's identity, the right folder was refused, and the replaced one said "Revoked".
 

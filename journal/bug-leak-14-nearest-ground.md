@@ -1,6 +1,6 @@
 # LEAK-14 again: white on white was still read inside a shaded cell
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** A white cell or paragraph inside a shaded cell, and a solid white pattern, each passed for shading.
 

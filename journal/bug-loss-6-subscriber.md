@@ -1,6 +1,6 @@
 # LOSS-6 again: a subscriber acknowledged in a standby's place, and a new one stopped everybody
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** Under `*`, with the standby away, a logical subscriber acknowledged commits, and promoting the standby lost them. With no standby at all, a new subscriber's first copy stopped the service for 55 s.
 

@@ -1,6 +1,6 @@
 # OTHER-12 again: a long table was refused as too long
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** 4,000 rows of 8 bordered cells passed the reader's memory.
 

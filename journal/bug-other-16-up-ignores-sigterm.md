@@ -1,4 +1,4 @@
-# OTHER-16 (K-T5): `enbanc up` could hang for good on SIGTERM
+# OTHER-16: `enbanc up` could hang for good on SIGTERM
 
 **Found by** CI.
 

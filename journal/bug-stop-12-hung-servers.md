@@ -15,4 +15,4 @@ Each test failed without its fix, and each of the tester's scripts now passes.
 so `test_a_low_cap_fails_no_session_while_a_generous_twin_is_connected` now expects that rest, where it expected a silent wait.
 
 **Not traced.** Five sessions stood through a coordinator's network faults in an outside check whose logs were not kept.
-[The likely causes](ownership.md#faults-of-a-coordinators-network) both end in a text being read again, which [copies](bug-stop-5-copies.md) now spare. Those faults were not repeated in this round.
+[The likely causes](ownership.md#faults-of-a-coordinators-network) both end in a text being read again, which [copies](bug-stop-5-copies.md) now spare. Those faults were not repeated for 0.3.0.

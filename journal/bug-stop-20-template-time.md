@@ -1,4 +1,4 @@
-# STOP-20 (K-H10): a chat template had no limit on its work
+# STOP-20: a chat template had no limit on its work
 
 **Found by** the project's own notes.
 

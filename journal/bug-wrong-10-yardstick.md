@@ -1,4 +1,4 @@
-# WRONG-10 (K-W6): the differences from LibreOffice
+# WRONG-10: the differences from LibreOffice
 
 **Found by** [the comparison](documents.md) that came with the reader.
 

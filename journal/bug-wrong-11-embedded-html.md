@@ -1,6 +1,6 @@
 # WRONG-11 again: Markdown with embedded HTML was misread in five ways
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** An item inside `<del>` took no number. With end tags left out, a hidden item swallowed the later ones. A bare `<ol reversed>` was sent as text. White text, and a word that a style sheet strikes out, were sent with no remark.
 

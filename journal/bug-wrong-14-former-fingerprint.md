@@ -1,6 +1,6 @@
 # WRONG-14 again: after the upgrade, a repeated `roll-out` went back to the old model
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** On a roster of Transformers models from 0.2.0, the second `roll-out` gave new sessions the old model.
 

@@ -10,7 +10,7 @@ The 13 were traced by reading only. A gateway that hears no coordinator named no
 **Fix.** Only coordinators with sessions of that roster count. A firm stays silent until one of them has it. After a cut, a gateway stays `isolated` until it hears a coordinator, for at most 2 s more.
 A firm that the busy coordinators all miss now also refuses new sessions, which an idle coordinator used to accept.
 
-The late `paused` of the outside check had been mended before this round; see [outside-check.md](outside-check.md).
+The late `paused` of the outside check had been mended earlier; see [outside-check.md](outside-check.md).
 
 **Test.** Three tests at the end of `tests/wire/test_feeds.py`, and `test_after_a_cut_it_waits_a_while_to_learn_which_sessions_are_paused`.
 

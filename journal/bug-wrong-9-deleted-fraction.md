@@ -1,6 +1,6 @@
 # WRONG-9 again: a fraction that was inserted and then deleted left its brackets
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** `x=5` was read as `x=(()/())5`.
 
