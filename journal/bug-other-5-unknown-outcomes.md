@@ -10,4 +10,6 @@
 
 **Tests.** tests/gateway/page/test_bad_links.py, and the clipboard in test_truth.py. The tests of these faults were seen to fail without the fix.
 
+The repeating of starts was later taken out: see [bug-leak-new-repeated-start.md](bug-leak-new-repeated-start.md).
+
 **Cost.** A form cannot start another draft while its last start is unsettled, and a start that met an outage begins when the outage ends.

@@ -6,7 +6,7 @@ import docx
 import pytest
 from playwright.async_api import Page, expect
 
-from tests.gateway.page.browser import NEEDS_BROWSER, Held, button, hold, previewed, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, Held, button, hold, press, previewed, sign_in
 from tests.gateway.rig import Rig, until
 
 pytestmark = NEEDS_BROWSER
@@ -39,13 +39,22 @@ async def open_file_slowly(page: Page, rig: Rig, folder: Path) -> Held:
     return held
 
 
-async def test_a_start_whose_answers_are_lost_is_found_and_not_doubled(page: Page, rig: Rig) -> None:
+@pytest.mark.parametrize("changed", [False, True])
+async def test_a_start_whose_answers_are_lost_is_found_and_not_doubled(
+    page: Page, rig: Rig, changed: bool
+) -> None:
     held = await start_slowly(page, rig)
     held.lose()
     await expect(page.locator("#composer-problem")).to_contain_text("may have started")
-    await page.get_by_label("Opening words").fill("The Licensee ")
-    await button(page, "Start drafting").click()
     held.arrive()
+    if changed:
+        await page.get_by_label("Opening words").fill("The Licensee ")
+        await previewed(page)
+        await button(page, "Start drafting").click()
+        await expect(page.locator("#composer-problem")).to_contain_text("did start")
+        await page.locator("#drafts a").click()
+    else:
+        await press(page, "Start drafting")
     await expect(page.locator("#opening")).to_have_text("The Licensee")
     await expect(page.locator("#drafts li")).to_have_count(1)
     assert await drafts(rig) == 1
@@ -56,19 +65,29 @@ async def test_a_start_under_way_is_not_called_unsent(page: Page, rig: Rig, mean
     held = await start_slowly(page, rig)
     await (page.reload() if meanwhile == "reload" else page.get_by_role("link", name="New clause").click())
     await expect(page.get_by_label("Opening words")).to_have_value("The Licensee")
-    assert await page.locator("#unsent").is_hidden()
+    assert await page.locator("#surely-unsent").is_hidden()
     held.arrive()
+    if meanwhile == "reload":
+        await expect(page.locator("#composer-problem")).to_contain_text("may have started")
+        await press(page, "Start drafting")
     await expect(page.locator("#opening")).to_have_text("The Licensee")
     assert await drafts(rig) == 1
 
 
-async def test_a_start_that_ends_late_leaves_her_next_clause_alone(page: Page, rig: Rig) -> None:
+@pytest.mark.parametrize(
+    ("typed", "said"),
+    [("Another clause", "may have started"), ("The Licensee pays", "has started as a draft")],
+)
+async def test_a_start_that_ends_late_leaves_her_next_clause_alone(
+    page: Page, rig: Rig, typed: str, said: str
+) -> None:
     held = await start_slowly(page, rig)
     await page.get_by_role("link", name="New clause").click()
-    await page.get_by_label("Opening words").fill("Another clause")
+    await page.get_by_label("Opening words").fill(typed)
     held.arrive()
-    await expect(page.locator("#composer-problem")).to_contain_text("has started as a draft")
-    await expect(page.get_by_label("Opening words")).to_have_value("Another clause")
+    await expect(page.locator("#composer-problem")).to_contain_text(said)
+    await expect(page.get_by_label("Opening words")).to_have_value(typed)
+    await expect(page.locator("#drafts li")).to_have_count(1)
 
 
 @pytest.mark.parametrize(

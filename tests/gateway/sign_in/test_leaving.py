@@ -99,6 +99,18 @@ async def test_a_provider_that_does_not_ask_admits_only_a_login_made_since(
     await expect(page.get_by_role("status")).to_contain_text("sign out there too")
 
 
+async def test_a_refused_try_does_not_admit_a_login_for_ever(page: Page, careless: Careless) -> None:
+    careless.claims["auth_time"] = int(time.time()) - 3600
+    await page.goto(careless.site)
+    await button(page, "Continue with your firm").click()
+    await expect(page.get_by_role("alert")).to_contain_text("still signed in at your firm's")
+    await page.evaluate("sessionStorage['enbanc.refused-at'] -= 1800_000")  # Half an hour passes.
+    careless.claims["auth_time"] = int(time.time()) - 900
+    async with page.expect_response("**/finish") as answer:
+        await button(page, "Continue with your firm").click()
+    assert (await answer.value).status == 401
+
+
 async def test_a_provider_that_reports_no_login_admits_nobody_on_any_try(
     page: Page, careless: Careless
 ) -> None:

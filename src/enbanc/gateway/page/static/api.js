@@ -36,10 +36,16 @@ export async function persist(attempt, signal, onRetry = () => {}) {
 export class Api {
   #key;
   #onRevoked;
+  #closing = new AbortController();
 
   constructor(key, onRevoked = () => {}) {
     this.#key = key;
     this.#onRevoked = onRevoked;
+  }
+
+  /** Send nothing more with this key. Whatever waits for an answer waits for good, and so cannot try again. */
+  close() {
+    this.#closing.abort();
   }
 
   /** The response, as soon as its headers have come. A listener to `key-refused` can forestall `onRevoked`. */
@@ -48,12 +54,13 @@ export class Api {
     try {
       response = await fetch(path, {
         method,
-        signal,
+        signal: AbortSignal.any([this.#closing.signal, signal].filter(Boolean)),
         keepalive,
         body: body instanceof Blob ? body : body && JSON.stringify(body),
         headers: { Authorization: `Bearer ${this.#key}`, "Content-Type": "application/json", ...headers },
       });
     } catch {
+      if (this.#closing.signal.aborted) await new Promise(() => {});
       throw lost();
     }
     if (response.ok) return response;

@@ -8,7 +8,7 @@ import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
 import { countWords, hasWords, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
-import { STARTING, UNANSWERED, explainStart, inDoubt, inherited, resume, start } from "./start.js";
+import { STARTING, UNANSWERED, awaited, explainStart, forgetStart, inDoubt, inherited, start } from "./start.js";
 
 const LENGTHS = [["Short", 100], ["Standard", 300], ["Long", 800], ["Very long", 2000]];
 const TOKENS_A_WORD = 1.6;
@@ -22,6 +22,7 @@ const ORPHANED = "The draft that this continues has been deleted. You can still 
 const TYPED_SINCE = "What you typed after starting is not in this draft. It is still in the form: go back to see it.";
 const STARTED_SINCE = "The text that you sent earlier has started as a draft, which is in your list.";
 const UNREAD = "Nothing was sent yet. Read what the firms will get, and then start again.";
+const UNREAD_AGAIN = "Read what the firms will get before you start again.";
 
 export class Composer {
   #api;
@@ -71,6 +72,7 @@ export class Composer {
     };
     byId("discard").onclick = () => {
       drop(this.#slot);
+      forgetStart(this.#slot);
       this.open(this.#view, this.#earlier, this.#signal);
     };
   }
@@ -88,7 +90,7 @@ export class Composer {
     }
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
-    const outcome = resume(this.#api, this.#slot, this.#unanswered());
+    const outcome = awaited(this.#slot)?.outcome;
     byId("unsent").hidden = Boolean(outcome) || JSON.stringify(this.#values) === fresh;
     byId("surely-unsent").hidden = inDoubt(this.#slot);
     byId("starters").ariaBusy = false;
@@ -96,13 +98,13 @@ export class Composer {
     byId("modes").hidden = view !== "new" || !this.#chat;
     this.#fields.precedent.readOnly = byId("sources-of-precedent").hidden = view === "edit" && earlier.messages.length > 0;
     byId("edit-back").href = earlier ? `#/draft/${earlier.id}` : "#/";
-    say(this.#problem);
+    this.#sayDoubt();
     this.#form.hidden = false;
     this.#refresh();
     this.#focusEnd();
     if (outcome) {
       say(this.#problem, STARTING, "wait");
-      this.#await(() => outcome);
+      this.#await(() => outcome, true);
     }
     this.#takeFile();
   }
@@ -156,10 +158,23 @@ export class Composer {
   }
 
   #changed() {
-    if (this.#problem.dataset.tone === "error") say(this.#problem);
+    if (this.#problem.dataset.tone === "error") this.#sayDoubt();
     byId("unsent").hidden = true;
     if (!this.#earlier?.deleted) keep(this.#slot, this.#values);
+    this.#withdraw();
     this.#refresh();
+  }
+
+  #sayDoubt() {
+    say(this.#problem, inDoubt(this.#slot) ? UNANSWERED : "", "wait");
+  }
+
+  /** Hold back what is left of a start that she has overruled. A stalled request may not have left the browser. */
+  #withdraw() {
+    const [run, now] = [awaited(this.#slot), this.#values];
+    if (!run) return;
+    const erased = ["precedent", "opening"].some((name) => !now[name].includes(run.sent[name]));
+    if (erased || ["terms", "masked", "matter"].some((name) => now[name] !== run.sent[name])) run.abort();
   }
 
   #refresh() {
@@ -223,8 +238,9 @@ export class Composer {
   }
 
   #submit(count) {
-    if (this.#busy === this.#signal) return;
+    if (this.#busy === this.#signal) say(this.#problem, STARTING, "wait");
     this.#masking.addTyped();
+    if (this.#busy === this.#signal) return;
     const [slot, signal, request, form] = [this.#slot, this.#signal, this.#request, this.#values];
     const needed = request.prompt === undefined && this.#mode !== "edit" ? "an instruction" : "the clause's first words";
     if (beingRead(slot)) return this.#refuse("opening", `Nothing was sent: ${beingRead(slot)} is still being read.`);
@@ -236,19 +252,13 @@ export class Composer {
       const agreed = await this.#masking.agreed();
       if (!agreed || signal.aborted) return null;
       const sent = { ...form, terms: this.#values.terms };
-      return start(this.#api, slot, { body: { ...request, ...agreed }, count, sent }, this.#unanswered());
+      return start(this.#api, slot, { body: { ...request, ...agreed }, count, sent });
     });
   }
 
-  #unanswered() {
-    const signal = this.#signal;
-    return () => signal.aborted || say(this.#problem, UNANSWERED, "wait");
-  }
-
   /** Wait for the outcome of a start. If she comes back to this form meanwhile, that visit waits for it too. */
-  async #await(outcome) {
+  async #await(outcome, resumed = false) {
     const [slot, signal, source, words] = [this.#slot, this.#signal, this.#earlier?.id, this.#values];
-    const resumed = inDoubt(slot);
     const slow = setTimeout(() => signal.aborted || !this.#problem.hidden || say(this.#problem, STARTING, "wait"), SLOW_MS);
     [this.#busy, byId("starters").ariaBusy] = [signal, true];
     try {
@@ -256,7 +266,7 @@ export class Composer {
       if (started) this.#started(started, slot, signal, resumed);
       else if (!signal.aborted) this.#pointAtPreview(UNREAD);
     } catch (error) {
-      if (error.inDoubt) this.#onStarted([], signal);
+      if ("inDoubt" in error) this.#onStarted([], signal);
       if (error.param === "parent") return announceDeleted(source);
       if (!signal.aborted) this.#explain(error, words);
     } finally {
@@ -266,10 +276,12 @@ export class Composer {
   }
 
   #started({ sessions, remark, sent }, slot, signal, resumed) {
-    const typedSince = Object.entries(recall(slot) ?? {}).some(([name, value]) => value !== sent[name]);
+    const onlyOnScreen = !signal.aborted && this.#earlier?.deleted;
+    const typed = onlyOnScreen ? this.#values : recall(slot);
+    const typedSince = Object.entries(typed ?? {}).some(([name, value]) => value !== sent[name]);
     if (!typedSince) drop(slot);
     const remarks = [remark, hidNothing(sessions[0].masking)];
-    if (typedSince && resumed) {
+    if (typedSince && (resumed || onlyOnScreen)) {
       if (!signal.aborted) say(this.#problem, [STARTED_SINCE, ...remarks].filter(Boolean).join(" "), "plain");
       return this.#onStarted([], signal);
     }
@@ -281,13 +293,14 @@ export class Composer {
       this.#masking.renew();
       return this.#pointAtPreview(explain(error));
     }
-    const advice = error.passing ? " Your text is still here. Try again shortly." : "";
+    error.inDoubt ??= inDoubt(this.#slot);
+    const advice = error.passing && !error.inDoubt ? " Your text is still here. Try again shortly." : "";
     report(this.#problem, error, explainStart(error, countWords(`${precedent} ${opening}`)) + advice);
     if (!error.passing) this.#fields[error.param === "prompt" && precedent ? "precedent" : error.param]?.focus();
   }
 
   #pointAtPreview(message) {
-    say(this.#problem, message, "wait");
+    say(this.#problem, inDoubt(this.#slot) ? `${UNREAD_AGAIN} ${UNANSWERED}` : message, "wait");
     byId("outgoing-box").open = true;
     byId("masking").scrollIntoView({ block: "center" });
   }

@@ -8,7 +8,7 @@ import { countWords, isRevision, split } from "./prompt.js";
 import { report } from "./refusals.js";
 import { notice, stop, watch } from "./session.js";
 import { Sources } from "./sources.js";
-import { STARTING, UNANSWERED, explainStart, inherited, resume, start } from "./start.js";
+import { STARTING, UNANSWERED, abortStarts, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
 import { markState } from "./states.js";
 
 const MARGIN_PX = 24;
@@ -24,6 +24,8 @@ export class Draft {
   #sources;
   #session = null;
   #signal = null;
+  /** The signal of the visit in which she confirmed a deletion. */
+  #deleting = null;
   #text = new Text();
   /** What she has been shown that the firms would get for another seed. */
   #read = null;
@@ -71,8 +73,9 @@ export class Draft {
       const gone = (error) => error.status === 404 && this.orphan(session.parent);
       this.#api.read(sessionPath(session.parent), { signal }).catch(gone);
     }
-    const outcome = resume(this.#api, formSlot("again", session.id), this.#saying(UNANSWERED));
-    if (outcome) this.#attempt(() => this.#await(outcome));
+    const again = formSlot("again", session.id);
+    if (awaited(again)) this.#attempt(() => this.#await(awaited(again).outcome));
+    else if (inDoubt(again)) say(this.#problem, UNANSWERED, "wait");
     const watching = watch(this.#api, session, signal, (text) => this.#update(text));
     // Show the words that are being written, or else the place where the models took over.
     const lines = byId(session.finish_reason ? "opening" : "generated").getBoundingClientRect();
@@ -126,7 +129,7 @@ export class Draft {
     const [session, signal] = [this.#session, this.#signal];
     say(this.#problem);
     await run(session).catch((error) => {
-      if (error.inDoubt) this.#on.started([], signal);
+      if ("inDoubt" in error) this.#on.started([], signal);
       if (error.status === 404) announceDeleted(session.id);
       else if (!signal.aborted) report(this.#problem, error, explainStart(error));
     });
@@ -155,13 +158,14 @@ export class Draft {
     // A matter has her latest choices, which this draft's own would overrule if they were sent again.
     const mask = masking ? Boolean(session.matter) || masking.terms : false;
     const body = { ...inherited(session), ...text, parent, mask };
-    const [signal, read, unanswered] = [this.#signal, this.#read, this.#saying(UNANSWERED)];
+    const [signal, read] = [this.#signal, this.#read];
     try {
       const now = masking && (await preview(this.#api, body));
       if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
       await stop(this.#api, session, signal, this.#problem);
+      if (signal.aborted || this.#deleting === signal) return;
       const request = { body: { ...body, preview: now?.preview }, count };
-      await this.#await(start(this.#api, formSlot("again", id), request, unanswered), signal);
+      await this.#await(start(this.#api, formSlot("again", id), request), signal);
     } catch (error) {
       if (signal.aborted) throw error;
       if (error.code === "preview_changed") return this.#reseed(session, count, parent);
@@ -202,9 +206,14 @@ export class Draft {
 
   async #delete({ id }) {
     if (!confirm("Delete this draft and its prompt for good?")) return;
-    const signal = this.#signal;
+    const signal = (this.#deleting = this.#signal);
+    abortStarts();
     const ask = () => this.#api.read(sessionPath(id), { method: "DELETE", kind: "text" });
-    await persist(ask, ALWAYS, this.#saying(DELETING)).catch((error) => error.status === 404 || Promise.reject(error));
+    await persist(ask, ALWAYS, this.#saying(DELETING)).catch((error) => {
+      if (error.status === 404) return;
+      this.#deleting = null;
+      throw error;
+    });
     if (!signal.aborted) location.hash = "#/";
     announceDeleted(id);
   }

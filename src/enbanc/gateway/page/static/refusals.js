@@ -49,6 +49,7 @@ export function explain(error, words) {
 /** Say what went wrong. If an outage was why, say so too when it is over. */
 export async function report(box, error, message = explain(error)) {
   say(box, message);
+  if (error.inDoubt) return;
   if (![0, 502, 503, 504].includes(error.status) || error.code.startsWith("masking")) return;
   const said = box.firstChild;
   while (box.firstChild === said) {

@@ -27,6 +27,7 @@ export async function signIn({ admin }) {
   const stored = () => sessionStorage.getItem(slot) ?? localStorage.getItem(slot);
   const form = byId("sign-in");
   const problem = byId("sign-in-problem");
+  let api = null;
 
   async function check(key) {
     if (!/^[!-~]+$/.test(key)) throw new Error("That is not a key. A key has no spaces or accents.");
@@ -100,6 +101,7 @@ export async function signIn({ admin }) {
   }
 
   async function leave() {
+    api?.close();
     clearTab({ seal: true });
     blank("You are signed out.");
     // Offline, a reload would leave no page to try again.
@@ -138,7 +140,7 @@ export async function signIn({ admin }) {
   form.hidden = true;
   byId("who").textContent = [me.name, me.firm].filter(Boolean).join(" · ");
   byId("app").hidden = false;
-  const api = new Api(key, () => location.reload());
+  api = new Api(key, () => location.reload());
   if (!admin) mountKeys(api, signOut);
   return { me, api };
 }

@@ -9,6 +9,8 @@ const LAST_FIRM = "enbanc.firm";
 const ISSUED = "enbanc.sign-in/";
 /** In a tab, when the try began that a provider answered with an old login. She is told to log in there first. */
 const REFUSED_AT = "enbanc.refused-at";
+/** After this long, a login made since that try is no longer taken for hers. */
+const LOGGING_IN_MS = 5 * 60_000;
 const RETURN = "#sign-in?";
 const STILL_SIGNED_IN =
   "You may still be signed in at your firm's own sign-in service. If others use this computer, sign out there too.";
@@ -35,7 +37,8 @@ export async function offerSso(form, onProblem) {
 
 /** Nothing shows whether the person whom the provider remembers is still here, so it must always ask. */
 async function depart(firm, remember) {
-  const since = Number(sessionStorage.getItem(REFUSED_AT) ?? Date.now());
+  const refused = Number(sessionStorage.getItem(REFUSED_AT));
+  const since = Date.now() - refused < LOGGING_IN_MS ? refused : Date.now();
   const { url, state, verifier } = await post(encodeURIComponent(firm));
   sessionStorage.removeItem(REFUSED_AT);
   localStorage.setItem(LAST_FIRM, firm);

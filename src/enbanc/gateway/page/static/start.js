@@ -1,12 +1,15 @@
-// Starting sessions exactly once, however often the request has to be sent.
+// Starting sessions at most once. Only her press sends a prompt: by the time of a retry she may have taken it back.
 
-import { ALWAYS, persist } from "./api.js";
 import { drop, keep, recall } from "./kept.js";
 import { explain } from "./refusals.js";
 
 export const STARTING = "Waiting for the consortium to take this draft…";
-export const UNANSWERED = "There is no answer yet, so the draft may have started. Asking again, which cannot start it twice…";
-const UNKNOWN = "The draft may have started all the same, so look in your list. Sending the same again cannot start it twice.";
+export const UNANSWERED =
+  "There is no answer yet to what you sent, so it may have started as a draft, without any later change or Hide. " +
+  "Look in your list, or press the button again, which cannot start it twice.";
+const HAD_STARTED =
+  "What you sent earlier did start, without your later changes or Hides, and is in your list. " +
+  "Nothing more was sent. Press the button again if you want another draft.";
 const MOST_SEED = Number.MAX_SAFE_INTEGER;
 const INHERITED = [
   "max_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty", "k", "reconstruction",
@@ -15,62 +18,65 @@ const INHERITED = [
 
 /** By the place that each was made from, the starts that this page is waiting for. */
 const underWay = new Map();
-const slotOf = (place) => `starting-${place}`;
+/** It holds only an idempotency key, which must outlast the draft that the place belongs to. */
+const slotOf = (place) => `starting-${place.replace("/", "-")}`;
 
 /** Whether a request from this place may have started a draft that she has not been shown. */
 export const inDoubt = (place) => Boolean(recall(slotOf(place)));
 
+/** Take the next start from this place for a new one. */
+export const forgetStart = (place) => drop(slotOf(place));
+
+/** The start from `place` that is under way: its `outcome`, what it `sent`, and a way to `abort` it. */
+export const awaited = (place) => underWay.get(place);
+
+/** For a deletion: any start that has no answer yet may hold the same prompt. */
+export const abortStarts = () => underWay.forEach((run) => run.abort());
+
 /**
  * Start `count` sessions that differ only in their seeds, unless a start from this `place` is still under way.
- * Resolves to the `sessions`, a `remark` if some were refused, and the caller's own `sent`.
- * `onUnsure` hears of each lost answer. The same request keeps its idempotency keys, even across a reload.
+ * Resolves to the `sessions`, a `remark` if some are missing, and the caller's own `sent`.
+ * A place keeps its idempotency keys until it knows what became of them, even if the body changes or the page reloads.
  */
-export function start(api, place, { body, count, sent }, onUnsure) {
+export function start(api, place, { body, count, sent }) {
   if (!underWay.has(place)) {
-    const earlier = recall(slotOf(place));
-    const same = JSON.stringify(earlier?.body) === JSON.stringify(body);
-    const once = same ? earlier.once : crypto.getRandomValues(new Uint32Array(4)).join("-");
-    launch(api, place, { body, count, sent, once }, same);
+    const aborting = new AbortController();
+    const outcome = postAll(api, place, body, count, aborting.signal)
+      .then((started) => ({ ...started, sent }))
+      .finally(() => underWay.delete(place));
+    underWay.set(place, { outcome, sent, abort: () => aborting.abort() });
   }
-  return resume(api, place, onUnsure);
-}
-
-/** The outcome of the start that was last made from `place`, even before a reload, or null if none is awaited. */
-export function resume(api, place, onUnsure) {
-  const earlier = recall(slotOf(place));
-  if (!underWay.has(place) && earlier && !earlier.givenUp) launch(api, place, earlier, true);
-  const run = underWay.get(place);
-  return run ? Object.assign(run, { onUnsure }).outcome : null;
+  return awaited(place).outcome;
 }
 
 /** Why there is no draft to show. */
-export const explainStart = (error, words) => [explain(error, words), error.inDoubt && UNKNOWN].filter(Boolean).join(" ");
-
-function launch(api, place, request, repeated) {
-  const run = { onUnsure() {} };
-  keep(slotOf(place), request);
-  underWay.set(place, run);
-  run.outcome = postAll(api, request, repeated, () => run.onUnsure())
-    .then(({ sessions, error }) => {
-      if (error?.inDoubt && !sessions.length) keep(slotOf(place), { ...request, givenUp: true });
-      else drop(slotOf(place));
-      if (!sessions.length) throw error;
-      const remark = error ? `Only ${sessions.length} of the ${request.count} are here. ${explainStart(error)}` : "";
-      return { sessions, remark, sent: request.sent };
-    })
-    .finally(() => underWay.delete(place));
+export function explainStart(error, words) {
+  if (error.code === "idempotency_key_reused") return HAD_STARTED;
+  if (!error.inDoubt) return explain(error, words);
+  return error.unsure ? UNANSWERED : `${explain(error, words)} ${UNANSWERED}`;
 }
 
-async function postAll(api, { body, count, once }, repeated, onUnsure) {
+async function postAll(api, place, body, count, signal) {
+  const repeated = inDoubt(place);
+  const once = recall(slotOf(place)) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+  keep(slotOf(place), once);
   const sessions = [];
+  let remark = "";
   try {
     for (let at = 0; at < count; at++) {
-      sessions.push(await post(api, { ...body, seed: nthSeed(body.seed, at) }, `${once}-${at}`, repeated, onUnsure));
+      const [seed, headers] = [nthSeed(body.seed, at), { "Idempotency-Key": `${once}-${at}` }];
+      sessions.push(await api.read("v1/sessions", { method: "POST", body: { ...body, seed }, headers, signal }));
     }
   } catch (error) {
-    return { sessions, error };
+    // Once an answer is lost, only a refusal that follows the gateway's look for this key settles it.
+    const looked = [400, 409].includes(error.status) || /^(firm|masking|idempotency)_/.test(error.code);
+    error.inDoubt = error.unsure || (repeated && !looked);
+    if (!error.inDoubt) forgetStart(place);
+    if (error.inDoubt || !sessions.length) throw error;
+    remark = `Only ${sessions.length} of the ${count} are here. ${explainStart(error)}`;
   }
-  return { sessions };
+  forgetStart(place);
+  return { sessions, remark };
 }
 
 /** After the largest seed comes 0. */
@@ -79,22 +85,7 @@ function nthSeed(seed, at) {
   return at && seed > MOST_SEED - at ? seed - MOST_SEED + at - 1 : seed + at;
 }
 
-/** Once an answer is lost, only a refusal that follows the gateway's look for this key shows that nothing started. */
-async function post(api, body, once, doubt, onUnsure) {
-  async function attempt() {
-    try {
-      return await api.read("v1/sessions", { method: "POST", body, headers: { "Idempotency-Key": once } });
-    } catch (error) {
-      const looked = [400, 409].includes(error.status) || /^(firm|masking)_/.test(error.code);
-      error.inDoubt = doubt = error.unsure || (doubt && !looked);
-      if (doubt) throw error;
-      return error;
-    }
-  }
-  const answer = await persist(attempt, ALWAYS, onUnsure);
-  if (answer instanceof Error) throw answer;
-  return answer;
-}
-
 /** The settings that a later session takes over from an earlier one. */
 export const inherited = (session) => Object.fromEntries(INHERITED.map((name) => [name, session[name]]));
+
+addEventListener("draft-deleted", abortStarts);

@@ -1,0 +1,131 @@
+"""What she takes back after pressing Start is not sent, and what she adds is not lost."""
+
+import pytest
+from playwright.async_api import Page, expect
+
+from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, hold, press, previewed, sign_in
+from tests.gateway.page.test_bad_links import drafts, start_slowly
+from tests.gateway.page.test_previews import sent
+from tests.gateway.rig import Rig, until
+
+pytestmark = NEEDS_BROWSER
+NOTE_REQUESTS = """() => {
+  const send = fetch;
+  window.asked = [];
+  window.fetch = (path, options) => (options.signal?.aborted || asked.push(path), send(path, options));
+}"""
+
+
+async def type_opening(page: Page, rig: Rig, text: str) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("Opening words").fill(text)
+    await previewed(page)
+
+
+async def test_a_draft_deleted_before_its_start_was_answered_stays_deleted(page: Page, rig: Rig) -> None:
+    held = await start_slowly(page, rig)
+    [draft] = (await rig.user.get("/v1/sessions"))["data"]
+    await page.goto(f"{rig.url}/#/draft/{draft['id']}")
+    await page.reload()
+    await page.evaluate(NOTE_REQUESTS)
+    page.once("dialog", lambda dialog: dialog.accept())
+    await button(page, "Delete").click()
+    await expect(page.locator("#composer")).to_be_visible()
+    assert "v1/sessions" not in await page.evaluate("asked")
+    held.arrive()
+    assert await drafts(rig) == 0
+
+
+async def test_a_signed_out_tab_retries_neither_start_nor_preview(page: Page, rig: Rig) -> None:
+    await type_opening(page, rig, "The Licensee")
+    await page.context.set_offline(True)
+    await button(page, "Start drafting").click()
+    async with page.expect_event("requestfailed", lambda request: request.url.endswith("/v1/masks")):
+        await page.get_by_label("Opening words").fill("The Licensee shall")
+    await button(page, "Sign out").click()
+    await page.evaluate(NOTE_REQUESTS)
+    await page.wait_for_function(
+        "() => asked.filter((path) => path === '/').length >= 5"
+    )  # Past the longest wait.
+    assert set(await page.evaluate("asked")) == {"/"}
+
+
+@pytest.mark.parametrize("network", ["down", "stalled"])
+async def test_a_hide_made_before_the_start_got_through_is_obeyed(page: Page, rig: Rig, network: str) -> None:
+    await type_opening(page, rig, "The osprey deal")
+    await page.route("**/v1/sessions", lambda route: route.abort() if network == "down" else None)
+    async with page.expect_request("**/v1/sessions"):
+        await button(page, "Start drafting").click()
+    await hide(page, "osprey")
+    await expect(page.locator("#composer-problem")).to_contain_text("may have started", timeout=30_000)
+    await page.unroute("**/v1/sessions")
+    assert await sent(rig, await press(page, "Start drafting")) == "The [Name 1] deal"
+    assert await drafts(rig) == 1
+
+
+async def test_a_hide_that_came_too_late_is_named_and_doubles_nothing(page: Page, rig: Rig) -> None:
+    held = await start_slowly(page, rig)
+    await hide(page, "Licensee")
+    held.arrive()
+    await expect(page.locator("#composer-problem")).to_contain_text("may have started")
+    await previewed(page)
+    await button(page, "Start drafting").click()
+    await expect(page.locator("#composer-problem")).to_contain_text("did start, without your later")
+    assert await drafts(rig) == 1
+    assert await sent(rig, await press(page, "Start drafting")) == "The [Name 1]"
+
+
+async def test_no_more_alternatives_are_sent_of_erased_text(page: Page, rig: Rig) -> None:
+    await type_opening(page, rig, "The Licensee")
+    held = await hold(page, "POST", "**/v1/sessions")
+    await button(page, "Three alternatives").click()
+    await until(held.reached.is_set)
+    await page.get_by_label("Opening words").fill("")
+    held.arrive()
+    await expect(page.locator("#starters[aria-busy=true]")).to_have_count(0)
+    assert await drafts(rig) == 1
+
+
+async def test_typing_during_a_start_stays_in_an_edit_whose_draft_is_gone(page: Page, rig: Rig) -> None:
+    earlier = await rig.user.create("The Buyer", mask=True)
+    await sign_in(page, f"{rig.url}/#/edit/{earlier}", rig.user.key)
+    await expect(page.locator("#outgoing")).to_have_text("The Buyer")
+    await rig.user.call("DELETE", f"/v1/sessions/{earlier}")
+    await page.evaluate("dispatchEvent(new Event('focus'))")
+    await expect(page.locator("#composer-problem")).to_contain_text("has been deleted")
+    await previewed(page)
+    held = await hold(page, "POST", "**/v1/sessions")
+    await button(page, "Continue drafting").click()
+    await until(held.reached.is_set)
+    await page.get_by_label("The clause so far").fill("The Buyer pays")
+    held.arrive()
+    await expect(page.locator("#composer-problem:visible, #draft:visible")).to_contain_text("has started as")
+    await expect(page.get_by_label("The clause so far")).to_have_value("The Buyer pays")
+
+
+@pytest.mark.parametrize("starter", ["Start drafting", "Three alternatives"])
+@pytest.mark.parametrize("previewed_text", ["", "The deal"])
+async def test_a_start_that_overtakes_the_preview_of_her_typing_sends_nothing(
+    page: Page, rig: Rig, starter: str, previewed_text: str
+) -> None:
+    await type_opening(page, rig, previewed_text)
+    held = await hold(page, "POST", "**/v1/masks")
+    await page.get_by_label("Opening words").fill("The deal with Quillon Widgets Ltd")
+    await button(page, starter).click()
+    held.arrive()
+    await expect(page.locator("#composer-problem")).to_contain_text("Nothing was sent")
+    await expect(page.locator("#outgoing")).to_have_text("The deal with [Party 1]")
+    assert await drafts(rig) == 0
+    assert await sent(rig, await press(page, "Start drafting")) == "The deal with [Party 1]"
+
+
+@pytest.mark.xfail(strict=True, reason="the browser's error page looks the same as a closed tab")
+async def test_a_reload_in_an_outage_keeps_the_tabs_key(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    await expect(page.locator("#history-note")).to_contain_text("will appear here")
+    await page.route(f"{rig.url}/", lambda route: route.fulfill(status=502, body="Bad gateway"))
+    await page.reload()
+    await page.wait_for_function("() => Date.now() - performance.timeOrigin > 2000")
+    await page.unroute(f"{rig.url}/")
+    await page.reload()
+    assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "app"
