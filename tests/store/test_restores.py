@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import math
 import shutil
 import signal
@@ -14,13 +15,17 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.store import Store, StoreError, Unavailable, backups, copying, open_store
+from enbanc.files import locked
+from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
 from enbanc.store.database import Trigger
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
+from enbanc.store.standing import Cap, ServerId, Standings
 from enbanc.store.terms import matter_key
+from enbanc.wire.certificates import Root
+from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 from tests.store.samples import ROSTER, append, create, request, roster, tokens
 from tests.store.server import Server
 
@@ -114,6 +119,172 @@ async def test_a_restored_store_replaces_only_the_backups_that_it_knows_all_of(o
     await backups.back_up("new.db", Path("removals"), removals_only=True)
     mended = await backups.restore(Path("tuesday"), "mended.db", removals="removals")
     assert (mended.sessions, mended.live_keys, mended.removals_at) == (1, 1, mended.taken_at)
+
+
+def image(store: str, name: str) -> None:
+    with contextlib.closing(sqlite3.connect(store)) as file:
+        file.execute("VACUUM INTO ?", [name])
+
+
+@pytest.mark.parametrize("route", ["put back", "moved", "given as removals"])
+@pytest.mark.parametrize("change", ["user", "revocation", "deletion", "cancellation", "short-lived session"])
+async def test_a_stale_store_replaces_no_backup_that_holds_what_it_has_lost(
+    old: Store, address: str, route: str, change: str
+) -> None:
+    session = await create(old)
+    await backups.back_up("old.db", Path("monday"))
+    image("old.db", "image.db")
+    match change:
+        case "user":
+            await old.accounts.add_user("bob", "firm-01")
+        case "revocation":
+            await old.accounts.revoke((await old.accounts.users())[0].id)
+        case "deletion":
+            await old.sessions.delete(session.id)
+        case _:
+            await old.sessions.cancel((session if change == "cancellation" else await create(old)).id)
+    for name in "full", "record":
+        await backups.back_up("old.db", Path(name), removals_only=name == "record")
+    if route == "moved":
+        await backups.move("image.db", address)
+    elif route == "given as removals":
+        await backups.restore(Path("monday"), address, removals="image.db")
+    async with await open_store(stale := "image.db" if route == "put back" else address) as store:
+        for name in "cy", "di":  # It overtakes the backups in every total.
+            await store.accounts.add_user(name, "firm-02")
+            await store.sessions.delete((await create(store)).id)
+    for name in "full", "record":
+        good = content(name)
+        with pytest.raises(StoreError, match="newer than this store"):
+            await backups.back_up(stale, Path(name), removals_only=name == "record")
+        assert content(name) == good
+    with pytest.raises(StoreError, match="no newer"):
+        await backups.restore(Path("full"), "last.db", removals="image.db")
+
+
+async def test_a_record_keeps_revoked_certificates_until_their_authority_is_replaced(old: Store) -> None:
+    async def record(root: Root, *revoked: int) -> None:
+        await old.registry.put(AUTHORITY_DOCUMENT, root.pem())
+        await old.registry.put(REVOCATIONS_DOCUMENT, root.revocations(revoked))
+        await backups.back_up("old.db", Path("record"), removals_only=True)
+
+    await record(first := Root.create("consortium"), 1)
+    await record(first, 1, 2)
+    with pytest.raises(StoreError, match="certificate's revocation"):
+        await record(first, 1, 3, 4)
+    await record(Root.create("consortium"), 5)
+
+
+@pytest.mark.parametrize("how", ["restore", "move"])
+async def test_the_schedules_go_on_after_a_plain_restore_or_move(old: Store, address: str, how: str) -> None:
+    async def scheduled(store: str) -> None:
+        for name in "full", "record":
+            await backups.back_up(store, Path(name), removals_only=name == "record")
+
+    user = await old.accounts.add_user("bob", "firm-01")
+    await old.accounts.add_key(user.id, origin="sign_in", expires_at=1)
+    await old.sessions.cancel((await create(old)).id)
+    session, precedent = await create(old), await old.precedents.publish("Lease", "The tenant shall")
+    await scheduled("old.db")
+    if how == "move":
+        await backups.move("old.db", address)
+    else:
+        await backups.restore(Path("full"), address, removals="old.db")
+        await scheduled("old.db")
+    async with await open_store(address) as new:
+        await new.sessions.delete(session.id)
+        await new.database.write("DELETE FROM keys WHERE origin = 'sign_in'")
+        await scheduled(address)
+        await new.precedents.withdraw(precedent.id)
+        await scheduled(address)
+    assert (await backups.restore(Path("full"), "last.db", removals="record")).sessions == 1
+
+
+async def test_the_cancellation_of_a_session_that_a_restore_lost_is_kept(old: Store, address: str) -> None:
+    await backups.back_up("old.db", Path("monday"))
+    session = await create(old)
+    await backups.back_up("old.db", Path("tuesday"))
+    await old.sessions.cancel(session.id)
+    await backups.back_up("old.db", Path("record"), removals_only=True)
+    await backups.restore(Path("monday"), address, removals="record")
+    for _ in range(2):
+        await backups.back_up(address, Path("record"), removals_only=True)
+    await backups.restore(Path("tuesday"), "last.db", removals="record")
+    async with await open_store("last.db") as restored:
+        assert (await restored.sessions.get(session.id)).finish_reason == "cancelled"
+    await backups.back_up("last.db", Path("record"), removals_only=True)
+
+
+@pytest.mark.parametrize("early_backup", [False, True])
+async def test_an_early_record_restores_though_it_has_no_uptime(old: Store, early_backup: bool) -> None:
+    await create(old)
+    await old.uptime.advance(90)
+    await backups.back_up("old.db", Path("backup"))
+    await old.accounts.revoke((await old.accounts.users())[0].id)
+    await backups.back_up("old.db", Path("record"), removals_only=True)
+    for name in ["record", "backup"][: 1 + early_backup]:
+        with contextlib.closing(sqlite3.connect(name)) as file:
+            file.executescript(
+                "DROP TABLE seal; PRAGMA user_version = 0; DELETE FROM documents WHERE name = 'backup counts'"
+            )
+    done = await backups.restore(Path("backup"), "new.db", removals="record")
+    assert (done.live_keys, done.removals_at > done.taken_at) == (0, True)
+
+
+async def test_a_moved_store_that_had_no_id_is_of_its_successors_installation(address: str) -> None:
+    async with Store(connect("early.db")) as early:
+        await migrate(early.database, MIGRATIONS[:5])
+        await early.accounts.add_key((await early.accounts.add_user("ann", "firm-00")).id, "key")
+    await backups.move("early.db", address)
+    await backups.back_up(address, Path("record"), removals_only=True)
+    assert (await backups.restore(Path("early.db"), "last.db", removals="record")).live_keys == 1
+
+
+async def test_only_the_move_that_closed_a_file_can_be_finished(
+    old: Store, address: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def hand_over_and_fail(path: Path) -> None:
+        await real(path)
+        raise InterruptedError
+
+    real = fence.hand_over
+    await stopped(signal.SIGKILL, "move old.db --store abandoned.db")
+    with monkeypatch.context() as patch:
+        patch.setattr(fence, "hand_over", hand_over_and_fail)
+        for _ in range(2):
+            with pytest.raises(InterruptedError):
+                await backups.move("old.db", address)
+    with pytest.raises(StoreError, match="moved before"):
+        await backups.move("old.db", "abandoned.db")
+    await backups.move("old.db", address)
+    async with await open_store(address) as new:
+        assert await new.accounts.authenticate("key")
+
+
+def test_a_backup_ends_while_its_caller_locks_the_folder(tmp_path: Path) -> None:
+    enbanc = [sys.executable, "-m", "enbanc"]
+    subprocess.run([*enbanc, "users", "admin", "--store", "old.db"], check=True)
+    (folder := tmp_path / "backups").mkdir()
+    with locked(folder, fcntl.LOCK_EX):
+        subprocess.run(
+            [*enbanc, "store", "backup", "--store", "old.db", folder / "a"], check=True, timeout=120
+        )
+    assert [file.name for file in folder.iterdir()] == ["a"]
+
+
+@pytest.mark.parametrize("record", ["old.db", "removals"])
+async def test_a_server_that_was_forgotten_or_trusted_stays_so(old: Store, address: str, record: str) -> None:
+    standings, gone, kept = Standings(old), ServerId("firm-00", 0), ServerId("firm-01", 0)
+    for server in gone, kept:
+        await standings.dispute(server, "it disagreed")
+        await standings.note_cap(server, Cap(8, False, frozenset()))
+    await backups.back_up("old.db", Path("backup"))
+    await standings.settle(gone)
+    await standings.forget_cap(gone)
+    await backups.back_up("old.db", Path("removals"), removals_only=True)
+    await backups.restore(Path("backup"), address, removals=record)
+    async with await open_store(address) as restored:
+        assert [list(each) for each in await Standings(restored).read()] == [[kept], [kept]]
 
 
 async def test_a_slow_backup_does_not_replace_one_that_overtook_it(

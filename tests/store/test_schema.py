@@ -96,6 +96,11 @@ async def test_backups_carry_the_columns_and_tables_that_a_migration_adds(
         assert await rows(restored, "SELECT id, starred FROM sessions") == [(kept.id, True)]
         assert await rows(restored, "SELECT * FROM remarks") == [(kept.id, b"a remark")]
         assert await rows(restored, "SELECT * FROM shelves") == [("a shelf", 2, False)]
+    await backups.restore(backup, f"{tmp_path}/new.db", removals=str(removals))
+    async with Store(connect(tmp_path / "new.db")) as restored:  # The record holds no shelves.
+        assert await rows(restored, "SELECT id, starred FROM sessions") == [(kept.id, True)]
+        assert await rows(restored, "SELECT * FROM remarks") == [(kept.id, b"a remark")]
+        assert await rows(restored, "SELECT * FROM shelves") == [("a shelf", 1, True), ("a shelf", 2, False)]
 
 
 def test_every_table_can_be_copied_and_what_belongs_to_a_session_is_erased_with_it() -> None:

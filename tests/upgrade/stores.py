@@ -122,8 +122,10 @@ def assert_an_old_worker_is_named(cluster: Cluster, released: dict[str, str]) ->
     settings = {name: today[name] for name in ("firm", "identity", "models", "coordinators")} | {"server": 1}
     file = cluster.directory / "old-worker.toml"
     file.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
+    source = Path(released["PYTHONPATH"], "enbanc/wire/frames.py").read_text()
+    [version] = re.findall(r"^VERSION = (\d+)$", source, re.MULTILINE)
     named, command = (
-        r"speaking version [123] of the protocol, not \d+: firm-01\.",
+        rf"speaking version {version} of the protocol, not \d+: firm-01\.",
         [sys.executable, "-m", "enbanc"],
     )
     with subprocess.Popen([*command, "worker", "--config", file], env=os.environ | released) as worker:

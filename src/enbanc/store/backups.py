@@ -5,7 +5,6 @@ None of these migrates what it reads, and each checks all that it can before it 
 
 import asyncio
 import contextlib
-import fcntl
 import secrets
 import sqlite3
 import tempfile
@@ -16,12 +15,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from enbanc.files import locked, sync_folder
+from enbanc.files import sync_folder
 from enbanc.store import copying, fence, seal
 from enbanc.store.address import shown, sqlite_path
+from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, lost
 from enbanc.store.copying import Progress
 from enbanc.store.database import Database, Migration, Reader, closing
-from enbanc.store.drafts import draft_beside
+from enbanc.store.drafts import draft_beside, sole_replacer
 from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
 from enbanc.store.filling import filling
 from enbanc.store.layout import layout
@@ -34,12 +34,14 @@ from enbanc.store.stamps import (
     COUNTS,
     FULL,
     INSTALLATION,
+    MOVE,
     MOVED,
     MOVING,
     REMOVALS,
     TAKEN_AT,
     Fork,
     Stamp,
+    document,
     stamp_of,
     why_closed,
 )
@@ -92,23 +94,29 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
     file = file.resolve()  # noqa: ASYNC240
     async with _existing(address) as source:
         stamp, migrations = _in_use(await stamp_of(source), address), await _migrations_of(source)
-        replaced = await _replaceable(file, kind, None)
+        replaced = await _earlier_backup(file, kind)
     if replaced and replaced.installation != stamp.installation:
         raise _another_installation(file)
-    if stamp.installation is None:  # Before version 6 of the schema, a store got it with its first backup.
-        async with closing(connect(address)) as store:
-            await Registry(store).put_once(INSTALLATION, secrets.token_bytes(16))
+    await _name_installation(address, stamp)
     with draft_beside(file) as draft:
         async with closing(connect(draft)) as target:
             await migrate(target, migrations)
             stamp = await _take(address, target, migrations, kind, progress)
         await asyncio.to_thread(seal.seal, draft)
-        with locked(file.parent, fcntl.LOCK_EX):
-            found = await _replaceable(file, kind, stamp)
-            if found and found != replaced and found.taken_at > stamp.taken_at:
-                raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
+        async with sole_replacer(file):
+            if found := await _earlier_backup(file, kind):
+                await _require_superseded(file, found, draft, stamp)
+                if found != replaced and found.taken_at > stamp.taken_at:
+                    raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
             draft.replace(file)
     sync_folder(file.parent)
+
+
+async def _name_installation(address: str, stamp: Stamp) -> None:
+    """Before version 6 of the schema, a store had no id until it was first copied."""
+    if stamp.installation is None and not stamp.closed:
+        async with closing(connect(address)) as store:
+            await Registry(store).put_once(INSTALLATION, secrets.token_bytes(16))
 
 
 async def _take(
@@ -145,15 +153,13 @@ async def restore(
     `removals` knows them: it is the old store, or any later backup of it. With none, every key is revoked.
     """
     async with contextlib.AsyncExitStack() as stack:
-        began, tables = time.time(), layout(MIGRATIONS)
+        tables, knows_all = layout(MIGRATIONS), False
         later = backup = await stack.enter_async_context(_checked(file))
         if backup.stamp.closed not in (FULL, MOVED):
             raise StoreError(f"{file} is not a full backup from `enbanc store backup`")
         if removals:
             later = await stack.enter_async_context(_checked(removals))
-            _require_later(later.stamp, backup.stamp, shown(removals), file)
-        # A store that was restored from an earlier backup knows nothing of some of this one's sessions.
-        knows_all = bool(removals) and later.stamp.follows(backup.stamp, sessions=True)
+            knows_all = await _knows_all(later, backup, shown(removals), file)
         is_record, lost_precedents = later.stamp.closed == REMOVALS, 0
         target = await stack.enter_async_context(filling(address))
         await target.claim(MIGRATIONS)
@@ -163,6 +169,7 @@ async def restore(
         else:
             await target.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
         if knows_all:
+            await copying.update_documents(later.database, target)
             has_texts = not (is_record and later.sealed)
             lost_precedents = await copying.update_precedents(
                 later.database, target, tables, has_texts=has_texts
@@ -176,8 +183,7 @@ async def restore(
             "SELECT id FROM rosters WHERE retired_at IS NOT NULL AND id IN (SELECT roster FROM live)"
         )
         taken_at = backup.stamp.taken_at
-        read_at = later.stamp.taken_at if later.stamp.closed else began
-        await target.open([*later.stamp.lineage, Fork(taken_at, read_at)])
+        await target.open([*later.stamp.lineage, Fork(taken_at, backup.stamp.counts)])
     removals_at = max(later.stamp.taken_at, taken_at) if knows_all else taken_at
     return Restored(
         sessions,
@@ -203,22 +209,23 @@ async def move(origin: str, address: str, *, progress: Progress = _unwatched) ->
         await _migrations_of(source)
     async with fence.sole_mover(path), filling(address) as target:
         async with _existing(origin) as source:
-            stamp = await stamp_of(source)
+            stamp, move_id = await stamp_of(source), await document(source, MOVE) or b""
         if stamp.closed != MOVED:
             _in_use(stamp, origin)
-        elif not await target.is_unfinished():
+            move_id = secrets.token_hex(8).encode()
+        elif not await target.awaits(move_id):
             raise StoreError(
                 f"{origin} was moved before, and knows of nothing since; nothing was changed. "
                 "If the new store is lost, `enbanc store restore` takes this file as a backup"
             )
-        await target.claim(MIGRATIONS)
-        await fence.close(path)
+        await target.claim(MIGRATIONS, move_id)
+        await _name_installation(origin, stamp)
+        await fence.close(path, move_id)
         async with _checked(origin) as closed:
             await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
         await copying.erase_orphans(target)
         await fence.hand_over(path)
-        now = time.time()
-        await target.open([*stamp.lineage, Fork(now, now)])
+        await target.open([*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)])
 
 
 def _in_use(stamp: Stamp, address: str) -> Stamp:
@@ -227,33 +234,52 @@ def _in_use(stamp: Stamp, address: str) -> Stamp:
     return stamp
 
 
-def _require_later(later: Stamp, backup: Stamp, name: str, file: Path) -> None:
-    if later.closed and later.closed not in (FULL, REMOVALS, MOVING, MOVED):
-        raise StoreError(f"{name} cannot tell of removals: {later.closed.decode()}")
-    if later.installation != backup.installation:
+async def _knows_all(later: _Source, backup: _Source, name: str, file: Path) -> bool:
+    """Whether `later` went on from all that the backup holds. Raises if it cannot tell of later removals."""
+    new, old = later.stamp, backup.stamp
+    if new.closed and new.closed not in (FULL, REMOVALS, MOVING, MOVED):
+        raise StoreError(f"{name} cannot tell of removals: {new.closed.decode()}")
+    if new.installation != old.installation:
         raise StoreError(f"{name} belongs to another installation than {file}")
-    if (later.closed and later.taken_at <= backup.taken_at) or not later.follows(backup, sessions=False):
-        raise StoreError(f"{name} is no newer than {file}, so it knows of no later removal")
+    stale = StoreError(f"{name} is no newer than {file}, so it knows of no later removal")
+    if (new.closed and new.taken_at <= old.taken_at) or not new.descends_from(old):
+        raise stale
+    # A backup from before 0.3.0 is not one moment, and the first release's records hold no endings.
+    is_early, is_record = new.closed in (FULL, REMOVALS) and not later.sealed, new.closed == REMOVALS
+    if missing := await lost(later.database, backup.database, *[ENDINGS] * (not (is_early and is_record))):
+        if is_early:
+            return False
+        raise StoreError(f"{name} is no newer than {file}: it lacks {missing} that is in the backup")
+    if not is_record and await lost(later.database, backup.database, SESSIONS):
+        if new.lineage == old.lineage and new.closed != FULL:
+            raise stale
+        return False  # It was restored from an earlier backup.
+    return new.inherits_all_of(old)
 
 
-async def _replaceable(file: Path, kind: bytes, new: Stamp | None) -> Stamp | None:
-    """The stamp of the backup that is there, if one is. Raises if it must be kept."""
+async def _earlier_backup(file: Path, kind: bytes) -> Stamp | None:
+    """The stamp of the backup that is there, if one is. Raises if something else is."""
     if not file.exists():  # noqa: ASYNC240
         return None
-    old = None
     with contextlib.suppress(StoreError, ValueError):
         async with snapshot(file) as backup:
-            old = await stamp_of(backup)
-    if old is None or old.closed != kind:
-        raise StoreError(f"{file} exists and is not an earlier backup of this kind; nothing was changed")
-    if new and new.installation != old.installation:
+            if (old := await stamp_of(backup)).closed == kind:
+                return old
+    raise StoreError(f"{file} exists and is not an earlier backup of this kind; nothing was changed")
+
+
+async def _require_superseded(file: Path, old: Stamp, draft: Path, new: Stamp) -> None:
+    if new.installation != old.installation:
         raise _another_installation(file)
-    if new and not new.follows(old, sessions=kind == FULL):
-        raise StoreError(
-            f"{file} is newer than this store, or is of another store with the same origin; "
-            "nothing was changed. If you no longer need it, move it away"
-        )
-    return old
+    advice = "nothing was changed. If you no longer need it, move it away"
+    if not new.descends_from(old):
+        raise StoreError(f"{file} is newer than this store, or is of another with the same origin; {advice}")
+    kinds = [ENDINGS]
+    if old.closed == FULL:
+        kinds += [SESSIONS] if new.inherits_all_of(old) else [SESSIONS, PRECEDENTS]
+    async with snapshot(file) as earlier, snapshot(draft) as later:
+        if missing := await lost(later, earlier, *kinds):
+            raise StoreError(f"{file} is newer than this store, which has lost {missing}; {advice}")
 
 
 def _another_installation(file: Path) -> StoreError:

@@ -5,14 +5,20 @@ A source is one unchanging moment, except for `copy_sessions` with `ended_only`.
 
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 
+import msgspec
+
 from enbanc.store.database import Batch, Database, Reader, Row, Statement
 from enbanc.store.layout import SESSION_ID, Layout, Table
-from enbanc.store.stamps import OWN
+from enbanc.store.registry import Registry
+from enbanc.store.stamps import OWN, document
 from enbanc.store.terms import MatterTerms
 from enbanc.store.uptime import MINUTES, Uptime
 
 Progress = Callable[[int], None]
 """Told how many more sessions have been copied."""
+
+Endings = dict[str, tuple[str, str | None]]
+"""Each session's finish reason and failure."""
 
 IN_A_RECORD = {
     "tombstones": ("id", "number", "deleted_at", "once"),
@@ -36,6 +42,7 @@ _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
 _CUT_SHORT = ("cancelled", "failed", "roster_retired")
 """The ends that a resumed session would not come to again by itself."""
+_LOST_ENDINGS = "endings of lost sessions"
 _BLANK = {"TEXT": "''", "{blob}": "{no_bytes}", "BOOLEAN": "FALSE"}
 
 
@@ -79,22 +86,59 @@ async def copy_record(source: Reader, target: Database, tables: Layout) -> None:
 
 async def repeat_removals(later: Reader, target: Database, tables: Layout) -> None:
     """Applies what every later state knows, a record of removals included."""
+    endings = await lost_endings(target) | await lost_endings(later)
     await _copy(later, target, tables["tombstones"])
     await _copy(later, target, tables["users"], overrule=tables["users"].columns)
-    await _copy(later, target, tables["keys"], overrule=["revoked_at"])
-    await target.write("DELETE FROM rosters")  # Updating one would end sessions that had finished in time.
+    await _copy(later, target, tables["keys"])
+    await target.write(
+        "UPDATE keys SET revoked_at = batch.revoked_at FROM {batch} WHERE keys.id {is_batch_id}",
+        batch=_batch(
+            "id TEXT, revoked_at FLOAT",
+            await later.read("SELECT id, revoked_at FROM keys WHERE revoked_at IS NOT NULL"),
+        ),
+    )
+    await target.write(  # Updating one would end sessions that had finished in time.
+        "DELETE FROM rosters WHERE id IN (SELECT id FROM {batch})",
+        batch=_batch("id TEXT", await later.read("SELECT id FROM rosters")),
+    )
     await _copy(later, target, tables["rosters"])
     await _copy(later, target, tables["tokenizers"])
     await _copy(later, target, tables["documents"], overrule=["content"])
-    endings = await later.read(
-        f"""SELECT id, finish_reason, failure FROM sessions
-            WHERE id IN (SELECT id FROM {{batch}}) AND finish_reason IN {_CUT_SHORT}""",
-        batch=_batch("id TEXT", await target.read("SELECT id FROM live")),
-    )
+    unknown = await _end(target, [(session, *ending) for session, ending in endings.items()])
+    async for rows in _read(later, tables["sessions"], ["number", "id", "finish_reason", "failure"]):
+        unknown |= await _end(target, [row[1:] for row in rows if row[2] in _CUT_SHORT])
+    if endings or unknown:
+        await Registry(target).put(_LOST_ENDINGS, msgspec.json.encode(unknown))
+
+
+async def lost_endings(database: Reader) -> Endings:
+    """Of sessions that were too new for a restore. Another backup may still hold them, open."""
+    return msgspec.json.decode(await document(database, _LOST_ENDINGS) or b"{}", type=Endings)
+
+
+async def _end(target: Database, endings: Sequence[Row]) -> Endings:
+    """Ends those of these sessions that are open, and returns those that the target has never had."""
+    if not endings:
+        return {}
+    batch = _batch("id TEXT, finish_reason TEXT, failure TEXT", endings)
     await target.write(
         """UPDATE live SET finish_reason = batch.finish_reason, failure = batch.failure
            FROM {batch} WHERE live.id {is_batch_id}""",
-        batch=_batch("id TEXT, finish_reason TEXT, failure TEXT", endings),
+        batch=batch,
+    )
+    unknown = await target.read(
+        """SELECT * FROM {batch} WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = batch.id)
+           AND NOT EXISTS (SELECT 1 FROM tombstones WHERE id = batch.id)""",
+        batch=batch,
+    )
+    return {session: (reason, failure) for session, reason, failure in unknown}
+
+
+async def update_documents(later: Reader, target: Database) -> None:
+    """Repeats the deletion of documents, such as a server's cap or dispute."""
+    await target.write(
+        f"DELETE FROM documents WHERE name NOT IN {OWN} AND name NOT IN (SELECT name FROM {{batch}})",
+        batch=_batch("name TEXT", [*await later.read("SELECT name FROM documents"), (_LOST_ENDINGS,)]),
     )
 
 

@@ -11,7 +11,7 @@ from enbanc.store.database import Definition, Trigger, closing
 from enbanc.store.errors import StoreError
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.database import SqliteDatabase, snapshot
-from enbanc.store.stamps import CLOSED, MOVED, MOVING, TAKEN_AT, table_names, why_closed
+from enbanc.store.stamps import CLOSED, MOVE, MOVED, MOVING, TAKEN_AT, table_names, why_closed
 
 _UNFENCED = {"coordinators", "uptime", "migrations", "sqlite_sequence"}
 
@@ -27,12 +27,13 @@ async def sole_mover(path: Path) -> AsyncIterator[None]:
                 f"another `enbanc store move` of {path} is running; nothing was changed"
             ) from None
         try:
+            await _reopen(path)  # after a move that was killed
             yield
         finally:
             await _reopen(path)
 
 
-async def close(path: Path) -> None:
+async def close(path: Path, move: bytes) -> None:
     """From now on nodes can neither read nor write. Triggers hold those of earlier releases too."""
     async with snapshot(path) as store:
         if await why_closed(store):
@@ -42,6 +43,7 @@ async def close(path: Path) -> None:
         path,
         f"INSERT INTO documents VALUES ('{CLOSED}', x'{MOVING.hex()}')",
         f"REPLACE INTO documents VALUES ('{TAKEN_AT}', CAST('{time.time()}' AS BLOB))",
+        f"REPLACE INTO documents VALUES ('{MOVE}', x'{move.hex()}')",
         f"PRAGMA user_version = {executor.MOVED}",
         *(_fence(table, event) for table in tables for event in ("INSERT", "UPDATE", "DELETE")),
     )
@@ -72,7 +74,7 @@ async def _reopen(path: Path) -> bytes | None:
     await _define(
         path,
         *(f"DROP TRIGGER IF EXISTS {name}" for (name,) in fences),
-        f"DELETE FROM documents WHERE name IN ('{CLOSED}', '{TAKEN_AT}')",
+        f"DELETE FROM documents WHERE name IN ('{CLOSED}', '{TAKEN_AT}', '{MOVE}')",
         "PRAGMA user_version = 0",
     )
     return None

@@ -13,7 +13,16 @@ from enbanc.store.errors import StoreError
 from enbanc.store.layout import layout
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
-from enbanc.store.stamps import CLOSED, FILLING, HIGHEST_NUMBER, LINEAGE, Fork, document, table_names
+from enbanc.store.stamps import (
+    CLOSED,
+    FILLING,
+    HIGHEST_NUMBER,
+    LINEAGE,
+    Fork,
+    document,
+    table_names,
+    why_closed,
+)
 
 _LOCK = "filling"
 _UNFINISHED = f"SELECT 1 FROM documents WHERE name = '{CLOSED}' AND substr(content, 1, {len(FILLING)}) = $1"
@@ -28,10 +37,11 @@ class Filling:
 
     def __init__(self, database: Database, address: str) -> None:
         self._database, self._address = database, shown(address)
-        self._mark = b"%s (run %s)" % (FILLING, secrets.token_hex(8).encode())
+        self._mark = b""
 
-    async def claim(self, migrations: Sequence[Migration]) -> None:
+    async def claim(self, migrations: Sequence[Migration], move: bytes | None = None) -> None:
         """Changes nothing unless the store is empty, or an earlier run has not finished with it."""
+        self._mark = b"%s (run %s%s)" % (FILLING, secrets.token_hex(8).encode(), _of(move))
         vacant = Statement(_VACANT, (FILLING,), guard=True)
         tables = await table_names(self._database) - {"migrations"}
         if not tables or ("documents" in tables and await self.read(_VACANT, FILLING)):
@@ -40,8 +50,10 @@ class Filling:
                 return await copying.clear(self, layout(migrations))
         raise StoreError(f"{self._address} is not empty; nothing was changed")
 
-    async def is_unfinished(self) -> bool:
-        return "documents" in await table_names(self) and bool(await self.read(_UNFINISHED, FILLING))
+    async def awaits(self, move: bytes) -> bool:
+        """Whether this very move has left it unfinished. One from before 0.3.0 has an empty id."""
+        mark = await why_closed(self) or b""
+        return mark.endswith(b"%s)" % _of(move)) or (not move and mark == FILLING)
 
     async def open(self, lineage: list[Fork]) -> None:
         [(highest,)] = await self.read(HIGHEST_NUMBER)
@@ -79,6 +91,10 @@ class Filling:
 
     async def close(self) -> None:
         await self._database.close()
+
+
+def _of(move: bytes | None) -> bytes:
+    return b"" if move is None else b" of move %s" % move
 
 
 @contextlib.asynccontextmanager

@@ -17,22 +17,23 @@ MOVING = b"`enbanc store move` is copying it"
 MOVED = b"it was moved by `enbanc store move`; if that did not finish, run it again"
 
 INSTALLATION, LINEAGE, TAKEN_AT, COUNTS = "installation", "lineage", "backup taken at", "backup counts"
-OWN = (CLOSED, TAKEN_AT, COUNTS)
+MOVE = "move"
+"""The id of the move that closed a file. It is also in the mark on that move's target."""
+OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE)
 """The documents that describe one database, and are never copied to another."""
 
 HIGHEST_NUMBER = """SELECT coalesce(max(number), 0) FROM (
     SELECT max(number) AS number FROM sessions UNION ALL SELECT max(number) FROM tombstones) AS either"""
-_COUNTS = f"""SELECT ({HIGHEST_NUMBER}), (SELECT count(*) FROM tombstones), (SELECT count(*) FROM users),
-    (SELECT coalesce(max(adopted), 0) FROM rosters), (SELECT minutes FROM uptime)"""
+_COUNTS = f"SELECT ({HIGHEST_NUMBER}), (SELECT minutes FROM uptime)"
 _SIGNS_OF_LIFE = """SELECT (SELECT created_at FROM sessions ORDER BY number DESC LIMIT 1),
     (SELECT max(deleted_at) FROM tombstones), max(created_at), max(revoked_at) FROM keys"""
 
 
 class Fork(msgspec.Struct, frozen=True):
-    """A restore or move, and the times up to which it brought over sessions and removals."""
+    """A restore or move, and the time and counts of the state that it copied."""
 
-    sessions_at: float
-    removals_at: float
+    taken_at: float
+    counts: list[int]
     id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
 
 
@@ -44,18 +45,27 @@ class Stamp(NamedTuple):
     taken_at: float
     """It knows all that was done before this time. A store may have been out of use since its last change."""
     counts: list[int]
-    """Numbers that never fall while a store serves."""
+    """Numbers that never fall while a store serves. A backup from before 0.3.0 has none.
 
-    def follows(self, earlier: "Stamp", *, sessions: bool) -> bool:
-        """Whether it can be a later state of `earlier` that lacks none of its removals, or `sessions`."""
-        shared = len(earlier.lineage)
-        if self.lineage[:shared] != earlier.lineage:
-            return False
-        if forks := self.lineage[shared:]:
-            return all(
-                earlier.taken_at <= (each.sessions_at if sessions else each.removals_at) for each in forks
-            )
-        return all(now >= then for now, then in zip(self.counts, earlier.counts, strict=False))
+    They may show that a state is behind where `comparing` cannot see, as in settings, but never rule it out.
+    """
+
+    def descends_from(self, earlier: "Stamp") -> bool:
+        """False for an ancestor or a sibling of `earlier`, and for an older state of the same store."""
+        if self.lineage == earlier.lineage:
+            return _reach(self.counts, earlier.counts)
+        return self.lineage[: len(earlier.lineage)] == earlier.lineage
+
+    def inherits_all_of(self, ancestor: "Stamp") -> bool:
+        """Whether no restore or move since then has copied a state that is known to be behind it."""
+        return all(
+            ancestor.taken_at <= fork.taken_at and _reach(fork.counts, ancestor.counts)
+            for fork in self.lineage[len(ancestor.lineage) :]
+        )
+
+
+def _reach(counts: list[int], earlier: list[int]) -> bool:
+    return all(now >= then for now, then in zip(counts, earlier, strict=False))
 
 
 async def table_names(database: Reader) -> set[str]:
@@ -75,11 +85,10 @@ async def why_closed(database: Reader) -> bytes | None:
 async def stamp_of(database: Reader) -> Stamp:
     closed = await document(database, CLOSED)
     taken_at = await document(database, TAKEN_AT) if closed else None
-    counts = list((await database.read(_COUNTS))[0])
     if closed in (FULL, REMOVALS):
-        noted = await document(database, COUNTS)
-        # A backup from before 0.3.0 notes none, and has numbered its sessions anew.
-        counts = msgspec.json.decode(noted, type=list[int]) if noted else [0, *counts[1:]]
+        counts = msgspec.json.decode(await document(database, COUNTS) or b"[]", type=list[int])
+    else:
+        counts = list((await database.read(_COUNTS))[0])
     return Stamp(
         closed,
         await document(database, INSTALLATION),
