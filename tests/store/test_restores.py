@@ -18,6 +18,7 @@ import pytest
 from enbanc.files import locked
 from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
 from enbanc.store.database import Trigger
+from enbanc.store.filling import Filling
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
@@ -579,6 +580,42 @@ async def test_the_old_store_opens_after_its_move_was_killed(old: Store) -> None
         await open_store("new.db")
     async with await open_store("old.db") as reopened:
         assert await ids(reopened) == [] and await create(reopened)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both stay closed until the move is run again")
+async def test_one_store_opens_after_a_move_ends_between_its_last_two_writes(
+    old: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail(*arguments: object) -> None:
+        raise InterruptedError
+
+    monkeypatch.setattr(Filling, "open", fail)
+    with pytest.raises(InterruptedError):
+        await backups.move("old.db", "new.db")
+    opened = []
+    for name in "old.db", "new.db":
+        with contextlib.suppress(StoreError):
+            async with await open_store(name):
+                opened.append(name)
+    assert len(opened) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a backup has lost its sessions' numbers")
+async def test_history_keeps_its_order_around_deleted_sessions_in_an_early_backup(old: Store) -> None:
+    """Releases before 0.3.0 numbered a backup's sessions anew, but not its tombstones."""
+    first, second, deleted, last = [(await old.sessions.cancel((await create(old)).id)).id for _ in range(4)]
+    for session in first, deleted:
+        await old.sessions.delete(session)
+    await backups.back_up("old.db", Path("backup"))
+    with contextlib.closing(sqlite3.connect("backup")) as backup:
+        backup.executescript(
+            f"""DROP TABLE seal; PRAGMA user_version = 0; DELETE FROM documents WHERE name = 'backup counts';
+                UPDATE sessions SET number = 1 WHERE id = '{second}';
+                UPDATE sessions SET number = 2 WHERE id = '{last}'"""
+        )
+    await backups.restore(Path("backup"), "new.db", removals=None)
+    async with await open_store("new.db") as restored:
+        assert await ids(restored, before=deleted) == [second]
 
 
 async def test_a_backup_that_is_stopped_leaves_no_copy(old: Store, tmp_path: Path) -> None:
