@@ -8,6 +8,6 @@
 
 **Fix.** Each move has an id, which it writes to the old file and to the mark on its target. Only a target with that id can be finished. A move gives the old file an installation's id, as a backup does.
 
-**Test.** `test_only_the_move_that_closed_a_file_can_be_finished` and `test_a_moved_store_that_had_no_id_is_of_its_successors_installation` in `tests/store/test_restores.py`.
+**Test.** `test_only_the_move_that_closed_a_file_can_be_finished` and `test_a_moved_store_that_had_no_id_is_of_its_successors_installation` in `tests/store/test_restores.py`. Both failed without the fix.
 
 **Cost.** None that was seen. **Tried and dropped.** Nothing else was tried.

@@ -8,6 +8,6 @@
 
 **Fix.** It deletes the documents that `--removals` lacks, if that went on from all that the backup holds.
 
-**Test.** `test_a_server_that_was_forgotten_or_trusted_stays_so` in `tests/store/test_restores.py`.
+**Test.** `test_a_server_that_was_forgotten_or_trusted_stays_so` in `tests/store/test_restores.py`. It failed without the fix.
 
 **Cost.** None that was seen. **Tried and dropped.** Nothing else was tried.

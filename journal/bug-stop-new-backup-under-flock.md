@@ -8,6 +8,6 @@
 
 **Fix.** It locks a hidden file of its own, which it removes. It waits without blocking, for two minutes at most.
 
-**Test.** `test_a_backup_ends_while_its_caller_locks_the_folder` in `tests/store/test_restores.py`.
+**Test.** `test_a_backup_ends_while_its_caller_locks_the_folder` in `tests/store/test_restores.py`. It failed without the fix.
 
 **Cost.** None that was seen. **Tried and dropped.** Nothing else was tried.
