@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import StoreError, Unavailable
@@ -24,6 +25,8 @@ SPELT = {"owl": "night owl", "elk": "elk", "kite": "kite"}
 async def rig(address: str, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Rig]:
     monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))  # The model is a large download.
     monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=lambda word: word.islower()))
+    # The puppet sends no heartbeats, so on a busy machine one slow statement would look like being cut off.
+    monkeypatch.setattr(Isolation, "beat", lambda _: None)
     async with rig_on(address, standin_tokenizer()) as made:
         yield made
 
@@ -194,3 +197,14 @@ async def test_a_placeholder_stands_for_no_more_than_can_be_released(rig: Rig) -
     assert max(len(mask["text"]) for mask in masks) == 1000
     session = await rig.user.create(matter="Sale", mask={"release": ["\ufdfa" * 1000]})
     assert (await rig.user.get(f"/v1/sessions/{session}"))["masking"]["terms"]["release"]
+
+
+async def test_a_name_stays_hidden_through_a_draft_that_does_not_repeat_it(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as first_only:
+        first_only.setattr(Detector, "terms", AsyncMock(return_value={"night owl": "Party"}))
+        first = await rig.user.create(PROMPT, matter="Sale", mask=True)
+    await rig.user.create("A kite", matter="Sale", mask={"hide": ["kite"]})
+    between = await rig.user.create("Nothing of those", parent=first)
+    assert await sent(rig, parent=between) == "The [Party 1] met the elk and the [Name 1]"

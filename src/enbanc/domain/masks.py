@@ -87,7 +87,7 @@ class Mask(msgspec.Struct, frozen=True):
     text: str
 
 
-class Masking(msgspec.Struct, frozen=True, dict=True):
+class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
     """The `prompt` and `messages` that the firms get, the `masks` that undo them, and the user's `terms`.
 
     `unmatched` has the terms that this request asked to hide, and that hid nothing.

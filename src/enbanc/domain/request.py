@@ -192,7 +192,7 @@ def resolve_tidied(
         raise RequestError(message, "max_tokens", "context_length_exceeded")
     widest = min(limits.k, roster.vocabulary.size)
     return prompt, Settings(
-        seed=secrets.randbelow(MAX_SEED + 1) if request.seed is None else request.seed,
+        seed=seed_of(request),
         max_tokens=_capped("max_tokens", request.max_tokens, request.default_max_tokens, room),
         temperature=request.temperature,
         top_p=request.top_p,
@@ -289,3 +289,7 @@ def _capped(name: str, asked: int | None, default: int, cap: int) -> int:
     if asked > cap:
         raise RequestError(f"{name} can be at most {cap:,} for this request", name)
     return asked
+
+
+def seed_of(request: SessionRequest) -> int:
+    return secrets.randbelow(MAX_SEED + 1) if request.seed is None else request.seed

@@ -27,6 +27,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """If set, `prompt` spells the masking's text, and `prompt_text` and `messages` hold the real words."""
     choices: tuple[Choice, ...] = ()
     """The masking's terms, with what is known of their order. Releases before 0.3.0 kept none."""
+    absent_names: tuple[tuple[str, str], ...] = ()
+    """Those that its sources hid and its prompt lacks, with their kinds. Its continuations hide them."""
     matter: str = ""
     """The user's own label."""
     parent: str | None = None

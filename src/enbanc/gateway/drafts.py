@@ -5,6 +5,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from enbanc.domain.masks import Terms
 from enbanc.domain.request import (
     Limits,
@@ -24,12 +26,23 @@ from enbanc.store import Store, User
 from enbanc.store.terms import Change, matter_key
 
 Finished = tuple[NewSession, Change | None]
+_MESSAGE_LENGTH = 100
+"""Characters that cost about as much as rendering one message, however short it is."""
 
 
 class Draft(NamedTuple):
     request: SessionRequest
     finish: Callable[[], Awaitable[Finished]]
     """Gives the session, masked by her choices as they were last read."""
+
+    def seeded(self, seed: int) -> "Draft":
+        """The same with another seed. It shares this one's work and its prompt."""
+
+        async def finish() -> Finished:
+            new, change = await self.finish()
+            return replace(new, settings=replace(new.settings, seed=seed)), change
+
+        return Draft(self.request, finish)
 
 
 class Drafts:
@@ -69,7 +82,9 @@ class Drafts:
 
         async def tokenize(text: SessionRequest) -> NewSession:
             work = partial(self._tokenize, user, text, entry)
-            return await self._tokenizing.run(user.id, text.length, work)
+            return await self._tokenizing.run(
+                user.id, text.length + _MESSAGE_LENGTH * len(text.messages), work
+            )
 
         new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
         detected = context and await self.masker.detect(new, request)

@@ -5,6 +5,7 @@ Each write carries its own conditions, so it is safe however late or often it la
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
@@ -16,7 +17,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.request import Limits, RequestError, SessionRequest, dated
+from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, seed_of
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.turn import today
 from enbanc.gateway import idempotency
@@ -156,9 +157,10 @@ class Intake:
         started = []
         try:
             async with self._drafts.context(user, asked[0], asker.arrived) as context:
-                drafts = [
-                    await self._drafts.draw_up(user, dated(each, date), entry, context) for each in asked
-                ]
+                drafts: list[Draft] = []
+                for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
+                    draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
+                    drafts += [draft.seeded(seed_of(each)) for each in choices]
                 for draft in drafts:
                     async with self._admission.place(user.id):
                         started.append(await self._save(asker, draft, context, digest, writes))

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from enbanc.domain.layouts import parts, precedent_at
-from enbanc.domain.masks import HIDE, LONGEST_TERM, RULE, Choice, Masking, Terms
+from enbanc.domain.masks import HIDE, LONGEST_TERM, MAX_MASKS, RULE, Choice, Masking, Terms
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
@@ -117,7 +117,7 @@ class Masker:
                 asked, context.followed, matter.choices.values(), [*sources.choices, *others]
             )
 
-        def work() -> tuple[Hidden, choices.Settled, dict[str, str]]:
+        def work() -> tuple[Hidden, choices.Settled, list[Choice], dict[str, str]]:
             # Of other matters, it takes the choices on its own terms, and the Hides that occur in its text.
             keys = {term_key(each.term) for each in (*asked, *matter.choices.values(), *sources.choices)}
             keyed = [(term_key(each.term), each) for each in near]
@@ -130,10 +130,12 @@ class Masker:
                 for mask in hidden.masks
                 if (kind := kind_of(mask.placeholder)) not in _FORGOTTEN and len(mask.text) <= LONGEST_TERM
             ]
-            return hidden, settle([c for key, c in keyed if key in keys]), with_short_forms(found, ordinary)
+            unused = [c for key, c in keyed if key not in keys and c.kind == HIDE]
+            settled = settle([c for key, c in keyed if key in keys])
+            return hidden, settled, unused, with_short_forms(found, ordinary)
 
         try:
-            hidden, settled, found = await asyncio.to_thread(work)
+            hidden, settled, unused, found = await asyncio.to_thread(work)
         finally:
             effort.abandoned = True
         choices.require_room(settled.session, len(matter.choices))
@@ -144,9 +146,11 @@ class Masker:
         unmatched = tuple(term for term in context.asked.hide if term.strip() not in hidden.matched)
         terms = choices.terms(settled.session)
         masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE)
-        new = replace(
-            new, prompt=sent.prompt, settings=sent.settings, masking=masking, choices=tuple(settled.session)
-        )
+        # What this text does not repeat, a continuation of it may.
+        shown = {mask.text for mask in hidden.masks}
+        absent = tuple(each for each in sources.found.items() if each[0] not in shown)[-MAX_MASKS:]
+        new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
+        new = replace(new, choices=(*settled.session, *unused))
         return Masked(new, Change(read, settled.matter, found))
 
     def _unsaved(self, context: Context) -> list[Choice]:

@@ -1,12 +1,16 @@
 """A session's text as its user reads it."""
 
 from collections.abc import Sequence
+from weakref import WeakValueDictionary
 
-from enbanc.domain.masks import CONTEXT, Masking
+from enbanc.domain.masks import CONTEXT, Masking, Terms
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
 from enbanc.domain.text import Fed, TextStream
 from enbanc.domain.tokenizer import Tokenizer
+
+_in_use: WeakValueDictionary[object, Masking] = WeakValueDictionary()
+"""A user may hold thousands of streams, so they keep only the masks, and those of a session share them."""
 
 
 def readable_stream(tokenizer: Tokenizer, session: Session) -> TextStream:
@@ -22,7 +26,8 @@ class RevealedStream(TextStream):
         self, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings, masking: Masking
     ) -> None:
         super().__init__(tokenizer, prompt, settings)
-        self._masking = masking
+        key = masking.masks, masking.rule
+        self._masking = _in_use.setdefault(key, Masking("", (), masking.masks, Terms(), rule=masking.rule))
         self._before = masking.prompt[-CONTEXT:]
         self._unclosed = ""
         self._stops_in_numbers = any(stop[:1].isdigit() for stop in settings.stop)

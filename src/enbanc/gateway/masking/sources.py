@@ -42,6 +42,7 @@ class Sources:
                 if word[0].removesuffix("s").strip("[]") != word[1]
                 and (shown := masking.reveal(word[0])) != word[0]
             }
+            self.found |= dict(session.absent_names)
             self.found |= {mask.text: kind_of(mask.placeholder) for mask in masking.masks}
 
     def require_few(self) -> None:
