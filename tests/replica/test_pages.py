@@ -1,9 +1,13 @@
 """One node's database opens, but a page in it is damaged."""
 
+import contextlib
+import os
+import shutil
 import signal
 from collections.abc import Callable
 from pathlib import Path
 
+import asyncpg
 import pytest
 
 from enbanc.lab import processes
@@ -17,6 +21,8 @@ from tests.replica.trio import Trio
 pytestmark = pytest.mark.heavy
 
 PAGE, ROWS = 8192, 2000
+SECTOR = 2048
+"""The transactions whose outcomes take 512 bytes."""
 
 
 def overwritten(at: int, content: bytes) -> Callable[[Path], None]:
@@ -33,6 +39,9 @@ HARMS = {
     "flipped bytes": ("fragile", overwritten(2 * PAGE - 20, b"\xff" * 4)),
     "table cut short": ("fragile", lambda path: path.write_bytes(path.read_bytes()[:-PAGE])),
     "blank page of an index": ("fragile_pkey", overwritten(2 * PAGE, bytes(PAGE))),
+    "all leaves of an index": ("fragile_id", overwritten(PAGE, bytes(2 * PAGE))),
+    "flipped bit in a sequence": ("fragile_count", overwritten(PAGE // 2, b"\1")),
+    "blank sequence": ("fragile_count", overwritten(0, bytes(PAGE))),
     "empty catalogue": ("pg_class", lambda path: path.write_bytes(b"")),
 }
 
@@ -45,7 +54,9 @@ async def settled(trio: Trio, relation: str) -> tuple[int, Path]:
     await owner.execute(
         "DROP TABLE IF EXISTS fragile;"
         "CREATE TABLE fragile (n int PRIMARY KEY) WITH (autovacuum_enabled = off);"
-        f"INSERT INTO fragile SELECT generate_series(1, {ROWS})"
+        f"INSERT INTO fragile SELECT generate_series(1, {ROWS});"
+        "CREATE INDEX fragile_id ON fragile (n) WHERE n <= 500;"  # two leaves, and then their parent
+        "CREATE SEQUENCE fragile_count OWNED BY fragile.n"
     )
     await owner.execute("VACUUM FREEZE fragile")
     file = await owner.fetchval("SELECT pg_relation_filepath($1::text::regclass)", relation)
@@ -74,6 +85,55 @@ async def test_the_longest_log_does_not_win_with_a_damaged_page(trio: Trio, name
     assert (await trio.healthy())[0] != victim
     assert [await rows(trio, index) for index in range(3)] == [ROWS] * 3
     assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == [victim]
+
+
+@pytest.mark.parametrize(
+    "since",
+    [
+        SECTOR,
+        pytest.param(
+            50,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a crash can leave so few outcomes blank too"
+            ),
+        ),
+    ],
+)
+async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, since: int) -> None:
+    """One sector of `pg_xact` is lost, in which `since` transactions had ended."""
+    victim, *_ = await trio.healthy()
+    async with superuser(trio, victim) as admin:
+        sector = await admin.fetchval("SELECT txid_current()") // SECTOR + 1
+        await admin.execute("SET synchronous_commit = off")
+        last = sector * SECTOR + since
+        await admin.execute(f"DO $$ BEGIN WHILE txid_current() < {last} LOOP COMMIT; END LOOP; END $$")
+        await admin.execute("CHECKPOINT")
+    await diverge(trio, victim)
+    trio.kill()
+    overwritten(sector * 512, bytes(512))(trio.folder(victim) / "postgres/pg_xact/0000")
+    trio.start()
+    assert (await trio.healthy())[0] != victim
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the next check of the pages finds it")
+async def test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page(trio: Trio) -> None:
+    primary, file = await settled(trio, "fragile")
+    whole = file.read_bytes()
+    os.truncate(file, len(whole) - PAGE)
+    try:
+        with contextlib.suppress(asyncpg.PostgresError):
+            assert await rows(trio, primary) == ROWS
+    finally:
+        overwritten(len(whole) - PAGE, whole[-PAGE:])(file)
+
+
+async def test_a_bad_page_that_holds_no_data_stops_no_copy(trio: Trio) -> None:
+    primary, standby, _ = await trio.healthy()
+    overwritten(5 * PAGE + 6000, b"\xff" * 4)(trio.folder(primary) / "postgres/base/4/1255")
+    trio.kill(standby)
+    shutil.rmtree(trio.folder(standby))
+    trio.start(standby)
+    assert (await trio.healthy())[0] == primary
 
 
 async def test_unused_pages_are_no_damage(trio: Trio) -> None:

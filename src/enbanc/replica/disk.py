@@ -23,6 +23,11 @@ _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout":
 """Left alone, a program that only reads takes two hours to learn that its server has gone."""
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
 _TIMELINES = re.compile(r"(?:checkpoint's TimeLineID|loc's timeline):\s+(\d+)")
+_BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
+_BAD_IN_ALL = re.compile(r"(\d+) total checksum verification failures")
+_HOLDS_NO_DATA = re.compile(r"base/[145]/.*|.*_(fsm|vm)(\.\d+)?")
+"""The three databases that `initdb` makes, and the maps that PostgreSQL rebuilds. No check of the pages
+reads them, so no primary is replaced for their damage, and it must not stop every copy."""
 
 
 class Lineage(NamedTuple):
@@ -224,8 +229,17 @@ class Disk:
 
     async def copy(self, primary: str, *, keep: bool) -> None:
         """`keep` sets the old database aside."""
+        try:
+            await self._copy(primary, keep=keep)
+        except ProgramFailed as error:
+            files, total = _BAD_CHECKSUM.findall(str(error)), _BAD_IN_ALL.search(str(error))
+            if len(files) != (int(total[1]) if total else 1) or not all(map(_HOLDS_NO_DATA.fullmatch, files)):
+                raise
+            await self._copy(primary, "--no-verify-checksums", keep=keep)
+
+    async def _copy(self, primary: str, *more: str, keep: bool) -> None:
         async with self._replacing(keep=keep) as folder:
-            options = "--checkpoint=fast", "--no-manifest", "--no-password"
+            options = "--checkpoint=fast", "--no-manifest", "--no-password", *more
             await self._postgres("pg_basebackup", *options, "-d", self.login(primary), "-D", folder)
 
     def give_up(self) -> None:

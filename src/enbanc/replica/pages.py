@@ -2,24 +2,31 @@
 
 Reading a page tests its checksum. But a page of zeroes has none, and PostgreSQL takes it, like the missing
 end of a file, for unused space: its rows vanish without an error, and amcheck misses that too. So no link
-in an index, to a row or to a neighbour, may lead to such a page.
+in an index, to a row or to another of its pages, may lead to such a page.
 """
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any
 
 import asyncpg
 
+from enbanc.replica import outcomes
 from enbanc.replica.disk import Disk
 from enbanc.store.postgres.servers import Connection, connect, fetch, tls
 from enbanc.wire import address
 
 _BATCH = 200
 """Pages in one transaction, which must be too short to hold up a standby's replay."""
+_LONGEST_REST_S = 5.0
+"""A batch that was frozen or stalled did no more work for it, and others may be waiting for the check."""
 _BAD_FILES = ("XX", "58P01", "58030", "3D000", "22023", "42P01", "42703", "42704", "42883")
 """Error codes: corrupt, missing or unreadable files, or a catalogue that lacks what these queries name."""
+_OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
+"""It was dropped meanwhile. Or the log ends with it locked, and then only a promotion frees it."""
 _RELATIONS = """
     SELECT t.oid::regclass::text, ARRAY(
         SELECT i.oid::regclass::text
@@ -28,23 +35,26 @@ _RELATIONS = """
         ORDER BY x.indpred IS NOT NULL, i.relpages)
     FROM pg_class t WHERE t.relkind IN ('r', 't') AND t.relpersistence = 'p'
 """
+_SEQUENCES = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S' AND relpersistence = 'p'"
 _SIZE = "(pg_relation_size({}::text::regclass) / current_setting('block_size')::int)"
 _BLANK = r"substring(get_raw_page({}, {}) FROM 15 FOR 2) = '\x0000'"
 _BLOCKS = f"generate_series($2::bigint, least($2 + {_BATCH}, {_SIZE.format('$1')}) - 1) AS block"
 _BLANKS = f"SELECT block FROM {_BLOCKS} WHERE {_BLANK.format('$1', 'block')}"
 _USED = f"SELECT block FROM {_BLOCKS} WHERE block > 0 AND NOT {_BLANK.format('$1', 'block')} OFFSET 0"
-_TO_NEIGHBOURS = f"""
-    SELECT unnest(ARRAY[btpo_prev, btpo_next]) FROM ({_USED}) AS used, bt_page_stats($1, block)
-    UNION SELECT root FROM bt_metap($1)
-"""
 # A page ends with its right neighbour, its level and four more bytes. Unless it is the last of its level,
 # its first item is a bound, and no link.
-_TO_ROWS = rf"""
-    SELECT (unnest(coalesce(tids, ARRAY[htid]))::text::point)[0]::bigint
+_ITEMS = rf"""
+    SELECT ({{link}}::text::point)[0]::bigint
     FROM (SELECT page FROM ({_USED}) AS used, get_raw_page($1, block) AS page
-          WHERE substring(page FROM length(page) - 7 FOR 4) = '\x00000000' OFFSET 0) AS leaves,
-        bt_page_items(page)
+          WHERE (substring(page FROM length(page) - 7 FOR 4) = '\x00000000') = {{leaf}} OFFSET 0) AS pages,
+        bt_page_items(page) AS item
     WHERE itemoffset > 1 OR substring(page FROM length(page) - 11 FOR 4) = '\x00000000'
+"""
+_TO_ROWS = _ITEMS.format(link="unnest(coalesce(tids, ARRAY[htid]))", leaf=True)
+_TO_OWN_PAGES = f"""
+    SELECT unnest(ARRAY[btpo_prev, btpo_next]) FROM ({_USED}) AS used, bt_page_stats($1, block)
+    UNION SELECT root FROM bt_metap($1)
+    UNION {_ITEMS.format(link="item.ctid", leaf=False)}
 """
 _DOUBTFUL = "SELECT DISTINCT target FROM ({}) AS links (target) WHERE target >= $3 OR target = ANY($4)"
 _LOST = f"SELECT CASE WHEN $2 >= {_SIZE.format('$1')} THEN true ELSE {_BLANK.format('$1', '$2')} END"
@@ -75,7 +85,7 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     connection = None
     try:
         connection = await connect(host=host, port=port, ssl=tls(disk.identity), **login)
-        await _Inspection(connection, rest).run()
+        await _Inspection(connection, rest).run(disk.data)
     except _Lost as lost:
         return str(lost)
     except asyncpg.PostgresError as error:
@@ -94,11 +104,14 @@ class _Inspection:
         self._rest = rest
         self._owed_s = 0.0
 
-    async def run(self) -> None:
+    async def run(self, data: Path) -> None:
         await self._connection.execute(
             "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
             "SET enable_seqscan = on"
         )
+        [settled] = await self._ask(outcomes.SETTLED)
+        if blank := await asyncio.to_thread(outcomes.blank, data, *settled):
+            raise _Lost(blank)
         if not await self._ask("SELECT FROM pg_available_extensions WHERE name = 'pageinspect'"):
             raise NoInspector
         if not await self._ask("SELECT FROM pg_extension WHERE extname = 'pageinspect'"):
@@ -106,14 +119,14 @@ class _Inspection:
                 return  # an earlier release made the database, and none of this one has led it yet
             await self._ask("CREATE EXTENSION pageinspect SCHEMA pg_catalog")
         for table, indexes in await self._ask(_RELATIONS):
-            try:
+            with contextlib.suppress(*_OUT_OF_REACH):
                 await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
                 for index in indexes:
-                    await self._check(table, index, index, _TO_NEIGHBOURS)
-            except (asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError):
-                continue  # it was dropped meanwhile
-            except asyncpg.LockNotAvailableError:
-                continue  # a log can end with a table locked, and then only a promotion frees it
+                    await self._check(table, index, index, _TO_OWN_PAGES)
+        for (sequence,) in await self._ask(_SEQUENCES):
+            with contextlib.suppress(*_OUT_OF_REACH):
+                if not await self._batch(sequence, None, f"SELECT 0 FROM {sequence}"):
+                    raise _Lost(f"the page of {sequence} is blank or missing")
 
     async def _check(self, table: str, relation: str, index: str | None, links: str) -> None:
         """Reads the relation, and follows those of the index's links into it that may lead nowhere."""
@@ -139,7 +152,7 @@ class _Inspection:
             except asyncpg.TransactionRollbackError:
                 continue  # a standby's replay went first
             finally:
-                self._owed_s = (time.monotonic() - began) * self._rest()
+                self._owed_s = min((time.monotonic() - began) * self._rest(), _LONGEST_REST_S)
 
     async def _size(self, relation: str | None) -> int:
         return int((await self._ask(f"SELECT {_SIZE.format('$1')}", relation))[0][0] or 0)
