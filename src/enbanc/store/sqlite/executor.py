@@ -172,10 +172,11 @@ def _failure(error: Exception) -> Reply:
 def _arrivals() -> Iterator[list[Sequence[Statement]]]:
     """Yields all the requests that have piled up, until the parent hangs up."""
     buffer = bytearray()
-    while received := os.read(0, 1 << 18):
-        buffer += received
-        if requests := unframe(buffer):
-            yield requests
+    with contextlib.suppress(ConnectionResetError):  # as when it died with replies unread
+        while received := os.read(0, 1 << 18):
+            buffer += received
+            if requests := unframe(buffer):
+                yield requests
 
 
 def serve(path: str, role: str) -> None:
