@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from enbanc.domain.masks import HIDE, Choice
+from enbanc.domain.masks import HIDE, RELEASE, Choice
 from enbanc.domain.session import Session
 from enbanc.store import NoSuchSession, Store
 from enbanc.store.migrations import MIGRATIONS
@@ -32,12 +32,17 @@ async def chosen(store: Store, matter: str) -> list[str]:
 
 async def test_all_spellings_of_a_label_share_one_copy_until_the_last_session_goes(store: Store) -> None:
     first, second = await hide(store, "Éclair  Sale", "heron"), await hide(store, "ÉCLAIR SALE", "He\0n")
-    unmasked = await create(store, matter="eclair sale")
+    unmasked, other = await create(store, matter="eclair sale"), await hide(store, "Lease", "elk")
     for session in (first, second):
         await store.sessions.delete(session.id)
     assert await chosen(store, "Éclair sale") == ["Hen", "heron"]
-    assert len(await store.database.read("SELECT term FROM terms")) == 3
+    assert len(await store.database.read("SELECT term FROM terms")) == 5
+    assert await store.terms.get("bob", matter_key("Éclair sale")) == ({}, {})
     await store.sessions.delete(unmasked.id)
+    assert await chosen(store, "Éclair sale") == []
+    assert (await store.terms.get("ann", matter_key("Lease"))).detected == {"Acme": "Party"}
+    assert await chosen(store, "Lease") == ["elk"]
+    await store.sessions.delete(other.id)
     assert await store.database.read("SELECT term FROM terms") == []
 
 
@@ -65,6 +70,46 @@ async def test_a_write_that_races_its_own_undoing_leaves_nothing(store: Store) -
         with pytest.raises(NoSuchSession):
             await store.sessions.create(new, session_id=name)
     assert await store.sessions.history("ann") == []
+
+
+async def test_no_term_or_label_makes_a_key_too_long_for_an_index(store: Store) -> None:
+    """One of these characters folds to 18, and PostgreSQL's index takes 2,704 bytes."""
+    await hide(store, "\ufdfa" * 200, "\ufdfa" * 200)
+    assert (
+        max(len(key.encode()) for (key,) in await store.database.read("SELECT matter || id FROM terms")) < 99
+    )
+
+
+@pytest.mark.parametrize("last", [False, True])
+async def test_a_refused_release_is_undone_though_its_session_was_deleted(store: Store, last: bool) -> None:
+    first, new = await hide(store, "Sale", "elk"), request(matter="Sale")
+    before = await store.terms.get("ann", key := matter_key("Sale"))
+    change = Change({key: before}, [Choice("elk", RELEASE, (1.0,))], {})
+    stray, _ = await store.sessions.create(new, conditions=Conditions(change=change))
+    for session in [stray, first] if last else [stray]:
+        await store.sessions.delete(session.id)
+    await store.sessions.bar(stray.id, new, change)
+    assert await store.terms.get("ann", key) == (({}, {}) if last else before)
+
+
+async def test_a_release_that_never_landed_takes_back_nothing(store: Store) -> None:
+    await hide(store, "Sale", "elk")
+    before, new = await store.terms.get("ann", key := matter_key("Sale")), request(matter="Sale")
+    change = Change({key: before}, [Choice("elk", RELEASE, (1.0,))], {})
+    await store.sessions.create(new, conditions=Conditions(change=change))
+    await store.sessions.bar(new_id(), new, change)
+    assert list((await store.terms.get("ann", key)).choices.values()) == change.choices
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two equal releases are one row")
+async def test_undoing_a_refused_release_spares_her_repeat_of_it(store: Store) -> None:
+    await hide(store, "Sale", "elk")
+    key, new, made = matter_key("Sale"), request(matter="Sale"), []
+    for _ in range(2):
+        change = Change({key: await store.terms.get("ann", key)}, [Choice("elk", RELEASE, (1.0,))], {})
+        made.append(((await store.sessions.create(new, conditions=Conditions(change=change)))[0].id, change))
+    await store.sessions.bar(made[0][0], new, made[0][1])
+    assert [each.kind for each in (await store.terms.get("ann", key)).choices.values()] == [RELEASE]
 
 
 async def test_terms_of_version_5_are_kept_under_short_keys(address: str) -> None:

@@ -16,6 +16,7 @@ from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.history import History
 from enbanc.gateway.hub import Hub
+from enbanc.gateway.idempotency import Attempts
 from enbanc.gateway.intake import Asker, Intake
 from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares, visit
@@ -48,7 +49,7 @@ _Body = TypeVar("_Body", bound=msgspec.Struct)
 
 
 class Gateway:
-    """The parts of one gateway. None of them holds anything that the store does not."""
+    """The parts of one gateway. None of them holds anything confirmed that the store does not."""
 
     def __init__(self, config: GatewayConfig, store: Store) -> None:
         self.config = config
@@ -58,6 +59,7 @@ class Gateway:
         self.key_watch = KeyWatch(store)
         self.coordinators = Coordinators(store, self.catalog, self.hub, config)
         self.shares = Shares()
+        self.attempts = Attempts()
         self.admission = Admission(config, store)
         self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
         self.history = History(store, self.sessions)

@@ -1,18 +1,46 @@
 """Whether a request that repeats an `Idempotency-Key` is the one that first used it."""
 
+import contextlib
 import hashlib
 import itertools
+from collections import OrderedDict
 from collections.abc import Iterator
 
 import msgspec
 
-from enbanc.domain.masks import AskedTerms
-from enbanc.domain.request import SessionRequest
+from enbanc.domain.masks import AskedTerms, Terms
+from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
 from enbanc.gateway.replies import ApiError
 
 _BLANK = msgspec.structs.asdict(SessionRequest())
+_MOST_UNSETTLED = 20_000
+
+
+class Attempts:
+    """When each request that may yet be repeated first came, so that a repeat is no later choice."""
+
+    def __init__(self) -> None:
+        self._first: OrderedDict[tuple[str, str, bytes], float] = OrderedDict()
+
+    @contextlib.contextmanager
+    def first(self, user: str, key: str | None, request: SessionRequest, arrived: float) -> Iterator[float]:
+        """Gives that time, and forgets it if the block succeeds or refuses the request for good."""
+        if key is None or not (isinstance(request.mask, Terms) and request.mask.release):
+            yield arrived
+            return
+        name = user, key, digest(request)
+        arrived = self._first.setdefault(name, arrived)
+        if len(self._first) > _MOST_UNSETTLED:
+            self._first.popitem(last=False)
+        try:
+            yield arrived
+        except (RequestError, ApiError) as error:
+            if getattr(error, "status", 400) < 429:
+                self._first.pop(name, None)
+            raise
+        self._first.pop(name, None)
 
 
 def digest(request: SessionRequest) -> bytes:
