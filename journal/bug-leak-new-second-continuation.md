@@ -1,6 +1,6 @@
 # A name that one continuation hid was sent by the next
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** With no matter given, a draft that did not repeat a name passed nothing on, and its continuation sent the name.
 

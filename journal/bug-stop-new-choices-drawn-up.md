@@ -1,6 +1,6 @@
 # A request with `n` 128 exhausted a gateway's memory, or held its loop
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** 100 requests of 32 KB took a gateway past 1,100 MiB. One chat of 999 one-letter messages held its loop for 3.4 s.
 

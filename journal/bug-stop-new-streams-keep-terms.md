@@ -1,6 +1,6 @@
 # Each stream kept its own copy of its matter's terms
 
-**Found by** a tester of this round's fixes, a model.
+**Found by** a tester of the fixes for 0.3.0, a model.
 
 **How it showed.** 397 streams of one session with 500 long releases took a gateway past 1,100 MiB.
 
