@@ -9,7 +9,7 @@ The last column says whether an entry's choice still describes the code. A *reco
 
 Each `bug-KIND-N-words.md` records one cause of a bug that 0.3.0 mends: who found it, how it showed, the fix, its test and its cost. The testers were models.
 `N` numbers the bugs of that kind that were known in 0.2.0, worst first, and `new` marks one that was found or confirmed later. A bug with several causes has several files,
-and a cause of several bugs is filed under one of them.
+and a cause of several bugs is filed under one of them, to which the others link.
 
 | Kind | Means |
 | --- | --- |
