@@ -121,12 +121,16 @@ async def _ailing(trio: Trio, index: int) -> None:
 
 async def test_a_rewind_whose_source_is_lost_is_given_up(trio: Trio) -> None:
     """The rewind never ends, as when its source vanishes without a word."""
-    first, *_ = await trio.healthy()
     async with loaded(trio.address) as load:
-        second, _ = await depose(trio, first)
-        await load.advance()
-        trio.signal(first, signal.SIGCONT)
-        await hold_rewind(trio, first)
+        for _ in range(5):  # a node may copy instead, and a rewind may end between two looks
+            first, *_ = await trio.healthy()
+            second, _ = await depose(trio, first)
+            await load.advance()
+            trio.signal(first, signal.SIGCONT)
+            if await hold_rewind(trio, first):
+                break
+        else:
+            pytest.fail("no rewind was held")
         await load.advance(30)
         trio.signal(second, signal.SIGSTOP)
         await trio.wait_for(lambda roles: "voting" in roles)

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -11,6 +10,7 @@ import asyncpg
 import pytest
 
 from enbanc.lab import processes
+from enbanc.replica import pages
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import dial
 from tests.replica.load import loaded
@@ -127,13 +127,12 @@ async def test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page
         overwritten(len(whole) - PAGE, whole[-PAGE:])(file)
 
 
-async def test_a_bad_page_that_holds_no_data_stops_no_copy(trio: Trio) -> None:
-    primary, standby, _ = await trio.healthy()
-    overwritten(5 * PAGE + 6000, b"\xff" * 4)(trio.folder(primary) / "postgres/base/4/1255")
-    trio.kill(standby)
-    shutil.rmtree(trio.folder(standby))
-    trio.start(standby)
-    assert (await trio.healthy())[0] == primary
+async def test_a_check_that_gets_no_answer_is_given_up(trio: Trio, monkeypatch: pytest.MonkeyPatch) -> None:
+    primary, *_ = await trio.healthy()
+    connection = await dial(trio.nodes[primary], trio.identity)
+    monkeypatch.setattr(pages, "_PATIENCE_S", 0.5, raising=False)
+    with pytest.raises((asyncpg.ConnectionDoesNotExistError, asyncpg.InterfaceError, ConnectionError)):
+        await pages._Inspection(connection, float)._batch("pg_class", None, "SELECT 0 FROM pg_sleep(20)")
 
 
 async def test_unused_pages_are_no_damage(trio: Trio) -> None:

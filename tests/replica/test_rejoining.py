@@ -53,18 +53,20 @@ async def depose(trio: Trio, primary: int) -> tuple[int, int]:
     return roles.index("primary"), roles.index("standby")
 
 
-async def hold_rewind(trio: Trio, index: int) -> None:
-    """Stops a rewind halfway, with as much damage as it could have done. Or returns once it has rejoined."""
-    since = len(trio.log(index))
+async def hold_rewind(trio: Trio, index: int) -> bool:
+    """Stops a rewind halfway, with as much damage as it could have done. False if it rejoined first."""
+    since, caught = len(trio.log(index)), False
 
     def held() -> bool:
+        nonlocal caught
         with contextlib.suppress(LookupError, psutil.NoSuchProcess):
             trio.program(index, "bin/pg_rewind -D").suspend()
             (trio.folder(index) / "postgres/global/1260").unlink()
-            return True
-        return "caught up" in trio.log(index)[since:]
+            caught = True
+        return caught or "caught up" in trio.log(index)[since:]
 
     await until(held, 0.002)
+    return caught
 
 
 async def replace_disk(trio: Trio, index: int) -> None:

@@ -24,10 +24,16 @@ _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout":
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
 _TIMELINES = re.compile(r"(?:checkpoint's TimeLineID|loc's timeline):\s+(\d+)")
 _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
-_BAD_IN_ALL = re.compile(r"(\d+) total checksum verification failures")
 _HOLDS_NO_DATA = re.compile(r"base/[145]/.*|.*_(fsm|vm)(\.\d+)?")
-"""The three databases that `initdb` makes, and the maps that PostgreSQL rebuilds. No check of the pages
-reads them, so no primary is replaced for their damage, and it must not stop every copy."""
+"""The three databases that `initdb` makes, and the maps that PostgreSQL rebuilds."""
+
+
+class BadSource(ProgramFailed):
+    """The disk that was being copied has pages whose checksums are wrong."""
+
+    def __init__(self, files: set[str]) -> None:
+        super().__init__(f"checksum verification failed in the source's {', '.join(sorted(files))}")
+        self.harmless = bool(files) and all(map(_HOLDS_NO_DATA.fullmatch, files))
 
 
 class Lineage(NamedTuple):
@@ -227,20 +233,17 @@ class Disk:
             await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
             await self._postgres("initdb", "--sync-only", folder)
 
-    async def copy(self, primary: str, *, keep: bool) -> None:
+    async def copy(self, source: str, *, keep: bool, verify: bool = True) -> None:
         """`keep` sets the old database aside."""
+        options = ["--checkpoint=fast", "--no-manifest", "--no-password"]
+        options += [] if verify else ["--no-verify-checksums"]
         try:
-            await self._copy(primary, keep=keep)
+            async with self._replacing(keep=keep) as folder:
+                await self._postgres("pg_basebackup", *options, "-d", self.login(source), "-D", folder)
         except ProgramFailed as error:
-            files, total = _BAD_CHECKSUM.findall(str(error)), _BAD_IN_ALL.search(str(error))
-            if len(files) != (int(total[1]) if total else 1) or not all(map(_HOLDS_NO_DATA.fullmatch, files)):
-                raise
-            await self._copy(primary, "--no-verify-checksums", keep=keep)
-
-    async def _copy(self, primary: str, *more: str, keep: bool) -> None:
-        async with self._replacing(keep=keep) as folder:
-            options = "--checkpoint=fast", "--no-manifest", "--no-password", *more
-            await self._postgres("pg_basebackup", *options, "-d", self.login(primary), "-D", folder)
+            if "checksum error occurred" in error.output:  # so it got to the end, and has named every file
+                raise BadSource(set(_BAD_CHECKSUM.findall(error.output))) from error
+            raise
 
     def give_up(self) -> None:
         """Only after this may the database be changed in place, or removed."""

@@ -9,8 +9,8 @@ from typing import Literal
 import structlog
 
 from enbanc.replica import damage, patroni
-from enbanc.replica.config import StoreConfig
-from enbanc.replica.disk import Disk
+from enbanc.replica.config import NODES, StoreConfig
+from enbanc.replica.disk import BadSource, Disk
 from enbanc.replica.election import Term
 from enbanc.replica.inspector import Inspector
 from enbanc.replica.member import RIVALS, Member
@@ -160,7 +160,7 @@ class Keeper:
         log.info("copying the database", source=self._config.nodes[primary])
         self.copying = True
         try:
-            copy = disk.copy(self._config.nodes[primary], keep=member.damaged or kinship == "ahead")
+            copy = self._copy_sound_pages(primary, keep=member.damaged or kinship == "ahead")
             if await self._during(term, copy):
                 member.damaged, self._copied = False, True
         except ProgramFailed as error:
@@ -170,6 +170,26 @@ class Keeper:
             await disk.clear(set_aside_too=True)
         finally:
             self.copying = False
+
+    async def _copy_sound_pages(self, primary: int, *, keep: bool) -> None:
+        """A copy reads more than the check of the pages does: every file, and none from a cache.
+
+        So a primary may stay in office with a page that fails every copy. The third node's database may be
+        older than this one's, and so replaces it only on the same terms as a rewind.
+        """
+        nodes = self._config.nodes
+        [third] = set(range(NODES)) - {primary, self._config.index}
+        try:
+            await self._disk.copy(nodes[primary], keep=keep)
+        except BadSource as bad:
+            log.error("the primary's disk has bad pages", primary=nodes[primary], reason=str(bad))
+            if await self._dispensable():
+                log.info("copying the database", source=nodes[third])
+                with contextlib.suppress(BadSource):
+                    return await self._disk.copy(nodes[third], keep=keep)
+            if not bad.harmless:
+                raise
+            await self._disk.copy(nodes[primary], keep=keep, verify=False)
 
     async def _during(self, term: Term | None, work: Coroutine[None, None, None]) -> bool:
         """Whether it finished. It is given up if the primary's term ends."""

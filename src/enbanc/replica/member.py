@@ -110,10 +110,14 @@ class Member:
 
     async def primarys_lineage(self) -> Lineage | None:
         """It waits until the primary, if there is one, has checked its pages."""
+        report_at = time.monotonic() + _HURRY_S
         while (primary := self.working_primary()) is not None:
             peer = self._peers.current().get(primary)
             if peer and peer.vote and not peer.unchecked:
                 return Lineage(peer.vote.system, peer.position.timeline)
+            if time.monotonic() > report_at:
+                log.info("waiting until the primary has checked its pages", primary=member_name(primary))
+                report_at += 30
             await asyncio.sleep(POLL_S)
         return None
 

@@ -16,13 +16,16 @@ import asyncpg
 
 from enbanc.replica import outcomes
 from enbanc.replica.disk import Disk
+from enbanc.replica.status import POLL_S
 from enbanc.store.postgres.servers import Connection, connect, fetch, tls
 from enbanc.wire import address
 
 _BATCH = 200
 """Pages in one transaction, which must be too short to hold up a standby's replay."""
 _LONGEST_REST_S = 5.0
-"""A batch that was frozen or stalled did no more work for it, and others may be waiting for the check."""
+"""A batch that was frozen or stalled did no more work for it."""
+_PATIENCE_S = 30.0
+"""For one answer. Others may be waiting for the check, so it then drops its connection and begins again."""
 _BAD_FILES = ("XX", "58P01", "58030", "3D000", "22023", "42P01", "42703", "42704", "42883")
 """Error codes: corrupt, missing or unreadable files, or a catalogue that lacks what these queries name."""
 _OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
@@ -102,7 +105,8 @@ class _Inspection:
     def __init__(self, connection: Connection, rest: Callable[[], float]) -> None:
         self._connection = connection
         self._rest = rest
-        self._owed_s = 0.0
+        self._rested_at = 0.0
+        self._watchdog = asyncio.get_running_loop().call_later(_PATIENCE_S, connection.terminate)
 
     async def run(self, data: Path) -> None:
         await self._connection.execute(
@@ -142,7 +146,8 @@ class _Inspection:
     async def _batch(self, table: str, lost_in: str | None, sql: str, *values: object) -> list[int]:
         """Page numbers, or only those that are lost in a relation. Meanwhile the table cannot shrink."""
         while True:
-            await asyncio.sleep(self._owed_s)
+            while (owed_s := self._rested_at - time.monotonic()) > 0 and self._rest():  # noqa: ASYNC110
+                await asyncio.sleep(min(owed_s, POLL_S))
             began = time.monotonic()
             try:
                 async with self._connection.transaction():
@@ -152,10 +157,13 @@ class _Inspection:
             except asyncpg.TransactionRollbackError:
                 continue  # a standby's replay went first
             finally:
-                self._owed_s = min((time.monotonic() - began) * self._rest(), _LONGEST_REST_S)
+                now = time.monotonic()
+                self._rested_at = now + min((now - began) * self._rest(), _LONGEST_REST_S)
 
     async def _size(self, relation: str | None) -> int:
         return int((await self._ask(f"SELECT {_SIZE.format('$1')}", relation))[0][0] or 0)
 
     async def _ask(self, sql: str, *values: object) -> Sequence[Any]:
+        self._watchdog.cancel()
+        self._watchdog = asyncio.get_running_loop().call_later(_PATIENCE_S, self._connection.terminate)
         return await fetch(self._connection, sql, *values)

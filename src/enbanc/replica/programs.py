@@ -31,6 +31,11 @@ _TETHER = f"trap '' HUP INT TERM; read line; {_END_POSTMASTER} kill -s KILL 0"
 class ProgramFailed(Exception):
     """A program ended with an error, which the message quotes."""
 
+    def __init__(self, message: str, output: str = "") -> None:
+        super().__init__(message)
+        self.output = output
+        """All of it, since the message has only its end."""
+
 
 class Programs:
     """The node's children. It adopts their orphans too, so that the whole node is one process tree."""
@@ -84,7 +89,7 @@ class Programs:
             output.seek(0)
             text = output.read().decode(errors="replace").strip()
         if process.returncode:
-            raise ProgramFailed(f"{Path(command[0]).name} failed: {text[-1000:] or 'see above'}")
+            raise ProgramFailed(f"{Path(command[0]).name} failed: {text[-1000:] or 'see above'}", text)
         return text
 
     def kill_started(self, *, sparing: Process | None = None) -> None:
