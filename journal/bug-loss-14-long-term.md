@@ -8,7 +8,7 @@
 
 **Fix.** A row's id is a digest, and so is its matter's key. The migration numbers the stored rows.
 
-**Test.** `test_terms_of_version_5_are_kept_under_short_keys` in `tests/store/test_terms.py`, which was not run on the old code.
+**Test.** `test_terms_of_version_5_are_kept_under_short_keys` in `tests/store/test_terms.py`, which failed when the migration kept the folded term as the key. No test failed when new rows lost their digests, so `test_no_term_or_label_makes_a_key_too_long_for_an_index` was added, which did.
 
 **Cost.** None.
 

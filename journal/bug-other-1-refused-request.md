@@ -8,8 +8,10 @@
 
 **Fix.** All of a request's prompts are checked before the first write. If it then ends in any way, an errand writes a tombstone for each id that it sent, however long that takes, and undoes its releases. Its Hides stay, since another session may rely on them. It is still lost if the gateway stops first.
 
-**Test.** `test_choices_that_lose_the_store_half_way_are_all_erased` in `tests/gateway/test_late_writes.py`; on the old code it fails for want of a session's id, which shows nothing. `test_a_refused_session_is_removed_even_if_its_write_shows_late` hooked the look-up that is gone, and now lands its write after the clean-up has ended. `test_a_refused_prompt_of_a_list_leaves_none_of_the_others` now requires that nothing starts, and shows the erasure with a 429. `test_a_refused_request_releases_nothing` passes on the old code too, where a lost answer saved no choice.
+**Test.** `test_choices_that_lose_the_store_half_way_are_all_erased` in `tests/gateway/test_late_writes.py`; it failed when the clean-up was made to miss cancellation again. No test failed when the clean-up gave up at the store's first failure, so `test_a_refused_session_is_erased_however_long_the_store_is_away` in `tests/gateway/test_refusals_in_outages.py` was added, which did. `test_a_refused_session_is_removed_even_if_its_write_shows_late` hooked the look-up that is gone, and now lands its write after the clean-up has ended. `test_a_refused_prompt_of_a_list_leaves_none_of_the_others` now requires that nothing starts, and shows the erasure with a 429. `test_a_refused_request_releases_nothing` passes on the old code too, where a lost answer saved no choice.
+
+A second model compared the two changed tests with 0.2.0's, and found both stricter. The first now also requires that the late write is refused and the history is empty, and it failed without the early tombstone. The second keeps all its checks and gains one. In `tests/gateway/test_outcomes.py` a hook follows a renamed write, and a deletion before the first read was added to the four after a read. `tests/gateway/test_intake.py` is newer than 0.2.0. It no longer forbids looking a new key up, which only saved time, and which LOSS-5's fix needs.
 
 **Cost.** A tombstone for each refused write.
 
-**Tried and dropped.** Nothing else was tried.
+**Left open.** The session stays if its gateway stops before the store is back: `test_a_refused_session_is_erased_though_its_gateway_stops` is an expected failure. Nothing was built for it. The store cannot tell such a session from one whose 201 was sent. Marking each session as answered would take a second write before every 201, and that write's outcome can be unknown too.

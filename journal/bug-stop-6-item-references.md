@@ -8,7 +8,7 @@
 
 **Fix.** Each session is read once, and only its text is kept. The texts may have 1 Mi characters in all.
 
-**Test.** `test_a_session_that_is_referred_to_often_is_not_read_as_often` in `tests/gateway/test_late_writes.py`.
+**Test.** `test_a_session_that_is_referred_to_often_is_not_read_as_often` in `tests/gateway/test_late_writes.py`. Without the fix it counted 501 reads.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A request is drawn up for one roster and one date. Every write requires that roster to be current. Otherwise its sessions are erased, and it is rendered and started again.
 
-**Test.** `test_choices_that_a_new_roster_overtakes_all_get_it` in `tests/gateway/test_late_writes.py`, which failed without the fix. The template's case has no test of its own.
+**Test.** `test_choices_that_a_new_roster_overtakes_all_get_it` in `tests/gateway/test_late_writes.py`, which failed without the fix. `test_a_waiting_chat_request_gets_the_new_rosters_template` in `tests/gateway/test_openai.py` failed when the choice between a prompt and messages was made only once.
 
 **Cost.** Sessions that were started before the change are written twice.
 

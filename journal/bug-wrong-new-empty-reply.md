@@ -8,7 +8,7 @@
 
 **Fix.** An empty reply keeps its turn, unless it is the last.
 
-**Test.** `test_a_reply_with_no_text_keeps_its_turn` in `tests/gateway/test_late_writes.py`.
+**Test.** `test_a_reply_with_no_text_keeps_its_turn` in `tests/gateway/test_late_writes.py`. Without the fix it got two user's turns in a row.
 
 **Cost.** None.
 

@@ -4,9 +4,11 @@ import asyncio
 
 import pytest
 
-from enbanc.domain.masks import HIDE, RELEASE, Choice
+from enbanc.domain.masks import HIDE, RELEASE, Choice, Terms
 from enbanc.domain.session import Session
+from enbanc.gateway.masking import choices
 from enbanc.store import NoSuchSession, Store
+from enbanc.store.database import Database
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
@@ -17,8 +19,8 @@ from tests.store.samples import create, request
 
 async def hiding(store: Store, matter: str, term: str) -> Conditions:
     before = await store.terms.get("ann", key := matter_key(matter))
-    choices = [*before.choices.values(), Choice(term, HIDE, (1.0,))]
-    return Conditions(change=Change({key: before}, choices, {"Acme": "Party"}))
+    after = [*before.choices.values(), Choice(term, HIDE, (1.0,))]
+    return Conditions(change=Change({key: before}, after, {"Acme": "Party"}))
 
 
 async def hide(store: Store, matter: str, term: str) -> Session:
@@ -112,15 +114,19 @@ async def test_undoing_a_refused_release_spares_her_repeat_of_it(store: Store) -
     assert [each.kind for each in (await store.terms.get("ann", key)).choices.values()] == [RELEASE]
 
 
+async def version_5(database: Database) -> None:
+    await migrate(database, MIGRATIONS[:5])
+    for name in ("Sale", "sale"):
+        await database.write(
+            """INSERT INTO sessions (id, user_id, roster, matter, created_at, request)
+               VALUES ($1, 'ann', 'r', $1, 0, {no_bytes})""",
+            name,
+        )
+
+
 async def test_terms_of_version_5_are_kept_under_short_keys(address: str) -> None:
     async with Store(database := connect(address)) as store:
-        await migrate(database, MIGRATIONS[:5])
-        for name in ("Sale", "sale"):
-            await database.write(
-                """INSERT INTO sessions (id, user_id, roster, matter, created_at, request)
-                   VALUES ($1, 'ann', 'r', $1, 0, {no_bytes})""",
-                name,
-            )
+        await version_5(database)
         for row in [("Sale", "x" * 2000, "Heron"), ("sale", "heron", "Heron"), ("gone", "elk", "elk")]:
             await database.write("INSERT INTO terms VALUES ('ann', $1, $2, $3, 'hide')", *row)
         await migrate(database)
@@ -129,6 +135,26 @@ async def test_terms_of_version_5_are_kept_under_short_keys(address: str) -> Non
         assert await chosen(store, "SALE") == ["Heron"]
         await store.sessions.delete("sale")
         assert await database.read("SELECT term FROM terms") == []
+
+
+async def test_where_stored_terms_merge_hide_wins_until_she_chooses_again(address: str) -> None:
+    async with Store(database := connect(address)) as store:
+        await version_5(database)
+        for row in [
+            ("Sale", "heron", "Heron", HIDE),
+            ("sale", "heron", "heron", RELEASE),
+            ("Sale", "zoe roe", "Zoe Roe", RELEASE),
+            ("Sale", "zoë roe", "Zoë Roe", HIDE),
+        ]:
+            await database.write("INSERT INTO terms VALUES ('ann', $1, $2, $3, $4)", *row)
+        await migrate(database)
+        await store.terms.give_keys("ann")
+        stored = list((await store.terms.get("ann", matter_key("sale"))).choices.values())
+    followed, release = choices.preceding(stored, 1.0, 2.0), Terms(release=("HERON", "zoe roe"))
+    for _ in range(2):
+        stored = choices.settled([], followed, stored, [Choice("heron", RELEASE)]).matter
+        assert choices.terms(stored) == Terms(hide=("Heron", "Zoë Roe"))
+    assert choices.terms(choices.settled(choices.made(release, 1.0), followed, stored, []).matter) == release
 
 
 async def test_published_texts_are_found_by_their_start(store: Store) -> None:
