@@ -21,8 +21,6 @@ from tests.replica.trio import Trio
 pytestmark = pytest.mark.heavy
 
 PAGE, ROWS = 8192, 2000
-SECTOR = 2048
-"""The transactions whose outcomes take 512 bytes."""
 
 
 def overwritten(at: int, content: bytes) -> Callable[[Path], None]:
@@ -85,34 +83,6 @@ async def test_the_longest_log_does_not_win_with_a_damaged_page(trio: Trio, name
     assert (await trio.healthy())[0] != victim
     assert [await rows(trio, index) for index in range(3)] == [ROWS] * 3
     assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == [victim]
-
-
-@pytest.mark.parametrize(
-    "since",
-    [
-        SECTOR,
-        pytest.param(
-            50,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a crash can leave so few outcomes blank too"
-            ),
-        ),
-    ],
-)
-async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, since: int) -> None:
-    """One sector of `pg_xact` is lost, in which `since` transactions had ended."""
-    victim, *_ = await trio.healthy()
-    async with superuser(trio, victim) as admin:
-        sector = await admin.fetchval("SELECT txid_current()") // SECTOR + 1
-        await admin.execute("SET synchronous_commit = off")
-        last = sector * SECTOR + since
-        await admin.execute(f"DO $$ BEGIN WHILE txid_current() < {last} LOOP COMMIT; END LOOP; END $$")
-        await admin.execute("CHECKPOINT")
-    await diverge(trio, victim)
-    trio.kill()
-    overwritten(sector * 512, bytes(512))(trio.folder(victim) / "postgres/pg_xact/0000")
-    trio.start()
-    assert (await trio.healthy())[0] != victim
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the next check of the pages finds it")

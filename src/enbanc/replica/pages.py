@@ -113,8 +113,7 @@ class _Inspection:
             "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
             "SET enable_seqscan = on"
         )
-        [settled] = await self._ask(outcomes.SETTLED)
-        if blank := await asyncio.to_thread(outcomes.blank, data, *settled):
+        if blank := await outcomes.damage(self._connection, data):
             raise _Lost(blank)
         if not await self._ask("SELECT FROM pg_available_extensions WHERE name = 'pageinspect'"):
             raise NoInspector

@@ -1,0 +1,83 @@
+"""One node's record of which transactions committed has a blank sector."""
+
+from pathlib import Path
+
+import pytest
+
+from enbanc.replica import outcomes
+from enbanc.store.postgres.servers import dial
+from tests.replica.test_pages import overwritten
+from tests.replica.test_rejoining import diverge, superuser
+from tests.replica.trio import Trio
+
+COMMITTED = b"\x55"
+SECTOR = 2048
+"""The transactions whose outcomes take 512 bytes."""
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash can leave the same files")
+
+
+def test_only_ended_transactions_can_be_blank(tmp_path: Path) -> None:
+    (tmp_path / "pg_xact").mkdir()
+    (tmp_path / "pg_xact/0FFF").write_bytes(COMMITTED * (1 << 18))
+    (tmp_path / "pg_xact/0000").write_bytes(COMMITTED * 512 + bytes(512) + b"\x10" + bytes(511))
+    for first in (700, (1 << 32) - 2_000_000):  # the numbers wrap around, and old files are removed
+        assert list(outcomes.blanks(tmp_path, first, 2048)) == []
+        assert list(outcomes.blanks(tmp_path, first, 4098)) == [range(2048, 4096), range(4096, 4098)]
+        assert list(outcomes.blanks(tmp_path, first, 4099)) == [range(2048, 4096)]
+    assert list(outcomes.blanks(tmp_path, 700, 699)) == []
+
+
+async def burn(trio: Trio, primary: int, until: int) -> None:
+    """Commits empty transactions, of which `until` is the last."""
+    async with superuser(trio, primary) as admin:
+        await admin.execute("SET synchronous_commit = off")
+        await admin.execute(f"DO $$ BEGIN WHILE txid_current() < {until} LOOP COMMIT; END LOOP; END $$")
+
+
+async def next_sector(trio: Trio, primary: int) -> int:
+    async with superuser(trio, primary) as admin:
+        return int(await admin.fetchval("SELECT txid_current()")) // SECTOR + 1
+
+
+@pytest.mark.heavy
+async def test_transactions_that_a_crash_cut_short_are_no_damage(trio: Trio) -> None:
+    primary, *_ = await trio.healthy()
+    owner = await dial(trio.nodes[primary], trio.identity)
+    await owner.execute("CREATE SCHEMA IF NOT EXISTS enbanc; CREATE TABLE unfinished (n int)")
+    await burn(trio, primary, await next_sector(trio, primary) * SECTOR - 1)
+    await owner.execute("BEGIN; INSERT INTO unfinished VALUES (1)")
+    async with superuser(trio, primary) as admin:
+        await admin.execute("CHECKPOINT")
+    since = [len(trio.log(index)) for index in range(3)]
+    for _ in range(2):  # Only the second start has a checkpoint from after that transaction.
+        trio.kill()
+        owner.terminate()
+        trio.start()
+        async with superuser(trio, (await trio.healthy())[0]) as admin:
+            await admin.execute("CHECKPOINT")
+    assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == []
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(
+    ("ended", "read"), [(SECTOR, False), (50, True), pytest.param(50, False, marks=UNSEEN)]
+)
+async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, ended: int, read: bool) -> None:
+    """So many of the sector's transactions had `ended`. One wrote a row, which may have been `read`."""
+    victim, *_ = await trio.healthy()
+    owner, table = await dial(trio.nodes[victim], trio.identity), f"fragile_{ended}_{read}"
+    await owner.execute(f"CREATE SCHEMA IF NOT EXISTS enbanc; CREATE TABLE {table} (n int)")
+    sector = await next_sector(trio, victim)
+    await burn(trio, victim, sector * SECTOR)
+    await owner.execute(f"INSERT INTO {table} VALUES (1)")
+    if read:
+        await owner.execute(f"SELECT FROM {table}")
+    owner.terminate()
+    await burn(trio, victim, sector * SECTOR + ended)
+    async with superuser(trio, victim) as admin:
+        await admin.execute("CHECKPOINT")
+    await diverge(trio, victim)
+    trio.kill()
+    overwritten(sector * 512, bytes(512))(trio.folder(victim) / "postgres/pg_xact/0000")
+    trio.start()
+    assert (await trio.healthy())[0] != victim
