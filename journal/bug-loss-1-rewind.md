@@ -22,7 +22,7 @@ is created only beside nodes that never had one. A rewind that 0.2.0 left unfini
 copies, power cuts and promotions that nobody follows, and also demands that three votes elect somebody. The present rules passed 60,000 schedules.
 Those of 0.2.0 failed 914 of 3,000, and each old rule fails by itself. The model shares `election.py` with the store, but not the keeper's steps.
 
-`test_a_rewind_whose_source_is_lost_is_given_up` stalled a rewind by editing a script that is gone, so it now suspends `pg_rewind` itself.
+`test_a_rewind_whose_source_is_lost_is_given_up` stalled a rewind by editing a script that is gone, so it now suspends `pg_rewind` itself. It fails unless it has held one, for which it deposes up to five primaries.
 
 **Cost.** A rewind restarts Patroni, about 2 s. With the third node down or over 5 s behind, a former primary copies the whole database, and if
 the third is down, commits wait for that.

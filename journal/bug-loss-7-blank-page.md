@@ -22,5 +22,5 @@ dropped, which is now skipped. The operator tester's script looks a standby up b
 each row is in the index, not that each entry has its row. I did not try the rest. `pg_checksums` skips blank pages, and would take a page that was torn by the crash for damaged. Checking before every vote would add the
 whole cost to each failover.
 
-**Left open.** A page that goes bad on a running node is found only by the next check. `pg_xact` has no checksums. A database that 0.2.0 made lacks
+**Left open.** A page that goes bad on a running node is found only by the next check. `pg_xact` has [a weaker check of its own](bug-loss-new-blank-outcomes.md). A database that 0.2.0 made lacks
 the extension until a newer node has led it, so its first election is unchecked.

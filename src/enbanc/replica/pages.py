@@ -106,13 +106,14 @@ class _Inspection:
         self._connection = connection
         self._rest = rest
         self._rested_at = 0.0
-        self._watchdog = asyncio.get_running_loop().call_later(_PATIENCE_S, connection.terminate)
+        self._watchdog: asyncio.TimerHandle | None = None
 
     async def run(self, data: Path) -> None:
         await self._connection.execute(
             "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
             "SET enable_seqscan = on"
         )
+        # This may scan whole tables, so it comes before the first question that has a deadline.
         if blank := await outcomes.damage(self._connection, data):
             raise _Lost(blank)
         if not await self._ask("SELECT FROM pg_available_extensions WHERE name = 'pageinspect'"):
@@ -163,6 +164,7 @@ class _Inspection:
         return int((await self._ask(f"SELECT {_SIZE.format('$1')}", relation))[0][0] or 0)
 
     async def _ask(self, sql: str, *values: object) -> Sequence[Any]:
-        self._watchdog.cancel()
+        if self._watchdog:
+            self._watchdog.cancel()
         self._watchdog = asyncio.get_running_loop().call_later(_PATIENCE_S, self._connection.terminate)
         return await fetch(self._connection, sql, *values)
