@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from enbanc.replica.status import survey
 from tests.replica.load import loaded
 from tests.replica.test_pages import PAGE, ROWS, overwritten, rows, settled
 from tests.replica.test_rejoining import replace_disk
@@ -65,3 +66,13 @@ async def test_a_bad_page_of_rows_that_the_primary_has_cached_stops_no_copy(trio
         await replace_disk(trio, standby)
         assert (await trio.healthy())[0] == primary
         assert await rows(trio, standby) == ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log of the node that copied says so")
+async def test_the_status_names_a_disk_on_which_a_copy_met_a_bad_page(trio: Trio) -> None:
+    primary, standby, _ = await trio.healthy()
+    with spoilt(1, trio.folder(primary) / TEMPLATE):
+        await replace_disk(trio, standby)
+        await trio.healthy()
+        [status] = await survey([trio.nodes[primary]], trio.identity)
+        assert status and status.disk == "damaged"

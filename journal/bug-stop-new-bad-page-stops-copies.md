@@ -1,0 +1,20 @@
+# One bad page on the primary made every copy fail
+
+**Found by** the second store tester, a model.
+
+**How it showed.** With one flipped bit in the primary's `template1`, a standby with a new disk made 38 copies in 60 s. Each failed on that checksum.
+
+**Cause.** `pg_basebackup` verifies every file as it is on the disk. The page check reads one database, and through PostgreSQL's cache. So a primary could pass every check and fail every copy, and nothing acted on the copy's verdict.
+
+**Fix.** The node logs the primary's bad files and copies the third node. That copy may be older than the node's own database, so it is made only when both others hold everything, as a rewind is.
+If that cannot be done, and every bad page is in one of `initdb`'s three databases or in a free-space or visibility map, it copies the primary without verifying. The tester's script now sees the node back in 10 s.
+
+**Test.** `tests/replica/test_copies.py`. Its three passing tests failed with the first version, below.
+
+**Cost.** Up to three copies instead of one. The unverified one passes the harmless pages on, and would pass on a page that went bad since the copy just before it.
+
+**Tried and dropped.** The first version had only the unverified copy. It spread the damage although a sound node was at hand, gave up at six bad pages in a file, and did nothing for a cached page of rows.
+Checking every file, or condemning the primary on the copy's word, was only considered. `template0` admits no connection, and the check cannot see past the cache. And a condemned primary beside an empty
+standby makes two lost disks, so the store would stop for a page that nothing reads.
+
+**Left open.** The primary keeps its bad page, and `store status` does not show it (`test_the_status_names_a_disk_on_which_a_copy_met_a_bad_page`, an expected failure). If that page holds data, no copy succeeds while the third node is down.
