@@ -23,4 +23,4 @@ each row is in the index, not that each entry has its row. I did not try the res
 whole cost to each failover.
 
 **Left open.** A page that goes bad on a running node is found only by the next check. `pg_xact` has [a weaker check of its own](bug-loss-new-blank-outcomes.md). A database that 0.2.0 made lacks
-the extension until a newer node has led it, so its first election is unchecked.
+the extension until a newer node has led it, so its first election is unchecked. `test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page` shows the first as an expected failure: with its last page cut off, a table gave 1,808 of 2,000 rows and no error. No fix was attempted, since PostgreSQL takes such a file for sound at every read.

@@ -8,7 +8,7 @@
 
 **Fix.** `replica/outcomes.py` looks for a sector with no outcome among the transactions that had ended by the last checkpoint. A crash leaves at most one blank for each connection, so 1,024 are damage. Fewer are damage if one of their rows can still be seen, since a row that has been read notes for itself that it was committed.
 
-**Test.** `test_the_longest_log_does_not_win_with_blank_outcomes` in `tests/replica/test_blank_outcomes.py`. `test_transactions_that_a_crash_cut_short_are_no_damage` guards against condemning a sound disk. The tester's script now loses nothing.
+**Test.** `test_the_longest_log_does_not_win_with_blank_outcomes` in `tests/replica/test_blank_outcomes.py`, whose first two cases failed without the fix. `test_a_short_blank_is_no_damage_if_nothing_in_it_committed` guards against condemning a sound disk. A test with a real crash was tried for that first, but passed even when every blank counted, so it was dropped. The tester's script now loses nothing.
 
 **Cost.** Each check reads `pg_xact`, at most about 50 MB. A short blank, which is rare, costs a scan of the tables.
 

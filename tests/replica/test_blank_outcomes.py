@@ -1,5 +1,6 @@
 """One node's record of which transactions committed has a blank sector."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -40,22 +41,22 @@ async def next_sector(trio: Trio, primary: int) -> int:
 
 
 @pytest.mark.heavy
-async def test_transactions_that_a_crash_cut_short_are_no_damage(trio: Trio) -> None:
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+async def test_a_short_blank_is_no_damage_if_nothing_in_it_committed(
+    trio: Trio, tmp_path: Path, end: str
+) -> None:
+    """A crash leaves such a blank. Here it is in a copy of the record."""
     primary, *_ = await trio.healthy()
-    owner = await dial(trio.nodes[primary], trio.identity)
-    await owner.execute("CREATE SCHEMA IF NOT EXISTS enbanc; CREATE TABLE unfinished (n int)")
-    await burn(trio, primary, await next_sector(trio, primary) * SECTOR - 1)
-    await owner.execute("BEGIN; INSERT INTO unfinished VALUES (1)")
     async with superuser(trio, primary) as admin:
+        await admin.execute(f"CREATE TABLE public.ended_by_{end} (n int)")
+        sector = await next_sector(trio, primary)
+        await burn(trio, primary, sector * SECTOR)
+        await admin.execute(f"BEGIN; INSERT INTO public.ended_by_{end} VALUES (1); {end}")
         await admin.execute("CHECKPOINT")
-    since = [len(trio.log(index)) for index in range(3)]
-    for _ in range(2):  # Only the second start has a checkpoint from after that transaction.
-        trio.kill()
-        owner.terminate()
-        trio.start()
-        async with superuser(trio, (await trio.healthy())[0]) as admin:
-            await admin.execute("CHECKPOINT")
-    assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == []
+        copy = shutil.copytree(trio.folder(primary) / "postgres/pg_xact", tmp_path / "pg_xact")
+        assert await outcomes.damage(admin, tmp_path) == ""
+        overwritten(sector * 512, bytes(512))(copy / "0000")
+        assert bool(await outcomes.damage(admin, tmp_path)) == (end == "COMMIT")
 
 
 @pytest.mark.heavy
