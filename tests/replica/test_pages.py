@@ -89,11 +89,14 @@ async def test_the_longest_log_does_not_win_with_a_damaged_page(trio: Trio, name
 async def test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page(trio: Trio) -> None:
     primary, file = await settled(trio, "fragile")
     whole = file.read_bytes()
+    owner = await dial(trio.nodes[primary], trio.identity)
+    await owner.execute("SET enable_seqscan = on; SET enable_indexscan = off")  # the index is whole
     os.truncate(file, len(whole) - PAGE)
     try:
-        with contextlib.suppress(asyncpg.PostgresError):
-            assert await rows(trio, primary) == ROWS
+        with contextlib.suppress(asyncpg.DataCorruptedError):
+            assert await owner.fetchval("SELECT count(*) FROM fragile") == ROWS
     finally:
+        owner.terminate()
         overwritten(len(whole) - PAGE, whole[-PAGE:])(file)
 
 
