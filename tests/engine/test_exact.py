@@ -182,7 +182,7 @@ def test_a_low_cap_fails_no_session_while_a_generous_twin_is_connected():
     for link in 1, 3, 5:
         rig.engine.detach(link)
     rig.run(links=[0, 2, 4], steps=100)
-    assert [halted.reason for halted in rig.halted] == ["disclosure_cap"]
+    assert rig.halted == [("s", 0, "disclosure_cap")]
 
 
 @pytest.mark.parametrize("back_after", range(12))

@@ -45,6 +45,8 @@ class World:
         """For sessions' ids, which choose their homes."""
         self.declared: dict[Server, int] = {}
         """The cap with which each server last connected to anybody, as the store would have it."""
+        self.answered_at: dict[tuple[Coordinator, int], int] = {}
+        """Of the highest caps that a coordinator had connected at each answer of a firm, the lowest."""
         self.users = [f"lawyer-{n}" for n in range(limits.choice([1, 2, 3]))]
         self.tuning = limits.choice([Tuning(), _TIGHT_SHARES])
         self.rooms = limits.choice([[None], [None], [1], [20], [None, 1, 20, 60]])
@@ -247,11 +249,20 @@ class World:
         payload = connection.up.pop(0)
         try:
             if connection.coordinator_open:
+                self._note_caps(connection.coordinator, connection.server.firm)
                 connection.coordinator.engine.receive(connection.id, payload, self.now)
         except ProtocolError:
             assert connection.tampered, "a sound answer was refused"
             self.seen["answer refused"] += 1
             self.close_at_coordinator(connection)
+
+    def _note_caps(self, coordinator: Coordinator, firm: int) -> None:
+        best = max(
+            each.cap
+            for each in self.connections
+            if each.coordinator is coordinator and each.coordinator_open and each.server.firm == firm
+        )
+        self.answered_at[coordinator, firm] = min(best, self.answered_at.get((coordinator, firm), best))
 
     def work(self, server: Server) -> None:
         """A pass begins in one move and ends in another, so edits can arrive in between."""
@@ -296,15 +307,19 @@ class World:
 
     def check_step(self, coordinator: Coordinator, step: Step) -> None:
         for halted in step.halted:
-            self._check_halt(halted)
+            self._check_halt(coordinator, halted)
         for decided in step.decided:
             self._check_decision(decided)
 
-    def _check_halt(self, halted: Halted) -> None:
+    def _check_halt(self, coordinator: Coordinator, halted: Halted) -> None:
         """A session may wait for a server that is away, but fail only if none of the firm's could help."""
         assert halted.reason in ("disclosure_cap", "server_away"), "an honest firm was blamed"
-        if halted.reason == "disclosure_cap":
-            most = max(cap for server, cap in self.declared.items() if server.firm == halted.firm)
+        most = max(cap for server, cap in self.declared.items() if server.firm == halted.firm)
+        if halted.reason == "server_away":
+            linked = (each.cap for each in self.connections if each.server.firm == halted.firm)
+            best = min(max(most, *linked, 0), self.roster.vocabulary.size)
+            assert self.answered_at[coordinator, halted.firm] < best, "no better server was ever away"
+        else:
             assert most < self.roster.vocabulary.size, "a firm that discloses everything was blamed"
             self.capped.add(halted.session)
         self.seen["capped" if halted.reason == "disclosure_cap" else "awaited a server"] += 1
