@@ -9,8 +9,11 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from enbanc.domain.masks import Terms
+from enbanc.domain.session import Session
 from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
+from enbanc.gateway.openai import routes
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import StoreError, Unavailable
 from tests.gateway.conftest import rig_on
@@ -208,3 +211,66 @@ async def test_a_name_stays_hidden_through_a_draft_that_does_not_repeat_it(
     await rig.user.create("A kite", matter="Sale", mask={"hide": ["kite"]})
     between = await rig.user.create("Nothing of those", parent=first)
     assert await sent(rig, parent=between) == "The [Party 1] met the elk and the [Name 1]"
+
+
+async def test_a_release_does_not_take_back_a_hide_that_is_not_yet_saved(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    began, go_on = asyncio.Event(), asyncio.Event()
+
+    async def terms(*_: object) -> dict[str, str]:
+        if not began.is_set():
+            began.set()
+            await go_on.wait()
+        return {}
+
+    monkeypatch.setattr(Detector, "terms", terms)
+    hiding = asyncio.create_task(rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]}))
+    await began.wait()
+    session = await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})
+    go_on.set()
+    await hiding
+    assert "elk" not in (await rig.user.get(f"/v1/sessions/{session}"))["masking"]["prompt"]
+    assert "elk" not in await sent(rig, matter="Sale")
+
+
+@pytest.mark.parametrize(
+    "hides",
+    [20, pytest.param(33, marks=pytest.mark.xfail(strict=True, reason="a term keeps only 32 stamps"))],
+)
+async def test_a_release_holds_however_often_the_term_was_hidden(rig: Rig, hides: int) -> None:
+    first, *_ = [await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]}) for _ in range(hides)]
+    await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})
+    assert "elk" in await sent(rig, matter="Sale", parent=first)
+
+
+async def test_a_continuation_hides_what_was_found_elsewhere_in_its_parents_matter(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    parent = await rig.user.create("Nothing of those", matter="Sale", mask=True)
+    with monkeypatch.context() as once:
+        once.setattr(Detector, "terms", AsyncMock(return_value={"night owl": "Party"}))
+        await rig.user.create(PROMPT, matter="Sale", mask=True)
+    assert "night owl" not in await sent(rig, parent=parent)
+
+
+async def test_an_unused_hide_stays_out_of_another_matter_and_can_be_released(rig: Rig) -> None:
+    draft = await rig.user.create("Nothing of those", matter="Sale", mask=True)
+    await rig.user.create("A kite", matter="Sale", mask={"hide": ["kite"]})
+    for _ in range(3):
+        draft = await rig.user.create("Nothing of those", parent=draft, matter="Lease")
+    assert "kite" in await sent(rig, matter="Lease")
+    assert "kite" not in await sent(rig, parent=draft)
+    assert "kite" in await sent(rig, parent=draft, mask={"release": ["kite"]})
+
+
+async def test_a_resumed_response_keeps_none_of_its_sessions_terms(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    held: list[Session] = []
+    following = routes.following
+    monkeypatch.setattr(routes, "following", lambda *given: held.extend(given[1]) or following(*given))
+    session = await rig.user.create(PROMPT, mask={"hide": ["elk"], "release": ["kite"]})
+    async with rig.user.request("GET", f"/v1/responses/{session}?stream=true") as answer:
+        assert answer.status == 200
+    assert [(each.choices, each.masking.terms) for each in held] == [((), Terms())]

@@ -29,6 +29,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """The masking's terms, with what is known of their order. Releases before 0.3.0 kept none."""
     absent_names: tuple[tuple[str, str], ...] = ()
     """Those that its sources hid and its prompt lacks, with their kinds. Its continuations hide them."""
+    absent_hides: tuple[Choice, ...] = ()
+    """Likewise, the Hides of its sources' matters. They are not its own, so its matter does not keep them."""
     matter: str = ""
     """The user's own label."""
     parent: str | None = None

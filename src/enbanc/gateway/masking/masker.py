@@ -76,7 +76,7 @@ class Masker:
             await self._store.terms.give_keys(context.user)
         await self.refresh(context)
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
-        known = [*stored, *context.sources.choices, *self._unsaved(context)]
+        known = [*stored, *context.sources.choices, *context.sources.absent_hides]
         context.followed = choices.preceding(known, context.stamp, time.time())
 
     async def refresh(self, context: Context) -> None:
@@ -110,7 +110,10 @@ class Masker:
         read, sources, unsaved = context.read, context.sources, self._unsaved(context)
         asked = choices.made(context.asked, context.stamp)
         matter = read[context.key] if context.key else Remembered({}, {})
-        near = [each for key in read if key != context.key for each in read[key].choices.values()] + unsaved
+        theirs = [read[key] for key in read if key != context.key]
+        near = [*(each for other in theirs for each in other.choices.values()), *sources.absent_hides]
+        near += unsaved
+        known = {term: kind for other in theirs for term, kind in other.detected.items()} | detected[0]
 
         def settle(others: list[Choice]) -> choices.Settled:
             return choices.settled(
@@ -122,7 +125,7 @@ class Masker:
             keys = {term_key(each.term) for each in (*asked, *matter.choices.values(), *sources.choices)}
             keyed = [(term_key(each.term), each) for each in near]
             terms = choices.terms(settle([c for key, c in keyed if key in keys or c.kind == HIDE]).session)
-            kinds = with_short_forms((detected[0] | matter.detected | sources.found).items(), ordinary)
+            kinds = with_short_forms((known | matter.detected | sources.found).items(), ordinary)
             hidden = hide(_texts(new), kinds, terms, sources.masks, ordinary, detected[1], effort)
             keys |= set(map(term_key, hidden.matched))
             found = [
@@ -150,7 +153,7 @@ class Masker:
         shown = {mask.text for mask in hidden.masks}
         absent = tuple(each for each in sources.found.items() if each[0] not in shown)[-MAX_MASKS:]
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
-        new = replace(new, choices=(*settled.session, *unused))
+        new = replace(new, choices=tuple(settled.session), absent_hides=tuple(dict.fromkeys(unused)))
         return Masked(new, Change(read, settled.matter, found))
 
     def _unsaved(self, context: Context) -> list[Choice]:

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
 from enbanc.domain.masks import CONTEXT, Masking, Terms
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
@@ -11,6 +13,19 @@ from enbanc.domain.tokenizer import Tokenizer
 
 _in_use: WeakValueDictionary[object, Masking] = WeakValueDictionary()
 """A user may hold thousands of streams, so they keep only the masks, and those of a session share them."""
+
+
+def for_streaming(session: Session) -> Session:
+    """Without the terms, which only its continuations need."""
+    if not (masking := session.masking):
+        return session
+    light = replace(_shared(masking), prompt=masking.prompt[-CONTEXT:])
+    return replace(session, masking=light, choices=(), absent_names=(), absent_hides=())
+
+
+def _shared(masking: Masking) -> Masking:
+    key = masking.masks, masking.rule
+    return _in_use.setdefault(key, Masking("", (), masking.masks, Terms(), rule=masking.rule))
 
 
 def readable_stream(tokenizer: Tokenizer, session: Session) -> TextStream:
@@ -26,8 +41,7 @@ class RevealedStream(TextStream):
         self, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings, masking: Masking
     ) -> None:
         super().__init__(tokenizer, prompt, settings)
-        key = masking.masks, masking.rule
-        self._masking = _in_use.setdefault(key, Masking("", (), masking.masks, Terms(), rule=masking.rule))
+        self._masking = _shared(masking)
         self._before = masking.prompt[-CONTEXT:]
         self._unclosed = ""
         self._stops_in_numbers = any(stop[:1].isdigit() for stop in settings.stop)

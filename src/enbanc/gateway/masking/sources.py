@@ -25,6 +25,7 @@ class Sources:
     found: dict[str, str] = field(default_factory=dict)
     """The kind of each term that any of them hid."""
     choices: dict[Choice, None] = field(default_factory=dict)
+    absent_hides: dict[Choice, None] = field(default_factory=dict)
     matters: set[str] = field(default_factory=set)
 
     def add(self, draft: Transcript, tokenizer: Tokenizer) -> None:
@@ -34,6 +35,7 @@ class Sources:
             if not self.masked:
                 self.masked, self.masks = True, masking.masks
             self.choices |= dict.fromkeys(choices.of(session))
+            self.absent_hides |= dict.fromkeys(session.absent_hides)
             # The words that its models built on a placeholder. [Person 1]ian was shown as Idaian.
             written = tokenizer.decode([*session.prompt[-_SEAM:], *draft.tokens])
             self.found |= {
@@ -46,6 +48,7 @@ class Sources:
             self.found |= {mask.text: kind_of(mask.placeholder) for mask in masking.masks}
 
     def require_few(self) -> None:
-        if len(self.found) + len(self.choices) > MOST_INHERITED or len(self.matters) > _MOST_MATTERS:
+        terms = len(self.found) + len(self.choices) + len(self.absent_hides)
+        if terms > MOST_INHERITED or len(self.matters) > _MOST_MATTERS:
             limit = f"{MOST_INHERITED:,} masked terms, in {_MOST_MATTERS} matters"
             raise RequestError(f"the sessions that this one takes its words from can have {limit}", "mask")

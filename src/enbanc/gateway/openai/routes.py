@@ -8,6 +8,7 @@ from enbanc.domain.session import Session
 from enbanc.gateway import native, sse
 from enbanc.gateway.context import GATEWAY, ID, asking, caller, fields, while_authorised, whole_number
 from enbanc.gateway.intake import Ask
+from enbanc.gateway.masking.revealing import for_streaming
 from enbanc.gateway.openai import conversations, requests, responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.responses import ResponseStream
@@ -62,7 +63,7 @@ async def respond(request: web.Request) -> web.StreamResponse:
         if not delivery.background:
             return await _respond_now(request, ask, stream=delivery.stream)
         async with asking(request) as asker:
-            [session] = await gateway.intake.start_all(asker, ask)
+            [session] = map(for_streaming, await gateway.intake.start_all(asker, ask))
     if not delivery.stream:
         return reply(responses.begun(session, background=True))
     async with gateway.sessions.follow_new(session, resumable=True) as events:
@@ -76,7 +77,7 @@ async def retrieve(request: web.Request) -> web.StreamResponse:
         return await _as_stored(request, user)
     after = request.query.get("starting_after")
     number = -1 if after is None else whole_number("starting_after", after)
-    session = await gateway.sessions.get(user, request.match_info["id"])
+    session = for_streaming(await gateway.sessions.get(user, request.match_info["id"]))
     async with gateway.sessions.follow(user, session.id, 0) as events:
         return await _stream_resumably(request, session, events, number)
 

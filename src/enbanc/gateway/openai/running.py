@@ -12,6 +12,7 @@ from enbanc.domain.session import Session
 from enbanc.gateway.context import CALLER, GATEWAY, Gateway, asking
 from enbanc.gateway.events import Event
 from enbanc.gateway.intake import Ask
+from enbanc.gateway.masking.revealing import for_streaming
 from enbanc.gateway.sessions import Events
 from enbanc.store import StoreError
 
@@ -35,7 +36,7 @@ async def running(request: web.Request, ask: Ask) -> AsyncIterator[Running]:
     sessions: list[Session] = []
     try:
         async with asking(request) as asker:
-            sessions = await gateway.intake.start_all(asker, ask)
+            sessions = [for_streaming(each) for each in await gateway.intake.start_all(asker, ask)]
         async with AsyncExitStack() as stack:
             streams = [
                 await stack.enter_async_context(gateway.sessions.follow_new(each)) for each in sessions
@@ -61,7 +62,7 @@ async def following(
                     try:
                         async with asyncio.timeout(_USAGE_S):
                             stored = await gateway.store.sessions.get(sessions[index].id)
-                        sessions[index] = stored or sessions[index]
+                        sessions[index] = for_streaming(stored or sessions[index])
                     except (StoreError, TimeoutError):
                         answering = False
                 yield index, event
