@@ -10,4 +10,6 @@
 
 **Test.** Three more harms in `test_the_longest_log_does_not_win_with_a_damaged_page`. The damaged node won in all three without the fix.
 
+Beside 100 s of inserts, deletions, vacuums and dropped tables, 74 checks on a primary and a standby found nothing.
+
 **Cost.** One more pass over each index in a check. It was not measured.
