@@ -13,8 +13,11 @@ The promise is a file's name, which needs no free block. Without one, a node goe
 
 **Test.** `test_a_timeline_that_nobody_followed_keeps_its_number` in `tests/replica/test_rejoining.py`, which failed on 0.2.0's nodes, and the model.
 That finds a shared number at once under the old rule, but a lost commit in only 7 of 40,000 schedules, so it checks the numbers.
-With promises, the rule that waits for an absent appointee matters only beside a node of 0.2.0. The model no longer needs it, so the test that
-weakened it there is gone, and a row of `test_winners` keeps it.
+With promises, the rule that waits for an absent appointee matters only beside a node of 0.2.0. The rewritten model at first had no such nodes, and the store
+tester showed that it passed without that rule, where the earlier model had failed 159 of 3,000 schedules. So it now also plays upgrades, in which
+each node makes no promise and takes the next number until it is upgraded. Without the rule, 64 of 1,000 of these fail (63 on a shared number, one on
+a lost commit), which a test demands; with it, 30,000 passed. They model only 0.2.0's numbering, not its rewinds. A number that only a lost disk knew
+may be reused in them, and an old disk comes back only if all its log was confirmed, as in the earlier model: the rest is this bug, which 0.2.0 has.
 
 **Cost.** One flush on each voter, while Patroni is still leaving the old primary. A node whose disk takes no write at all cannot vote.
 

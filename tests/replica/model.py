@@ -25,6 +25,8 @@ class Rules(NamedTuple):
     """A node whose rewind was interrupted."""
     promises: bool = True
     deposed_may_lead: bool = False
+    upgrading: bool = False
+    """Whether each node numbers timelines as 0.2.0 did, with no promise, until it is upgraded."""
 
     def __str__(self) -> str:
         return ",".join(f"{k}={v}" for k, v in self._asdict().items() if v != self._field_defaults[k])
@@ -65,6 +67,7 @@ class Model:
         """A former primary that has not heard of its successor."""
         self.acknowledged: Log = [(1, 0.0)]
         self.numbers = {1}
+        self.outdated = {0, 1, 2} if rules.upgrading else set()
 
     def write(self, node: int) -> None:
         if (writer := node if node == self.deposed else self.term.primary) is not None:
@@ -112,6 +115,10 @@ class Model:
         if node == self.term.primary:
             self._call_recess(0)
 
+    def upgrade(self, node: int) -> None:
+        self.restart(node)
+        self.outdated.discard(node)
+
     def cut_power(self, _: int) -> None:
         for node in range(3):
             self.restart(node)
@@ -121,8 +128,13 @@ class Model:
         if self.unsound is None:
             self.restart(node)
             old = [disk for owner, disk in self.shelf if owner == node]
+            if self.rules.upgrading:
+                # 0.2.0 reuses a number that only a lost disk knew, so such a disk must not come back.
+                old = [disk for disk in old if disk.log == self.acknowledged[: len(disk.log)]] or [Disk()]
             choices = Disk(), Disk(promise=self.disks[node].promise, damaged=True), self.rng.choice(old)
             self.disks[node], self.unsound = copy.deepcopy(self.rng.choice(choices)), node
+            if self.rules.upgrading:
+                self.numbers &= {number for disk in self.disks for number, _ in disk.log}
 
     def elect(self, _: int, voters: int = 0) -> None:
         nodes = self.rng.sample(range(3), voters or self.rng.choice([2, 3, 3]))
@@ -130,11 +142,12 @@ class Model:
             self.deposed = self.term.primary
         self.deposed = None if self.deposed in nodes else self.deposed
         self._call_recess(0)
-        for disk in (self.disks[node] for node in nodes):
+        promising = [self.disks[node] for node in nodes if node not in self.outdated]
+        for disk in promising:
             if not disk.knows.allows(self.term):
                 self._call_recess(disk.knows.number)
-        for node in nodes:
-            self.disks[node].promise = Promise(self.term.number, self.term.id)
+        for disk in promising:
+            disk.promise = Promise(self.term.number, self.term.id)
         ballots = {node: self._vote(node) for node in nodes}
         if election.all_empty(self.term, ballots):
             raise Fault("a second database is created")
@@ -148,11 +161,11 @@ class Model:
         if disk.log[: len(self.acknowledged)] != self.acknowledged:
             raise Fault("a commit is lost")
         own = disk.position.timeline
-        number = self.term.number if self.rules.promises else own + 1
+        number = self.term.number if self.rules.promises and node not in self.outdated else own + 1
         if number in self.numbers:
             raise Fault("two histories share a number")
         self.numbers.add(number)
-        self.term = Term("", False, node, own, self.term.number)
+        self.term = Term("", False, node, own, 0 if node in self.outdated else self.term.number)
         disk.log.append((number, self.rng.random()))
         self._prove(node)
 
@@ -183,6 +196,8 @@ def first_fault(seed: int, rules: Rules) -> str | None:
     model = Model(seed, rules)
     steps = {model.write: 3, model.follow: 7, model.finish: 2, model.elect: 4, model.retake: 1}
     steps |= {model.restart: 0.5, model.cut_power: 0.3, model.lose: 1.5}
+    if rules.upgrading:
+        steps[model.upgrade] = 0.7
     try:
         for step in model.rng.choices(list(steps), list(steps.values()), k=100):
             step(model.rng.randrange(3))

@@ -2,6 +2,7 @@
 
 import pytest
 
+from enbanc.replica import election
 from enbanc.replica.election import EMPTY, Position, Term, Vote, all_empty, winners
 from tests.replica.model import Rules, first_fault
 
@@ -56,11 +57,24 @@ def test_a_database_that_was_given_up_is_no_lost_disk_and_no_new_one() -> None:
     assert not all_empty(RECESS, {0: empty, 1: empty, 2: surplus})
 
 
-SEEDS = range(3000)
+SEEDS, UPGRADES = range(3000), range(1000)
 
 
 def test_no_schedule_loses_a_commit_or_fails_to_heal() -> None:
     assert {first_fault(seed, Rules()) for seed in SEEDS} == {None}
+
+
+def test_nor_does_one_while_nodes_are_upgraded() -> None:
+    assert {first_fault(seed, Rules(upgrading=True)) for seed in UPGRADES} == {None}
+
+
+def test_the_model_catches_a_majority_that_ignores_unseen_timelines(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(
+        election, "_majority_suffices", lambda _, votes, __: sum(each.proven for each in votes.values()) > 1
+    )
+    assert any(
+        first_fault(seed, Rules(upgrading=True)) == "two histories share a number" for seed in UPGRADES
+    )
 
 
 @pytest.mark.parametrize(
