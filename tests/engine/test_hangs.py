@@ -1,10 +1,13 @@
 """Servers that stay connected and answer nothing, or answer slowly."""
 
+import pytest
+
 from enbanc.coordinator.placement.room import DRAFTS
 from enbanc.coordinator.policy.clock import Clock
 from enbanc.domain.settings import Reconstruction, Settings
 from tests.engine.rig import Rig
 from tests.engine.test_copies import PROMPT, Busy
+from tests.engine.test_losses import without_reading
 from tests.engine.test_room import begin, limited, play
 
 
@@ -43,3 +46,45 @@ def test_a_session_leaves_a_hung_home_when_its_copy_outgrows_the_twins_room():
     del rig.budgets[0]
     play(rig, 3000)
     assert rig.written == {name: rig.expected(*request) for name, request in requests.items()}
+
+
+@pytest.mark.parametrize("reading", [False, True], ids=["with a batch unanswered", "with a backlog"])
+def test_a_firms_only_server_is_in_debt_from_when_it_hangs_until_it_answers(monkeypatch, reading):
+    """Otherwise a session that gave up its room for that firm's silence would take it back at once."""
+    rig = Rig((1, 1))
+    rig.run(steps=1)
+    with monkeypatch.context() as patched:
+        if reading:
+            without_reading(patched, rig, 0)
+        rig.engine.open("s", PROMPT * 5, 0, Settings(seed=1, max_tokens=300), rig.now)
+        rig.run(steps=10)
+        rig.deliver(0)
+    rig.run(links=[1], steps=100)
+    since = rig.engine.owed_since(0)
+    rig.engine.close("s")
+    rig.step()
+    assert rig.engine.owed_since(0) == since < rig.now - 4
+    rig.score(0)
+    rig.deliver(0)
+    rig.step()
+    assert rig.engine.owed_since(0) is None
+
+
+@pytest.mark.parametrize("cap", [1000, 55], ids=["an equal cap", "a cap between"])
+def test_no_session_is_referred_to_a_hung_server_while_a_twin_discloses_enough(cap):
+    rig = Rig((1, 1), servers=3)
+    rig.restart(1, cap)
+    rig.restart(2, 32)
+    requests = {
+        str(seed): Settings(seed=seed, max_tokens=30, k=50, reconstruction=Reconstruction.RENORMALIZE)
+        for seed in range(12)
+    }
+    for name, request in requests.items():
+        rig.engine.open(name, PROMPT, 0, request, 0)
+    rig.engine.open("plain", PROMPT, 0, Settings(seed=1, max_tokens=390, ignore_eos=True), 0)
+    rig.run(steps=10)
+    rig.run(links=range(1, 6), steps=400)
+    assert not rig.halted
+    assert {name: rig.written[name] for name in requests} == {
+        name: rig.expected(PROMPT, request) for name, request in requests.items()
+    }

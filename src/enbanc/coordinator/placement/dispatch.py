@@ -50,6 +50,8 @@ class _Link:
     """Of its last answer, but with the load that it has last told."""
     overdue: bool = False
     hung: bool = False
+    silent_since: float = math.inf
+    """A firm's only server is never overdue. This keeps a debt that has lasted as long, until it answers."""
     late: bool = False
     """`source.late`, as the table has it."""
 
@@ -147,11 +149,12 @@ class Dispatch:
             self._homes.note_restart(held.server.firm, held.server.server)
         held.source.lag.answered(taken.head, now)
         held.source.serial, held.head, self._debts = taken.head.serial, taken.head, None
+        held.silent_since = math.inf
         if held.heard_at is not None:
             held.heard_at = now
         self._enter(held)
         for slot in taken.referred:
-            self._homes.refer(slot, held.server.firm, self._servers)
+            self._homes.refer(slot, held.server.firm, held.at_hand)
 
     def avoid(self, slot: int, firm: int, failed: Container[int]) -> bool:
         """Keep a session at a server with the firm's highest cap that has not failed. False if all have."""
@@ -168,12 +171,12 @@ class Dispatch:
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm.
 
-        An overdue one still owes what it was asked, even if others have since taken its sessions.
+        An overdue or silent one still owes what it was asked, even if its sessions have since left it.
         """
         if self._debts is None:
             self._debts = self._homes.debts(self._servers)[0]
         held = self._links[link]
-        asked_at = self._debts.item(held.server.firm, held.server.server)
+        asked_at = min(self._debts.item(held.server.firm, held.server.server), held.silent_since)
         asked_at = min(asked_at, held.source.lag.oldest[1]) if held.overdue else asked_at
         return None if asked_at == math.inf or held.heard_at is None else max(asked_at, held.heard_at)
 
@@ -199,6 +202,7 @@ class Dispatch:
         self._debts, omitted = self._homes.debts(servers)
         self.pressing |= bool(len(omitted))
         lost = [(slot, firm) for slot, firm in omitted.tolist() if not self._homes.evict(slot, firm, servers)]
+        self._note_silences(now)
         self._time_all(now)
         if servers.shape[1] > 1:
             self._homes.rebalance(servers)
@@ -229,8 +233,9 @@ class Dispatch:
         for _, link, held, update, holds in sorted(due):
             mirror = held.server.mirror if held.heard_at is None else None
             skipped, held.serial = (serial - held.serial - 1 if mirror is None else 0), serial
-            # An overdue server is left a question, so that it stays in debt until it shows life.
-            asks = (awaited and holds) or (held.overdue and held.source.lag.oldest[1] == math.inf)
+            # An overdue or silent server is left a question, so that it stays in debt until it shows life.
+            doubted = held.overdue or held.silent_since < math.inf
+            asks = (awaited and holds) or (doubted and held.source.lag.oldest[1] == math.inf)
             if (key := (id(update), mirror, skipped, asks)) not in payloads:
                 work = replace(update.work, mirror=mirror, awaited=asks, urgencies=urgencies)
                 payloads[key] = replace(work, skipped=skipped).encode()
@@ -257,6 +262,12 @@ class Dispatch:
                 self.sources.append(source)
         if self._servers.shape[1] > 1:
             self.overdue_at = min(self.overdue_at, self._now + self._tuning.overdue_server_s)
+
+    def _note_silences(self, now: float) -> None:
+        for link, held in self._links.items():
+            since = self.owed_since(link) if len(held.twins) == 1 else None
+            if since is not None and now - since >= self._tuning.overdue_server_s:
+                held.silent_since = since
 
     def _time_all(self, now: float) -> None:
         self.overdue_at, self._heard = math.inf, False

@@ -15,6 +15,7 @@ from enbanc.coordinator.placement.loads import Loads, costs, other_than
 from enbanc.coordinator.placement.losses import replace_absent, take_back
 from enbanc.coordinator.placement.room import Room, is_limited, spare_room, trim_copies
 from enbanc.coordinator.trees import Editor, Trees
+from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.decoding.arrays import F64, I64, U8, Records
 from enbanc.jit import kernel
@@ -247,13 +248,11 @@ class Homes:
                 if allowed and room.takers(sizes[slot])[firm, empty]:
                     self._move(slot, firm, empty)
 
-    def refer(self, slot: int, firm: int, servers: Records) -> None:
-        """Move a session to the server of this firm that discloses most, unless it is at such a one."""
-        caps = servers[firm]["caps"][:, self._editor.forest.slots[slot]["audit"]]
-        caps = np.where(servers[firm]["present"], caps, -1)
-        if caps[self._places[slot, firm]["home"]] < caps.max():
-            most = np.flatnonzero(caps == caps.max())
-            self._move(slot, firm, int(most[self._sessions[slot]["salt"] % len(most)]))
+    def refer(self, slot: int, firm: int, at_hand: list[Server]) -> None:
+        """Move a session to the one of these servers that discloses most, unless it is at such a one."""
+        audit = self._editor.forest.slots[slot]["audit"]
+        most = max(each.caps[audit] for each in at_hand)
+        self.confine(slot, firm, sorted(each.server for each in at_hand if each.caps[audit] == most))
 
     def confine(self, slot: int, firm: int, allowed: list[int]) -> bool:
         """Move a session to one of these servers, unless it is at one. Returns whether it has moved."""
