@@ -24,6 +24,7 @@ The outside check can now take a server from every firm on one machine, and its 
 | 45 s before each fault | All 17 rules held, for 1,804 sessions. No fault paused one for over 1.8 s. In the opening rush, before any fault, a first token took 41 s |
 
 So the rule holds for one loss at a time, and not for a second before the copies have been read again.
+`test_sessions_carry_on_through_the_loss_of_a_second_server` shows both, the second as a strict expected failure.
 
 **Cost.** `enbanc simulate WORKLOAD --coordinators 3 --window 40`, with the first six firms of `large-models` and one seed:
 

@@ -260,3 +260,20 @@ def test_lockstep_goes_on_after_a_server_is_lost_while_nothing_runs(lost):
     rig.engine.open("later", [1, 7], 0, request, rig.now)
     rig.run(links=[1 - lost, 2, 3], steps=300)
     assert rig.written["later"] == rig.expected([1, 7], request)
+
+
+_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-5: a lost copy must be read again")
+
+
+@pytest.mark.parametrize("between", [300, pytest.param(2, marks=_OPEN)], ids=["15 s later", "at once"])
+def test_sessions_carry_on_through_the_loss_of_a_second_server(monkeypatch, between):
+    rig = limited(None, None, None)
+    for number in range(18):
+        begin(rig, str(number), 390 + number, user=number)
+    play(rig, 10)
+    monkeypatch.setattr(Budget, "reading", lambda *_: 20)
+    for link, rounds in enumerate((between, 45)):
+        rig.engine.detach(link)
+        del rig.budgets[link]
+        play(rig, rounds)
+    assert (len(running(rig)), rig.engine.stalled(2)) == (18, {})
