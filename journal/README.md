@@ -65,6 +65,7 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
 | [first-figures](first-figures.md) | The first release's speeds | A record |
 | [second-figures](second-figures.md) | The second release's speeds | A record |
+| [round-costs](round-costs.md) | What the fixes of 0.3.0 cost in speed | A record |
 
 ## Drafters and models
 

@@ -45,12 +45,13 @@ TOGETHER = {
     "promises/test_new_model.py": 130,
     "promises/test_silence.py": 160,
     "promises/test_swap.py": 110,
+    "replica/test_blank_outcomes.py": 70,
     "replica/test_damage.py": 160,
     "replica/test_disks.py": 160,
     "replica/test_failover.py": 230,
     "replica/test_guarantees.py": 230,
     "replica/test_machines.py": 90,
-    "replica/test_pages.py": 100,
+    "replica/test_pages.py": 160,
     "replica/test_rejoining.py": 170,
 }
 """The seconds of a whole file."""
