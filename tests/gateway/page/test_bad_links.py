@@ -65,7 +65,7 @@ async def test_a_start_under_way_is_not_called_unsent(page: Page, rig: Rig, mean
     held = await start_slowly(page, rig)
     await (page.reload() if meanwhile == "reload" else page.get_by_role("link", name="New clause").click())
     await expect(page.get_by_label("Opening words")).to_have_value("The Licensee")
-    assert await page.locator("#surely-unsent").is_hidden()
+    assert await page.locator("#unsent").is_hidden()
     held.arrive()
     if meanwhile == "reload":
         await expect(page.locator("#composer-problem")).to_contain_text("may have started")

@@ -8,7 +8,7 @@ import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
 import { countWords, hasWords, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
-import { STARTING, UNANSWERED, awaited, explainStart, forgetStart, inDoubt, inherited, start } from "./start.js";
+import { STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
 
 const LENGTHS = [["Short", 100], ["Standard", 300], ["Long", 800], ["Very long", 2000]];
 const TOKENS_A_WORD = 1.6;
@@ -72,7 +72,6 @@ export class Composer {
     };
     byId("discard").onclick = () => {
       drop(this.#slot);
-      forgetStart(this.#slot);
       this.open(this.#view, this.#earlier, this.#signal);
     };
   }
@@ -91,8 +90,7 @@ export class Composer {
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
     const outcome = awaited(this.#slot)?.outcome;
-    byId("unsent").hidden = Boolean(outcome) || JSON.stringify(this.#values) === fresh;
-    byId("surely-unsent").hidden = inDoubt(this.#slot);
+    byId("unsent").hidden = Boolean(outcome) || inDoubt(this.#slot) || JSON.stringify(this.#values) === fresh;
     byId("starters").ariaBusy = false;
     byId("complete").hidden = view !== "edit" || earlier.finish_reason !== "stop";
     byId("modes").hidden = view !== "new" || !this.#chat;
@@ -248,11 +246,13 @@ export class Composer {
     if (!hasWords(form.opening)) return this.#refuse("opening", `Write ${needed} for the models.`);
     if (!/^\s*\d{0,16}\s*$/.test(form.seed)) return this.#refuse("seed", explain({ param: "seed" }));
     say(this.#problem);
+    byId("unsent").hidden = true;
     this.#await(async () => {
       const agreed = await this.#masking.agreed();
       if (!agreed || signal.aborted) return null;
       const sent = { ...form, terms: this.#values.terms };
-      return start(this.#api, slot, { body: { ...request, ...agreed }, count, sent });
+      const { mask, read } = agreed;
+      return start(this.#api, slot, { body: { ...request, mask }, read, count, sent });
     });
   }
 

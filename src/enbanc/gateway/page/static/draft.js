@@ -164,8 +164,7 @@ export class Draft {
       if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
       await stop(this.#api, session, signal, this.#problem);
       if (signal.aborted || this.#deleting === signal) return;
-      const request = { body: { ...body, preview: now?.preview }, count };
-      await this.#await(start(this.#api, formSlot("again", id), request), signal);
+      await this.#await(start(this.#api, formSlot("again", id), { body, read: now, count }), signal);
     } catch (error) {
       if (signal.aborted) throw error;
       if (error.code === "preview_changed") return this.#reseed(session, count, parent);
@@ -178,7 +177,7 @@ export class Draft {
     this.#read = masking;
     byId("would-get").replaceChildren(...marked(masking));
     Object.assign(byId("would-get-box"), { hidden: false, open: true }).scrollIntoView({ block: "center" });
-    say(this.#problem, CHANGED, "wait");
+    say(this.#problem, inDoubt(formSlot("again", this.#session.id)) ? `${CHANGED} ${UNANSWERED}` : CHANGED, "wait");
   }
 
   async #await(outcome, signal = this.#signal) {

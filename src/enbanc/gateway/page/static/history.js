@@ -4,6 +4,7 @@ import { persist, sessionPath } from "./api.js";
 import { byId, dateTime, element, say } from "./dom.js";
 import { announceDeleted } from "./kept.js";
 import { explain, retrying } from "./refusals.js";
+import { anyInDoubt } from "./start.js";
 import { markState } from "./states.js";
 
 const PAGE = 40;
@@ -100,11 +101,13 @@ export class History {
     byId("matters").replaceChildren(...options(matters.data));
   }
 
-  /** Drafts go on being written while another is on screen. */
+  /** Drafts go on being written while another is on screen, and a start that has no answer may land at any time. */
   async #poll() {
-    if (document.hidden || ![...this.#rows.values()].some((row) => row.open)) return;
+    const [expecting, { signal }] = [anyInDoubt(), this.#request];
+    if (document.hidden || !(expecting || [...this.#rows.values()].some((row) => row.open))) return;
     const page = await this.#api.read(this.#path()).catch(() => null);
     if (!page) return;
+    if (expecting && !signal.aborted && page.data.some(({ id }) => !this.#rows.has(id))) return this.reload();
     page.data.forEach((session) => this.update(session));
     for (const [id, { open }] of [...this.#rows]) {
       if (!open || page.data.some((session) => session.id === id)) continue;

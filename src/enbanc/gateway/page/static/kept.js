@@ -7,7 +7,7 @@ const PREFIX = "enbanc.#";
 export const formSlot = (view, id = "") => `${view}/${id}`;
 
 const otherTabs = new BroadcastChannel("enbanc.deleted");
-const slots = () =>
+export const slots = () =>
   Object.keys(sessionStorage).flatMap((name) => (name.startsWith(PREFIX) ? [name.slice(PREFIX.length)] : []));
 let sealed = false;
 

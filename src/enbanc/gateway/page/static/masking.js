@@ -73,7 +73,7 @@ export class Masking {
     return { ...this.#request(), mask: this.#fields.masked.checked && this.#choices };
   }
 
-  /** A session's `mask` and `preview`. Null if the firms would get anything else than she has been shown. */
+  /** A session's `mask`, and the preview that she has `read`. Null if the firms would get anything else. */
   async agreed() {
     const [read, body] = [this.#shown, this.#body];
     if (!body.mask) return { mask: false };
@@ -85,7 +85,7 @@ export class Masking {
       this.#show(masking);
       if (!read || outgoing(read) !== outgoing(masking)) return null;
     }
-    return { mask: this.#choices, preview: this.#shown.preview };
+    return { mask: this.#choices, read: this.#shown };
   }
 
   /** Ask again, since the gateway's answer to the same request has changed. */

@@ -1,6 +1,8 @@
 // Starting sessions at most once. Only her press sends a prompt: by the time of a retry she may have taken it back.
 
-import { drop, keep, recall } from "./kept.js";
+import { ApiError } from "./api.js";
+import { drop, keep, recall, slots } from "./kept.js";
+import { outgoing } from "./masking.js";
 import { explain } from "./refusals.js";
 
 export const STARTING = "Waiting for the consortium to take this draft…";
@@ -10,6 +12,7 @@ export const UNANSWERED =
 const HAD_STARTED =
   "What you sent earlier did start, without your later changes or Hides, and is in your list. " +
   "Nothing more was sent. Press the button again if you want another draft.";
+const REUSED = "idempotency_key_reused";
 const MOST_SEED = Number.MAX_SAFE_INTEGER;
 const INHERITED = [
   "max_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty", "k", "reconstruction",
@@ -24,8 +27,10 @@ const slotOf = (place) => `starting-${place.replace("/", "-")}`;
 /** Whether a request from this place may have started a draft that she has not been shown. */
 export const inDoubt = (place) => Boolean(recall(slotOf(place)));
 
+export const anyInDoubt = () => slots().some((slot) => slot.startsWith(slotOf("")));
+
 /** Take the next start from this place for a new one. */
-export const forgetStart = (place) => drop(slotOf(place));
+const forgetStart = (place) => drop(slotOf(place));
 
 /** The start from `place` that is under way: its `outcome`, what it `sent`, and a way to `abort` it. */
 export const awaited = (place) => underWay.get(place);
@@ -35,13 +40,14 @@ export const abortStarts = () => underWay.forEach((run) => run.abort());
 
 /**
  * Start `count` sessions that differ only in their seeds, unless a start from this `place` is still under way.
+ * If they are masked, the firms get the preview that she has `read`, or nothing.
  * Resolves to the `sessions`, a `remark` if some are missing, and the caller's own `sent`.
  * A place keeps its idempotency keys until it knows what became of them, even if the body changes or the page reloads.
  */
-export function start(api, place, { body, count, sent }) {
+export function start(api, place, { body, read, count, sent }) {
   if (!underWay.has(place)) {
     const aborting = new AbortController();
-    const outcome = postAll(api, place, body, count, aborting.signal)
+    const outcome = postAll(api, place, body, read, count, aborting.signal)
       .then((started) => ({ ...started, sent }))
       .finally(() => underWay.delete(place));
     underWay.set(place, { outcome, sent, abort: () => aborting.abort() });
@@ -51,12 +57,12 @@ export function start(api, place, { body, count, sent }) {
 
 /** Why there is no draft to show. */
 export function explainStart(error, words) {
-  if (error.code === "idempotency_key_reused") return HAD_STARTED;
+  if (error.code === REUSED) return HAD_STARTED;
   if (!error.inDoubt) return explain(error, words);
   return error.unsure ? UNANSWERED : `${explain(error, words)} ${UNANSWERED}`;
 }
 
-async function postAll(api, place, body, count, signal) {
+async function postAll(api, place, body, read, count, signal) {
   const repeated = inDoubt(place);
   const once = recall(slotOf(place)) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
   keep(slotOf(place), once);
@@ -65,12 +71,16 @@ async function postAll(api, place, body, count, signal) {
   try {
     for (let at = 0; at < count; at++) {
       const [seed, headers] = [nthSeed(body.seed, at), { "Idempotency-Key": `${once}-${at}` }];
-      sessions.push(await api.read("v1/sessions", { method: "POST", body: { ...body, seed }, headers, signal }));
+      const asked = { ...body, seed, preview: read?.preview };
+      const session = await api.read("v1/sessions", { method: "POST", body: asked, headers, signal });
+      // The gateway replays an equal body, whatever its matter has hidden since.
+      const stale = repeated && read && outgoing(session.masking) !== outgoing(read);
+      if (stale) throw new ApiError(422, { message: HAD_STARTED, code: REUSED });
+      sessions.push(session);
     }
   } catch (error) {
-    // Once an answer is lost, only a refusal that follows the gateway's look for this key settles it.
-    const looked = [400, 409].includes(error.status) || /^(firm|masking|idempotency)_/.test(error.code);
-    error.inDoubt = error.unsure || (repeated && !looked);
+    // Once an answer is lost, only finding its session settles it: the request may still be on its way.
+    error.inDoubt = error.unsure || (repeated && error.code !== REUSED);
     if (!error.inDoubt) forgetStart(place);
     if (error.inDoubt || !sessions.length) throw error;
     remark = `Only ${sessions.length} of the ${count} are here. ${explainStart(error)}`;
