@@ -251,7 +251,9 @@ async def test_a_continuation_hides_what_was_found_elsewhere_in_its_parents_matt
     with monkeypatch.context() as once:
         once.setattr(Detector, "terms", AsyncMock(return_value={"night owl": "Party"}))
         await rig.user.create(PROMPT, matter="Sale", mask=True)
-    assert "night owl" not in await sent(rig, parent=parent)
+    for _ in range(3):
+        assert "night owl" not in await sent(rig, parent=parent)
+        parent = await rig.user.create("Nothing of those", parent=parent)
 
 
 async def test_an_unused_hide_stays_out_of_another_matter_and_can_be_released(rig: Rig) -> None:
@@ -274,3 +276,12 @@ async def test_a_resumed_response_keeps_none_of_its_sessions_terms(
     async with rig.user.request("GET", f"/v1/responses/{session}?stream=true") as answer:
         assert answer.status == 200
     assert [(each.choices, each.masking.terms) for each in held] == [((), Terms())]
+
+
+async def test_a_retry_may_spell_out_that_a_continuation_is_masked(rig: Rig) -> None:
+    asked = {"prompt": PROMPT, "parent": await rig.user.create(PROMPT, mask=True)}
+    first, again = [
+        await rig.user.call("POST", "/v1/sessions", 201, json=body, headers={"Idempotency-Key": "once"})
+        for body in (asked, asked | {"mask": True})
+    ]
+    assert again["id"] == first["id"]

@@ -91,7 +91,9 @@ async def test_a_refused_release_is_undone_though_its_session_was_deleted(store:
     for session in [stray, first] if last else [stray]:
         await store.sessions.delete(session.id)
     await store.sessions.bar(stray.id, new, change)
-    assert await store.terms.get("ann", key) == (({}, {}) if last else before)
+    after = await store.terms.get("ann", key)
+    assert after.detected == ({} if last else before.detected)
+    assert [(each.term, each.kind) for each in after.choices.values()] == ([] if last else [("elk", HIDE)])
 
 
 async def test_a_release_that_never_landed_takes_back_nothing(store: Store) -> None:
@@ -163,3 +165,19 @@ async def test_published_texts_are_found_by_their_start(store: Store) -> None:
         await store.precedents.publish("Form", text)
     assert await store.precedents.starting_like("The fee is\0") == ["The fee"]
     assert await store.precedents.starting_like(long[:250]) == [long]
+
+
+@pytest.mark.parametrize("meanwhile", ["a new matter has its label", "a draft copied it"])
+async def test_undoing_a_release_heeds_what_came_between(store: Store, meanwhile: str) -> None:
+    first, new = await hide(store, "Sale", "elk"), request(matter="Sale")
+    before = await store.terms.get("ann", key := matter_key("Sale"))
+    change = Change({key: before}, [Choice("elk", RELEASE, (1.0,))], {})
+    stray, _ = await store.sessions.create(new, conditions=Conditions(change=change))
+    if reused := meanwhile == "a new matter has its label":
+        for session in stray, first:
+            await store.sessions.delete(session.id)
+    await create(store, matter="Sale")
+    await store.sessions.bar(stray.id, new, change)
+    kept = (await store.terms.get("ann", key)).choices.values()
+    continued = choices.settled([], set(), [], [*kept, *([] if reused else change.choices)])
+    assert choices.terms(continued.session).hide == (() if reused else ("elk",))

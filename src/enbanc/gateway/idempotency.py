@@ -12,6 +12,7 @@ from enbanc.domain.masks import AskedTerms, Terms
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
+from enbanc.domain.turn import today
 from enbanc.gateway.replies import ApiError
 
 _BLANK = msgspec.structs.asdict(SessionRequest())
@@ -66,7 +67,9 @@ def _wordings(request: SessionRequest, earlier: NewSession) -> Iterator[SessionR
         "k": [None, defaults.k],
         "roster": [None, earlier.roster],
         "stop": [used.stop, *used.stop[: len(used.stop) == 1]],
-        "mask": [True, AskedTerms()] if masked else [None, False],
+        # A session can be masked unasked, by its parent. But to drop `mask` may ask for another thing.
+        "mask": [True, AskedTerms(), *[None] * bool(request.mask)] if masked else [None, False],
+        "date": [used.date, None] if request.date or used.date == today() else [],
     }
     alike = {
         name: list(dict.fromkeys(values))

@@ -5,10 +5,12 @@ here they are only read, and changed in the transaction that makes a session.
 """
 
 import hashlib
+import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from enbanc.domain.masks import HIDE, RELEASE, Choice
 from enbanc.domain.spelling import label_key
@@ -125,11 +127,20 @@ def changing(user: str, key: str | None, change: Change) -> list[Statement]:
 
 
 def taking_back(user: str, key: str, change: Change) -> list[Statement]:
-    """Undoes the releases of a change. Its Hides stay, since a later session may rely on them."""
+    """Undoes the releases of a change, if the matter has them. Later sessions may rely on its Hides.
+
+    A Hide comes back with a new stamp, since a later session may have copied the release of its old ones.
+    """
     before, after = change.read[key].choices, _rows(change.choices)
     added = [row for row, choice in after.items() if row not in before and choice.kind == RELEASE]
-    lost = {row: choice for row, choice in before.items() if row not in after}
-    return [_removing(user, key, added), _adding(user, key, lost)] if added else []
+    lost = _rows(
+        replace(choice, stamps=(*choice.stamps, time.time())) if choice.kind == HIDE else choice
+        for row, choice in before.items()
+        if row not in after
+    )
+    sql = f"SELECT 1 FROM terms WHERE {_OF_MATTER} AND id IN (SELECT id FROM {{batch}}) LIMIT 1"
+    kept = Statement(sql, (user, key), _ids(added), guard=True)
+    return [kept, _removing(user, key, added), _adding(user, key, lost)] if added else []
 
 
 def _adding(user: str, key: str, choices: Mapping[str, Choice]) -> Statement:

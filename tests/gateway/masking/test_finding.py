@@ -78,11 +78,21 @@ def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
     "detail",
     [
         "https://files.example.com/Shared%20Documents/Okonkwo%20v%20Quillon.pdf",
+        "acme.sharepoint.com/sites/kestrel/bid.docx",
+        "Www.example.com/kestrel",
+        "HTTPS://DEALS.EXAMPLE.COM/kestrel/bid",
+        "DEALS.EXAMPLE.COM/kestrel",
+        "sftp://files.example.com/kestrel",
+        "jane-\nroe@example.com",
         "https://sign.example.com/open?token=" + "a1B2" * 150,
         "jane.roe@\nquillon.com",
         "jane.roe\n@quillon.com",
         "jane.roe@quillon-\nwidgets.co.uk",
         "jane.roe@mail.\nquillon.com",
+        *(
+            pytest.param(each, marks=pytest.mark.xfail(strict=True, reason="a match ends at such a break"))
+            for each in ("https://deals.example.com/rooms/\nkestrel/bid", "jane.roe@\n> quillon.com")
+        ),
     ],
 )
 def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:

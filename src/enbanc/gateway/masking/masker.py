@@ -113,7 +113,7 @@ class Masker:
         theirs = [read[key] for key in read if key != context.key]
         near = [*(each for other in theirs for each in other.choices.values()), *sources.absent_hides]
         near += unsaved
-        known = {term: kind for other in theirs for term, kind in other.detected.items()} | detected[0]
+        known = {term: kind for other in theirs for term, kind in other.detected.items()}
 
         def settle(others: list[Choice]) -> choices.Settled:
             return choices.settled(
@@ -125,7 +125,9 @@ class Masker:
             keys = {term_key(each.term) for each in (*asked, *matter.choices.values(), *sources.choices)}
             keyed = [(term_key(each.term), each) for each in near]
             terms = choices.terms(settle([c for key, c in keyed if key in keys or c.kind == HIDE]).session)
-            kinds = with_short_forms((known | matter.detected | sources.found).items(), ordinary)
+            kinds = with_short_forms(
+                (known | detected[0] | matter.detected | sources.found).items(), ordinary
+            )
             hidden = hide(_texts(new), kinds, terms, sources.masks, ordinary, detected[1], effort)
             keys |= set(map(term_key, hidden.matched))
             found = [
@@ -151,7 +153,7 @@ class Masker:
         masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE)
         # What this text does not repeat, a continuation of it may.
         shown = {mask.text for mask in hidden.masks}
-        absent = tuple(each for each in sources.found.items() if each[0] not in shown)[-MAX_MASKS:]
+        absent = tuple(each for each in (known | sources.found).items() if each[0] not in shown)[-MAX_MASKS:]
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
         new = replace(new, choices=tuple(settled.session), absent_hides=tuple(dict.fromkeys(unused)))
         return Masked(new, Change(read, settled.matter, found))

@@ -15,13 +15,15 @@ _NUMBER = (
 
 _HOST_PART = r"(?:[\w-]|(?<=-)\n){1,63}"
 
-EMAIL = re.compile(rf"\b[\w.+'-]{{1,64}}\n?@\n?{_HOST_PART}(?:\.(?:\n(?=[a-z]))?{_HOST_PART}){{1,5}}")
-"""It may wrap beside its @, or after a dot or a hyphen of its host."""
-LINK = re.compile(r"\b(?:https?://|www\.)[^\s<>\"”]{0,2000}[\w/]")
+EMAIL = re.compile(
+    rf"\b(?:[\w.+'-]|(?<=-)\n){{1,64}}\n?@\n?{_HOST_PART}(?:\.(?:\n(?=[a-z]))?{_HOST_PART}){{1,5}}"
+)
+"""It may wrap beside its @, after a hyphen, or after a dot of its host."""
+_ENDINGS = r"com|net|org|io|ai|eu|de|co\.uk|org\.uk|com\.au"
+_SITE = rf"(?:[\w-]{{1,63}}\.){{1,3}}(?:{_ENDINGS}|{_ENDINGS.upper()})\b"
+LINK = re.compile(rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}/)[^\s<>\"”]{{0,2000}}[\w/]")
 DETAILS = {
-    "Website": re.compile(
-        rf"{LINK.pattern}|\b(?:[\w-]{{1,63}}\.){{1,3}}(?:com|net|org|io|ai|eu|de|co\.uk|org\.uk|com\.au)\b"
-    ),
+    "Website": re.compile(rf"{LINK.pattern}|\b{_SITE}"),
     "Amount": re.compile(
         rf"{_CURRENCY} ?{_FIGURE}|\b{_FIGURE} ?(?:{_MONEY}|{_CURRENCY}(?! ?\d|\w))"
         rf"|\b{_NUMBER}(?:[ -](?:and )?{_NUMBER}){{0,12}} (?:and \w\w/100 )?{_MONEY}"
