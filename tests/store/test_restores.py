@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from enbanc.files import locked
+from enbanc.gateway.masking import choices
 from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
 from enbanc.store.database import Trigger
 from enbanc.store.filling import Filling
@@ -176,6 +177,28 @@ async def test_a_record_keeps_revoked_certificates_until_their_authority_is_repl
     await record(Root.create("consortium"), 5)
 
 
+async def test_the_list_of_a_replaced_authority_holds_up_no_backup_or_restore(old: Store) -> None:
+    async def scheduled() -> None:
+        for name in "full", "record":
+            await backups.back_up("old.db", Path(name), removals_only=name == "record")
+
+    first, second = Root.create("consortium"), Root.create("consortium")
+    await old.registry.put(REVOCATIONS_DOCUMENT, left_over := first.revocations([1]))
+    for root in first, second:
+        await old.registry.put(AUTHORITY_DOCUMENT, root.pem())
+        await scheduled()
+    await backups.back_up("old.db", Path("between"))
+    await old.registry.put(REVOCATIONS_DOCUMENT, listing := second.revocations([2]))
+    await scheduled()
+    for number, later in enumerate(["old.db", "record"]):
+        await backups.restore(Path("between"), f"{number}.db", removals=later)
+        async with await open_store(f"{number}.db") as restored:
+            assert await restored.registry.get(REVOCATIONS_DOCUMENT) == listing
+    await old.registry.put(REVOCATIONS_DOCUMENT, left_over)
+    with pytest.raises(StoreError, match="certificate's revocation"):
+        await scheduled()
+
+
 @pytest.mark.parametrize("how", ["restore", "move"])
 async def test_the_schedules_go_on_after_a_plain_restore_or_move(old: Store, address: str, how: str) -> None:
     async def scheduled(store: str) -> None:
@@ -214,6 +237,42 @@ async def test_the_cancellation_of_a_session_that_a_restore_lost_is_kept(old: St
     async with await open_store("last.db") as restored:
         assert (await restored.sessions.get(session.id)).finish_reason == "cancelled"
     await backups.back_up("last.db", Path("record"), removals_only=True)
+
+
+async def test_the_records_go_on_after_a_second_restore_finds_a_retired_session(
+    old: Store, address: str
+) -> None:
+    await backups.back_up("old.db", Path("monday"))
+    session = await create(old)
+    await backups.back_up("old.db", Path("tuesday"))
+    await old.rosters.add(roster("b"))
+    await old.rosters.retire(ROSTER.id)
+    await backups.back_up("old.db", Path("record"), removals_only=True)
+    for file, store in ("monday", "first.db"), ("tuesday", address):
+        await backups.restore(Path(file), store, removals="record")
+        for _ in range(2):
+            await backups.back_up(store, Path("record"), removals_only=True)
+    async with await open_store(address) as restored:
+        assert (await restored.sessions.get(session.id)).finish_reason == "roster_retired"
+
+
+async def test_the_records_keep_the_cancellation_of_a_session_that_a_second_restore_finds_finished(
+    old: Store, address: str
+) -> None:
+    session = await create(old)
+    await backups.back_up("old.db", Path("monday"))
+    await old.ledger.append([append(session, 0, [7], finish_reason="length")])
+    await backups.back_up("old.db", Path("tuesday"))
+    await backups.restore(Path("monday"), "first.db", removals="old.db")
+    async with await open_store("first.db") as first:
+        await first.sessions.cancel(session.id)
+    await backups.back_up("first.db", Path("record"), removals_only=True)
+    for file, store, ending in ("tuesday", address, "length"), ("monday", "third.db", "cancelled"):
+        await backups.restore(Path(file), store, removals="record")
+        for _ in range(2):
+            await backups.back_up(store, Path("record"), removals_only=True)
+        async with await open_store(store) as restored:
+            assert (await restored.sessions.get(session.id)).finish_reason == ending
 
 
 @pytest.mark.parametrize("early_backup", [False, True])
@@ -455,6 +514,44 @@ async def test_a_restore_keeps_later_terms_only_for_the_matters_that_it_has(old:
     await backups.restore(Path("backup"), address, removals="old.db")
     async with await open_store(address) as restored:
         assert await terms(restored) == {"Quillon", "Heron"}
+
+
+@pytest.mark.parametrize("later", ["record", "early.db", "not upgraded"])
+async def test_a_restore_keeps_the_terms_of_a_label_whose_matter_has_another_spelling(
+    address: str, later: str
+) -> None:
+    """Before version 6, terms were stored under the label as it was typed."""
+
+    async def hide_under(label: str, term: str) -> None:
+        await early.database.write(
+            """INSERT INTO sessions (id, user_id, roster, matter, created_at, request)
+               VALUES ($1, 'ann', 'r', $1, 0, {no_bytes})""",
+            label,
+        )
+        for each in term, "Elk":
+            await early.database.write("INSERT INTO terms VALUES ('ann', $1, $2, $2, 'hide')", label, each)
+
+    async with Store(connect("early.db")) as early:
+        await migrate(early.database, MIGRATIONS[:5])
+        for label, term in ("Lease", "Heron"), ("LEASE", "Quillon"), ("Sale", "Okonkwo"):
+            await hide_under(label, term)
+        if later == "not upgraded":
+            await backups.back_up("early.db", Path("backup"))
+            await hide_under("lease", "Zorbex")
+            expected, later = ["Elk", "Heron", "Quillon", "Zorbex"], "early.db"
+            others = {"Okonkwo"}
+        else:
+            await migrate(early.database)
+            await backups.back_up("early.db", Path("backup"))
+            for session in "Lease", "Sale":
+                await early.sessions.delete(session)
+            await backups.back_up("early.db", Path("record"), removals_only=True)
+            expected, others = ["Elk", "Heron", "Quillon"], set()
+    await backups.restore(Path("backup"), address, removals=later)
+    async with await open_store(address) as restored:
+        remembered = await restored.terms.get("ann", matter_key("Lease"))
+        assert sorted(choices.terms(list(remembered.choices.values())).hide) == expected
+        assert await terms(restored) == {*expected, *others}
 
 
 async def test_a_store_vouches_only_for_the_time_in_which_it_was_in_use(old: Store) -> None:

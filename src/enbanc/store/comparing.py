@@ -1,16 +1,18 @@
 """Whether a backup holds something that another state of its installation has lost."""
 
+import contextlib
 import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from cryptography import x509
 
-from enbanc.store.copying import lost_endings
+from enbanc.store.copying import CUT_SHORT, lost_endings
 from enbanc.store.database import Batch, Reader
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.stamps import document
+from enbanc.wire.certificates import revoked_grants
 from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 
 _AT_ONCE = 2000
@@ -25,6 +27,7 @@ class Kind(NamedTuple):
 
 
 ENDINGS = Kind("a cancellation or failure", "sessions", "finish_reason IN ('cancelled', 'failed')")
+_INHERITED = ENDINGS._replace(where=f"finish_reason IN {CUT_SHORT}")
 SESSIONS = Kind("a session", "sessions")
 PRECEDENTS = Kind("a precedent", "precedents")
 """A store does drop these, so they tell only where it may never have had them."""
@@ -53,19 +56,22 @@ async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
                 return kind.name
             after = rows[-1][0]
     inherited = set(await lost_endings(backup)) - remembered
-    if ENDINGS in also and not await _has_all(later, ENDINGS, list(inherited)):
+    if ENDINGS in also and not await _has_all(later, _INHERITED, list(inherited)):
         return ENDINGS.name
-    authorities = {await document(each, AUTHORITY_DOCUMENT) for each in (later, backup)} - {None}
-    if len(authorities) < 2 and await _revoked(backup) - await _revoked(
-        later
-    ):  # A new one begins a new list.
+    authority = await document(later, AUTHORITY_DOCUMENT) or await document(backup, AUTHORITY_DOCUMENT)
+    if await _revoked(backup, authority) - await _revoked(later, authority):
         return "a certificate's revocation"
     return None
 
 
-async def _revoked(database: Reader) -> set[int]:
-    listing = await document(database, REVOCATIONS_DOCUMENT)
-    return {entry.serial_number for entry in x509.load_pem_x509_crl(listing)} if listing else set()
+async def _revoked(database: Reader, authority: bytes | None) -> set[int]:
+    """A replaced authority's list counts for nothing, though it stays until the new one publishes its own."""
+    if listing := await document(database, REVOCATIONS_DOCUMENT):
+        if authority is None:  # No coordinator before 0.3.0 noted it.
+            return {entry.serial_number for entry in x509.load_pem_x509_crl(listing)}
+        with contextlib.suppress(ValueError):
+            return revoked_grants(listing, x509.load_pem_x509_certificate(authority))
+    return set()
 
 
 async def _has_all(database: Reader, kind: Kind, ids: Sequence[str]) -> bool:

@@ -11,7 +11,7 @@ from enbanc.store.database import Batch, Database, Reader, Row, Statement
 from enbanc.store.layout import SESSION_ID, Layout, Table
 from enbanc.store.registry import Registry
 from enbanc.store.stamps import OWN, document
-from enbanc.store.terms import MatterTerms
+from enbanc.store.terms import MatterTerms, matter_key
 from enbanc.store.uptime import MINUTES, Uptime
 
 Progress = Callable[[int], None]
@@ -40,7 +40,7 @@ _ROWS_AT_ONCE = 2000
 _OUTSIDE_DIRECTORY = ("live", "pages", "sessions", "coordinators", "uptime", "search_words", "search_blocks")
 _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
-_CUT_SHORT = ("cancelled", "failed", "roster_retired")
+CUT_SHORT = ("cancelled", "failed", "roster_retired")
 """The ends that a resumed session would not come to again by itself."""
 _LOST_ENDINGS = "endings of lost sessions"
 _BLANK = {"TEXT": "''", "{blob}": "{no_bytes}", "BOOLEAN": "FALSE"}
@@ -80,7 +80,7 @@ async def copy_record(source: Reader, target: Database, tables: Layout) -> None:
             columns = [column for column in allowed if column in table.columns]
             async for rows in _read(source, table, columns):
                 if name == "sessions":
-                    rows = [row for row in rows if row[columns.index("finish_reason")] in _CUT_SHORT]
+                    rows = [row for row in rows if row[columns.index("finish_reason")] in CUT_SHORT]
                 await _write(target, table, columns, rows, overrule=columns)
 
 
@@ -106,18 +106,18 @@ async def repeat_removals(later: Reader, target: Database, tables: Layout) -> No
     await _copy(later, target, tables["documents"], overrule=["content"])
     unknown = await _end(target, [(session, *ending) for session, ending in endings.items()])
     async for rows in _read(later, tables["sessions"], ["number", "id", "finish_reason", "failure"]):
-        unknown |= await _end(target, [row[1:] for row in rows if row[2] in _CUT_SHORT])
+        unknown |= await _end(target, [row[1:] for row in rows if row[2] in CUT_SHORT])
     if endings or unknown:
         await Registry(target).put(_LOST_ENDINGS, msgspec.json.encode(unknown))
 
 
 async def lost_endings(database: Reader) -> Endings:
-    """Of sessions that were too new for a restore. Another backup may still hold them, open."""
+    """Of sessions that a restore lacked, or had with another ending. Another backup may hold them open."""
     return msgspec.json.decode(await document(database, _LOST_ENDINGS) or b"{}", type=Endings)
 
 
 async def _end(target: Database, endings: Sequence[Row]) -> Endings:
-    """Ends those of these sessions that are open, and returns those that the target has never had."""
+    """Ends those of these sessions that are open, and returns the endings that the target still lacks."""
     if not endings:
         return {}
     batch = _batch("id TEXT, finish_reason TEXT, failure TEXT", endings)
@@ -127,7 +127,8 @@ async def _end(target: Database, endings: Sequence[Row]) -> Endings:
         batch=batch,
     )
     unknown = await target.read(
-        """SELECT * FROM {batch} WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = batch.id)
+        """SELECT * FROM {batch} WHERE NOT EXISTS
+           (SELECT 1 FROM sessions AS s WHERE s.id = batch.id AND s.finish_reason = batch.finish_reason)
            AND NOT EXISTS (SELECT 1 FROM tombstones WHERE id = batch.id)""",
         batch=batch,
     )
@@ -163,7 +164,24 @@ async def update_private(later: Reader, target: Database, tables: Layout, *, rep
 
 
 async def erase_orphans(database: Database) -> None:
-    """Terms go with their matter's last session, so nothing would ever erase those of a matter with none."""
+    """Terms go with their matter's last session, so nothing would ever erase those of a matter with none.
+
+    Those that an older release stored under a label may have lost the sessions with that very label,
+    by which `give_keys` would find them, while the matter has others. So they get their key first.
+    """
+    labels = await database.read("SELECT DISTINCT matter FROM terms WHERE substr(matter, 1, 1) <> $1", "\t")
+    batch = Batch(
+        "label TEXT, keyed TEXT, prefix TEXT",
+        [(label, matter_key(label), f"{n}:") for n, (label,) in enumerate(labels)],
+    )
+    await database.transact(
+        Statement(  # The rows may come from two databases, whose ids are alike.
+            """INSERT INTO terms SELECT user_id, keyed, min(prefix || id), term, kind, stamps
+               FROM terms JOIN {batch} ON matter = label GROUP BY user_id, keyed, term, kind, stamps""",
+            batch=batch,
+        ),
+        Statement("DELETE FROM terms WHERE matter IN (SELECT label FROM {batch})", batch=batch),
+    )
     await MatterTerms(database).erase_orphans()
 
 
