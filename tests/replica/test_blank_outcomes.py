@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.replica import outcomes
+from enbanc.replica import disk, outcomes
 from enbanc.store.postgres.servers import dial
 from tests.replica.test_pages import overwritten
 from tests.replica.test_rejoining import diverge, superuser
@@ -82,3 +82,26 @@ async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, ende
     overwritten(sector * 512, bytes(512))(trio.folder(victim) / "postgres/pg_xact/0000")
     trio.start()
     assert (await trio.healthy())[0] != victim
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("oldest_active", [0, 6006])
+async def test_a_clean_stops_checkpoint_vouches_for_no_outcome(
+    trio: Trio, tmp_path: Path, oldest_active: int
+) -> None:
+    """It names no active transaction, and replay moves its `next_xid` on before `pg_xact` is written."""
+    (tmp_path / "pg_xact").mkdir()
+    (tmp_path / "pg_xact/0000").write_bytes(COMMITTED * 512 + bytes(7680))
+    async with superuser(trio, (await trio.healthy())[0]) as admin:
+        await admin.execute(
+            f"""BEGIN; CREATE SCHEMA staged; SET LOCAL search_path = staged, pg_catalog;
+                CREATE FUNCTION pg_control_checkpoint(OUT oldest_xid int, OUT oldest_active_xid int,
+                OUT next_xid text) RETURN ROW(3, {oldest_active}, '0:6006'::text)"""
+        )
+        assert bool(await outcomes.damage(admin, tmp_path)) == bool(oldest_active)
+        await admin.execute("ROLLBACK")
+
+
+def test_a_bad_page_in_the_database_that_nodes_log_in_to_is_not_harmless() -> None:
+    assert disk._HOLDS_NO_DATA.fullmatch("base/1/1259")
+    assert not disk._HOLDS_NO_DATA.fullmatch("base/5/1259")

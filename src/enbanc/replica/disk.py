@@ -24,8 +24,8 @@ _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout":
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
 _TIMELINES = re.compile(r"(?:checkpoint's TimeLineID|loc's timeline):\s+(\d+)")
 _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
-_HOLDS_NO_DATA = re.compile(r"base/[145]/.*|.*_(fsm|vm)(\.\d+)?")
-"""The three databases that `initdb` makes, and the maps that PostgreSQL rebuilds."""
+_HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
+"""The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
 
 
 class BadSource(ProgramFailed):

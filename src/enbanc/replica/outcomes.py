@@ -17,18 +17,19 @@ from enbanc.store.postgres.servers import Connection, fetch
 _IN_SECTOR, _IN_FILE, _ALL = 2048, 1 << 20, 1 << 32
 _TOO_MANY = 1024
 """Well above `max_connections`."""
-_SETTLED = """
-    SELECT oldest_xid::text::bigint,
-        coalesce(nullif(oldest_active_xid::text, '0'), split_part(next_xid, ':', 2))::bigint
-    FROM pg_control_checkpoint()
+_SETTLED = "SELECT oldest_xid::text::bigint, oldest_active_xid::text::bigint FROM pg_control_checkpoint()"
+"""The transactions from the first up to the second had ended by the last checkpoint, which wrote them out.
+
+A clean stop's gives 0 for the second. Its `next_xid` cannot stand in, since replay moves that on unwritten.
 """
-"""The transactions from the first up to the second had ended by the last checkpoint, which wrote them out."""
 _TABLES = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'"
 
 
 async def damage(connection: Connection, data: Path) -> str:
     """Which transactions have lost their outcomes, if any."""
     [(first, end)] = await fetch(connection, _SETTLED)
+    if not end:
+        return ""
     for run in await asyncio.to_thread(list, blanks(data, first, end)):
         if len(run) >= _TOO_MANY or await _has_rows(connection, run):
             return f"pg_xact is blank from transaction {run.start}"
