@@ -22,6 +22,19 @@ tests:
     promql_expr_test:
       - {expr: count(ALERTS), eval_time: 10m, exp_samples: [{value: 1}]}
 
+  - name: a removed firm, for which two old sessions wait, hides no other fault
+    interval: 10s
+    input_series:
+      - {series: 'enbanc_firm_silent{firm="firm-07"}', values: 1x60}
+      - {series: 'enbanc_sessions{coordinator="east", instance="a"}', values: 2x60}
+      - {series: 'enbanc_sessions{coordinator="west", instance="a"}', values: 1x60}
+      - {series: enbanc_sessions_paused, values: 2x60}
+      - {series: enbanc_engine_committed_total, values: 500x60}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname=~"NothingCommitted|SessionsPaused", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{value: 2}]
+
   - name: a firm's second server is missed
     interval: 1m
     input_series:

@@ -24,16 +24,20 @@ groups:
       - alert: NothingCommitted
         expr: >-
           max(enbanc_sessions) > 0 and sum(rate(enbanc_engine_committed_total[1m])) == 0
-          unless max(enbanc_firm_silent) == 1
+          unless (max(enbanc_firm_silent) == 1
+          and max(enbanc_sessions_paused) >= sum(max by (coordinator) (enbanc_sessions)))
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Sessions are open and every firm answers, but no token is committed."}
+        annotations: {summary: "Sessions that wait for no silent firm are open, but no token is committed."}
 
       - alert: SessionsPaused
-        expr: max(enbanc_sessions_paused) > 0 unless max(enbanc_firm_silent) == 1
+        expr: >-
+          max(enbanc_sessions_paused) > 0
+          unless (max(enbanc_firm_silent) == 1
+          and max(enbanc_sessions_paused) >= sum(max by (coordinator) (enbanc_sessions)))
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "Sessions are paused although every firm answers."}
+        annotations: {summary: "Some sessions are paused, for another reason than a firm that stops them all."}
 
       - alert: RedundancyLost
         expr: >-

@@ -1,10 +1,12 @@
 """Who gets onto a firm's link, and who is put off it."""
 
+import datetime
 from pathlib import Path
 
 import pytest
 
 from enbanc.errors import ConfigError
+from enbanc.wire import certificates
 from enbanc.wire.authority import Authority
 from enbanc.wire.certificates import key_pem, new_key
 from enbanc.wire.channel import Channel
@@ -118,6 +120,19 @@ async def test_a_kit_works_once_and_is_no_licence_to_answer(court: Court, tmp_pa
     court.authority.revoke("a")
     court.credentials.learn(court.authority.revocations())
     assert "revoked" in (await joined.got.get()).reason
+
+
+async def test_a_kit_outlasts_a_coordinator_with_a_wrong_clock(
+    court: Court, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    kit = court.authority.invite("a", [court.address])
+    with monkeypatch.context() as ahead:
+        ahead.setattr(certificates, "_SLACK", datetime.timedelta(days=-5))
+        with pytest.raises(ConfigError, match="a clock is wrong"):
+            await enrol(kit, tmp_path / "firm")
+    await enrol(kit, tmp_path / "firm")
+    joined = await court.join(HELLO, Credentials(tmp_path / "firm", Role.FIRM))
+    assert await joined.got.get() == SERVE
 
 
 async def test_an_expired_kit_says_so(court: Court, tmp_path: Path) -> None:

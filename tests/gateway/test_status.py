@@ -15,6 +15,8 @@ from enbanc.gateway.node import serving
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
 from enbanc.wire import link
+from enbanc.wire.authority import Authority
+from enbanc.wire.credentials import Role
 from enbanc.wire.feed import Delays, Queued, ServerStatus, Spenders, Status
 from enbanc.wire.frames import PREAMBLE, VERSION
 from tests.gateway.rig import Client, Rig, issue_certificate, until
@@ -254,5 +256,22 @@ async def test_any_gateway_reports_anothers_expiring_certificate(rig: Rig, tmp_p
     async def named() -> bool:
         problems = (await rig.admin.get("/v1/admin/status"))["problems"]
         return any("certificate of front-2 https expires" in each for each in problems)
+
+    await until(named)
+
+
+async def test_a_gateways_certificate_is_reported_by_its_name_though_gateways_share_theirs(
+    rig: Rig, tmp_path: Path
+) -> None:
+    authority = Authority.create(tmp_path / "ca")
+    for name, days in ("east", 1), ("west", 300):
+        identity = authority.issue(Role.GATEWAY, name, tmp_path / name, days=days)
+        config = GatewayConfig(store="given", identity=str(identity), listen="127.0.0.1:0")
+        url = await rig.stack.enter_async_context(serving(config, rig.store))
+    west = Client(rig.admin.http, url, rig.admin.key)
+
+    async def named() -> bool:
+        problems = (await west.get("/v1/admin/status"))["problems"]
+        return any("certificate of gateway (east) expires" in each for each in problems)
 
     await until(named)

@@ -104,3 +104,24 @@ def test_join_fails_if_the_model_does_not_fit_the_consortium(tmp_path, monkeypat
     flags = "--model", build_standins(3).firms[0], "--dir", tmp_path / "firm", "--no-start"
     result = CliRunner().invoke(worker.app, list(map(str, ["join", tmp_path / "kit", *flags])))
     assert (result.exit_code, "FAIL" in result.output, "serve with" in result.output) == (1, True, False)
+
+
+def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monkeypatch):
+    from unittest.mock import AsyncMock
+
+    import msgspec
+    from typer.testing import CliRunner
+
+    from enbanc import config
+    from enbanc.cli import worker
+    from enbanc.models.standins import build_standins
+    from enbanc.wire.authority import Authority
+
+    kit = Authority.create(tmp_path / "ca").invite("a", ["127.0.0.1:1"])
+    (tmp_path / "kit").write_bytes(msgspec.json.encode(kit))
+    (file := tmp_path / "worker.toml").write_text('coordinators = ["127.0.0.1:1", "127.0.0.1:2"]')
+    monkeypatch.setattr(worker, "enrol", AsyncMock())
+    monkeypatch.setattr(worker, "_consortium", lambda _: None)
+    flags = "--model", build_standins(3).firms[0], "--dir", tmp_path, "--no-start"
+    assert CliRunner().invoke(worker.app, list(map(str, ["join", tmp_path / "kit", *flags]))).exit_code == 0
+    assert config.load(config.WorkerConfig, file).coordinators == ["127.0.0.1:1", "127.0.0.1:2"]

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 import uvloop
 
@@ -47,12 +48,16 @@ def join(
     """Make this firm's key, have it certified, write worker.toml, and serve."""
     kit, folder = read_kit(kit_file), folder.resolve()
     file = folder / "worker.toml"
-    chosen = {"firm": kit.firm, "coordinators": kit.coordinators, "identity": str(folder / "identity")}
-    chosen["models"] = [str(path.resolve()) for path in model]
+    paths = [str(path.resolve()) for path in model]
+    chosen = {"firm": kit.firm, "identity": str(folder / "identity"), "models": paths}
     limits = {"server": server, "max_entries": max_entries, "audits": audits}
     # What an earlier join or the firm has put in the file stays, its limits above all.
     earlier, record = (file, None) if file.exists() else (None, str(folder / "disclosed.jsonl"))
-    settings = config.load(WorkerConfig, earlier, {**chosen, **limits, "record": record})
+    listed = earlier and "coordinators" in config.read_toml(earlier)
+    flags = {**chosen, **limits, "record": record, "coordinators": None if listed else kit.coordinators}
+    settings = config.load(WorkerConfig, earlier, flags)
+    coordinators = list(dict.fromkeys([*kit.coordinators, *settings.coordinators]))
+    settings = msgspec.structs.replace(settings, coordinators=coordinators)
     holdings, failures = _load(settings)
     if failures:
         raise ConfigError(f"models: {failures[0]}")

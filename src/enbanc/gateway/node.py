@@ -74,11 +74,14 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         return_freed_memory,
         collect_on_growth,
     ]
+    name = config.name
+    if credentials := gateway.coordinators.feeds.credentials:
+        if credentials.identity.name != name:  # Gateways can share either name.
+            name += f" ({credentials.identity.name})"
+        gateway.metrics.expiries[name] = lambda: credentials.identity.expires_at
     if secure:
         chores.append(secure.watch)
-        gateway.metrics.expiries[f"{config.name} https"] = lambda: secure.expires_at
-    if credentials := gateway.coordinators.feeds.credentials:
-        gateway.metrics.expiries[config.name] = lambda: credentials.identity.expires_at
+        gateway.metrics.expiries[f"{name} https"] = lambda: secure.expires_at
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(persist(chore)) for chore in chores]
         try:

@@ -36,6 +36,12 @@ def grants_document(firm: str) -> str:
     return f"grants/{firm}"
 
 
+def require_begun(certificate: x509.Certificate) -> None:
+    """Raises ValueError for one that was signed by a clock far ahead of ours."""
+    if (begins := certificate.not_valid_before_utc).timestamp() > time.time():
+        raise ValueError(f"the certificate is not valid until {begins}: a clock is wrong")
+
+
 class Credentials:
     """Files that change in the folder take effect within a second, with no restart."""
 
@@ -88,8 +94,7 @@ class Credentials:
         old = x509.load_pem_x509_certificate((self.folder / CERTIFICATE).read_bytes())
         if (new.subject, new.issuer, new.public_key()) != (old.subject, old.issuer, old.public_key()):
             raise ValueError("the new certificate is somebody else's")
-        if new.not_valid_before_utc.timestamp() > time.time():
-            raise ValueError(f"it is not valid until {new.not_valid_before_utc}: a clock is wrong")
+        require_begun(new)
         if new.not_valid_after_utc > old.not_valid_after_utc:
             write_private(self.folder / CERTIFICATE, pem)
         self._load()

@@ -11,7 +11,7 @@ from enbanc.files import write_private
 from enbanc.wire import link
 from enbanc.wire.certificates import Identity, key_pem, load_key, new_key, public_pem, revoked_grants
 from enbanc.wire.channel import Channel, Guard, connect
-from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST, Credentials, Role
+from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST, Credentials, Role, require_begun
 from enbanc.wire.kit import Kit
 from enbanc.wire.link import Certificate, Enrol, Notice, ToWorker
 
@@ -94,7 +94,12 @@ class _Enrolment(Channel[ToWorker]):
     def on_message(self, message: ToWorker) -> None:
         match message:
             case Certificate(pem):
-                self.certificate = pem
-                self.close("enrolled")
+                try:
+                    require_begun(x509.load_pem_x509_certificate(pem))
+                except ValueError as error:
+                    self.close(str(error))
+                else:
+                    self.certificate = pem
+                    self.close("enrolled")
             case Notice(reason):
                 self.close(reason)

@@ -61,9 +61,9 @@ class Record:
 
 def _append(path: Path, lines: bytes) -> None:
     """All of them or none. The file is opened afresh, so that it can be rotated."""
-    with path.open("a+b", buffering=0) as file:
+    with path.open("ab", buffering=0) as file:
         size = os.fstat(file.fileno()).st_size
-        if size and lines and os.pread(file.fileno(), 1, size - 1) != b"\n":  # torn by a crash
+        if size and lines and _torn(path, size):
             lines = b"\n" + lines
         try:
             while lines:
@@ -71,6 +71,15 @@ def _append(path: Path, lines: bytes) -> None:
         except OSError:
             file.truncate(size)
             raise
+
+
+def _torn(path: Path, size: int) -> bool:
+    """Whether a crash is seen to have cut the last line. A firm may let its worker only write."""
+    try:
+        with path.open("rb") as file:
+            return os.pread(file.fileno(), 1, size - 1) != b"\n"
+    except PermissionError:
+        return False
 
 
 def _now() -> str:

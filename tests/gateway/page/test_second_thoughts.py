@@ -1,7 +1,7 @@
 """What she takes back after pressing Start is not sent, and what she adds is not lost."""
 
 import pytest
-from playwright.async_api import Page, expect
+from playwright.async_api import Page, Route, expect
 
 from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, hold, press, previewed, sign_in
 from tests.gateway.page.test_bad_links import drafts, start_slowly
@@ -129,3 +129,25 @@ async def test_a_reload_in_an_outage_keeps_the_tabs_key(page: Page, rig: Rig) ->
     await page.unroute(f"{rig.url}/")
     await page.reload()
     assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "app"
+
+
+async def test_an_alternative_that_starts_anew_is_not_called_unsent(page: Page, rig: Rig) -> None:
+    async def lose_the_second_answer(route: Route) -> None:
+        if route.request.headers.get("idempotency-key", "").endswith("-1"):
+            await route.fetch()
+            await route.abort()
+        else:
+            await route.continue_()
+
+    await type_opening(page, rig, "The Licensee")
+    await page.route("**/v1/sessions", lose_the_second_answer)
+    await button(page, "Three alternatives").click()
+    await expect(page.locator("#composer-problem")).to_contain_text("may have started")
+    await page.unroute("**/v1/sessions")
+    _, first = (await rig.user.get("/v1/sessions"))["data"]
+    await rig.user.call("DELETE", f"/v1/sessions/{first['id']}")
+    await page.get_by_label("Opening words").fill("The Buyer")
+    await previewed(page)
+    await button(page, "Three alternatives").click()
+    await expect(page.get_by_text("Only 1 of the 3")).to_contain_text("The next had started earlier")
+    assert await drafts(rig) == 2

@@ -12,6 +12,7 @@ export const UNANSWERED =
 const HAD_STARTED =
   "What you sent earlier did start, without your later changes or Hides, and is in your list. " +
   "Nothing more was sent. Press the button again if you want another draft.";
+const NEXT_HAD_STARTED = "The next had started earlier, without your later changes or Hides, and is in your list.";
 const REUSED = "idempotency_key_reused";
 const MOST_SEED = Number.MAX_SAFE_INTEGER;
 const INHERITED = [
@@ -83,7 +84,7 @@ async function postAll(api, place, body, read, count, signal) {
     error.inDoubt = error.unsure || (repeated && error.code !== REUSED);
     if (!error.inDoubt) forgetStart(place);
     if (error.inDoubt || !sessions.length) throw error;
-    remark = `Only ${sessions.length} of the ${count} are here. ${explainStart(error)}`;
+    remark = `Only ${sessions.length} of the ${count} are here. ${error.code === REUSED ? NEXT_HAD_STARTED : explainStart(error)}`;
   }
   forgetStart(place);
   return { sessions, remark };
