@@ -1,12 +1,19 @@
 """What is left of a request that an outage of the store refused, and what its repeat does."""
 
+import asyncio
 import contextlib
+from functools import partial
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
+import enbanc.client
+from enbanc.gateway import outage
 from enbanc.gateway.masking.detector import Detector
+from enbanc.gateway.replies import StoreAway
 from enbanc.store import Unavailable
 from tests.gateway.rig import Client, Rig, until
 
@@ -55,14 +62,67 @@ async def test_a_refused_session_is_erased_though_its_gateway_stops(
     assert (await rig.user.get("/v1/sessions"))["data"] == []
 
 
+@pytest.fixture
+def no_detection(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))
+    monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=str.islower))
+
+
+@pytest.mark.usefixtures("no_detection")
+@pytest.mark.parametrize("gives_up", [False, True])
+async def test_the_clients_repeat_at_another_gateway_takes_back_only_earlier_hides(
+    rig: Rig, gives_up: bool
+) -> None:
+    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
+
+    async def hide_and_fail(_: web.BaseRequest) -> web.Response:
+        await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+        return web.Response(status=504)
+
+    async with RawTestServer(hide_and_fail) as failing:
+        client = enbanc.client.Client(
+            [str(failing.make_url("")), rig.url], rig.user.key, patience_s=0 if gives_up else 120
+        )
+        start = partial(client.start, "The elk and owl", matter="Sale", mask={"release": ["elk", "owl"]})
+        if gives_up:
+            with pytest.raises(enbanc.client.ClientError) as failed:
+                await asyncio.to_thread(start)
+            start = partial(start, idempotency_key=failed.value.idempotency_key)
+        session = await asyncio.to_thread(start)
+    assert session.masking.prompt == "The [Name 1] and owl"
+    later = await rig.user.call("POST", "/v1/masks", json={"prompt": "The elk and owl", "matter": "Sale"})
+    assert later["prompt"] == "The [Name 1] and owl"
+
+
+@pytest.mark.usefixtures("no_detection")
+@pytest.mark.parametrize(("retries", "sent"), [("0", "The elk"), ("1", "The [Name 1]")])
+async def test_a_repeat_by_openais_client_takes_back_no_hide(rig: Rig, retries: str, sent: str) -> None:
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+    body = {"model": "enbanc", "input": "The elk", "background": True, "matter": "Sale"}
+    body["mask"], headers = {"release": ["elk"]}, {"x-stainless-retry-count": retries}
+    response = await rig.user.call("POST", "/v1/responses", json=body, headers=headers)
+    assert (await rig.user.get(f"/v1/sessions/{response['id']}"))["masking"]["prompt"] == sent
+
+
+async def test_a_write_that_stalls_for_all_the_patience_is_not_tried_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The store's time limit equals the gateway's, and a timer can fire a moment early."""
+    monkeypatch.setattr(outage, "time", Mock(monotonic=Mock(side_effect=[0, 29.999, 60.2])))
+    attempt = AsyncMock(side_effect=Unavailable("no answer in 30 s"))
+    with pytest.raises(StoreAway):
+        await outage.outwait(attempt, 30)
+    assert attempt.call_count == 1
+
+
+@pytest.mark.usefixtures("no_detection")
 @pytest.mark.parametrize(
-    "where", ["same", pytest.param("other", marks=open_bug("no other gateway heard the first attempt"))]
+    "where",
+    ["same", pytest.param("other", marks=open_bug("without Request-Age it looks like a new request"))],
 )
 async def test_a_repeated_release_does_not_undo_a_hide_that_came_between(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, where: str
 ) -> None:
-    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))
-    monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=str.islower))
     body = {"prompt": "The elk", "matter": "Sale", "mask": {"release": ["elk"]}}
     asked = {"json": body, "headers": {"Idempotency-Key": "once"}}
     cut = Client(rig.http, await rig.gateway(store_wait_s=0), rig.user.key)

@@ -234,10 +234,37 @@ async def test_a_release_does_not_take_back_a_hide_that_is_not_yet_saved(
     assert "elk" not in await sent(rig, matter="Sale")
 
 
-@pytest.mark.parametrize(
-    "hides",
-    [20, pytest.param(33, marks=pytest.mark.xfail(strict=True, reason="a term keeps only 32 stamps"))],
-)
+@pytest.mark.parametrize("term", ["elk", "NightOwl"])
+async def test_a_refused_release_is_undone_for_drafts_that_were_made_meanwhile(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, term: str
+) -> None:
+    await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk", *TERMS["owl"]]})
+    outside = await rig.user.create(PROMPT, mask={"hide": ["elk"]})
+    outside = await rig.user.create(PROMPT, parent=outside, mask={"release": ["elk"]})
+    create, bar, back = rig.store.sessions.create, rig.store.sessions.bar, asyncio.Event()
+    cut, strays = await rig.client("Ada", await rig.gateway(store_wait_s=0)), []
+
+    async def lose_the_answer(*arguments: Any, **options: Any) -> None:
+        strays.append((await create(*arguments, **options))[0].id)
+        raise Unavailable("cut")
+
+    async def later(*arguments: Any) -> None:
+        await back.wait()
+        await bar(*arguments)
+
+    monkeypatch.setattr(rig.store.sessions, "bar", later)
+    with monkeypatch.context() as patch:
+        patch.setattr(rig.store.sessions, "create", lose_the_answer)
+        body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": [term]}}
+        await cut.call("POST", "/v1/sessions", 504, json=body)
+    between = await rig.user.create(PROMPT, matter="Sale", parent=outside)
+    back.set()
+    await until(lambda: rig.store.sessions.deleted_at(strays[0]))
+    for place in {"matter": "Sale"}, {"parent": between}:
+        assert not {"owl", "elk"} & set((await sent(rig, **place)).split())
+
+
+@pytest.mark.parametrize("hides", [20, 33])
 async def test_a_release_holds_however_often_the_term_was_hidden(rig: Rig, hides: int) -> None:
     first, *_ = [await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]}) for _ in range(hides)]
     await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})

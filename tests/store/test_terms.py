@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from enbanc.domain.masks import HIDE, RELEASE, Choice, Terms
-from enbanc.domain.session import Session
+from enbanc.domain.session import NewSession, Session
 from enbanc.gateway.masking import choices
 from enbanc.store import NoSuchSession, Store
 from enbanc.store.database import Database
@@ -82,38 +82,60 @@ async def test_no_term_or_label_makes_a_key_too_long_for_an_index(store: Store) 
     )
 
 
+async def releasing(store: Store, by: str) -> Change:
+    before = await store.terms.get("ann", key := matter_key("Sale"))
+    asked = choices.made(Terms(release=("elk",)), 2.0, by)
+    return Change({key: before}, choices.settled(asked, {1.0}, before.choices.values(), []).matter, {})
+
+
+async def released(store: Store, by: str) -> tuple[str, NewSession, Change]:
+    """Gives what `bar` takes."""
+    new, change = request(matter="Sale"), await releasing(store, by)
+    return (await store.sessions.create(new, conditions=Conditions(change=change)))[0].id, new, change
+
+
+async def in_force(store: Store) -> Terms:
+    return choices.terms(
+        choices.in_force((await store.terms.get("ann", matter_key("Sale"))).choices.values())
+    )
+
+
 @pytest.mark.parametrize("last", [False, True])
 async def test_a_refused_release_is_undone_though_its_session_was_deleted(store: Store, last: bool) -> None:
-    first, new = await hide(store, "Sale", "elk"), request(matter="Sale")
+    first = await hide(store, "Sale", "elk")
     before = await store.terms.get("ann", key := matter_key("Sale"))
-    change = Change({key: before}, [Choice("elk", RELEASE, (1.0,))], {})
-    stray, _ = await store.sessions.create(new, conditions=Conditions(change=change))
-    for session in [stray, first] if last else [stray]:
-        await store.sessions.delete(session.id)
-    await store.sessions.bar(stray.id, new, change)
-    after = await store.terms.get("ann", key)
-    assert after.detected == ({} if last else before.detected)
-    assert [(each.term, each.kind) for each in after.choices.values()] == ([] if last else [("elk", HIDE)])
+    stray = await released(store, "refused")
+    assert await in_force(store) == Terms(release=("elk",))
+    for session in [stray[0], first.id] if last else [stray[0]]:
+        await store.sessions.delete(session)
+    await store.sessions.bar(*stray)
+    assert await store.terms.get("ann", key) == (({}, {}) if last else before)
 
 
 async def test_a_release_that_never_landed_takes_back_nothing(store: Store) -> None:
     await hide(store, "Sale", "elk")
-    before, new = await store.terms.get("ann", key := matter_key("Sale")), request(matter="Sale")
-    change = Change({key: before}, [Choice("elk", RELEASE, (1.0,))], {})
-    await store.sessions.create(new, conditions=Conditions(change=change))
-    await store.sessions.bar(new_id(), new, change)
-    assert list((await store.terms.get("ann", key)).choices.values()) == change.choices
+    lost = await releasing(store, "lost")
+    await released(store, "confirmed")
+    await store.sessions.bar(new_id(), request(matter="Sale"), lost)
+    assert await in_force(store) == Terms(release=("elk",))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two equal releases are one row")
-async def test_undoing_a_refused_release_spares_her_repeat_of_it(store: Store) -> None:
+@pytest.mark.parametrize("order", [1, -1])
+async def test_undoing_a_refused_release_spares_her_repeat_of_it(store: Store, order: int) -> None:
     await hide(store, "Sale", "elk")
-    key, new, made = matter_key("Sale"), request(matter="Sale"), []
-    for _ in range(2):
-        change = Change({key: await store.terms.get("ann", key)}, [Choice("elk", RELEASE, (1.0,))], {})
-        made.append(((await store.sessions.create(new, conditions=Conditions(change=change)))[0].id, change))
-    await store.sessions.bar(made[0][0], new, made[0][1])
-    assert [each.kind for each in (await store.terms.get("ann", key)).choices.values()] == [RELEASE]
+    one, other = [await released(store, by) for by in ("first", "repeat")][::order]
+    await store.sessions.bar(*one)
+    assert await in_force(store) == Terms(release=("elk",))
+    await store.sessions.bar(*other)
+    assert await in_force(store) == Terms(hide=("elk",))
+
+
+async def test_a_release_that_is_sent_with_every_request_takes_bounded_room(store: Store) -> None:
+    await hide(store, "Sale", "elk")
+    for number in range(20):
+        await released(store, str(number))
+    assert len(await chosen(store, "Sale")) == 9
+    assert await in_force(store) == Terms(release=("elk",))
 
 
 async def version_5(database: Database) -> None:
@@ -156,7 +178,12 @@ async def test_where_stored_terms_merge_hide_wins_until_she_chooses_again(addres
     for _ in range(2):
         stored = choices.settled([], followed, stored, [Choice("heron", RELEASE)]).matter
         assert choices.terms(stored) == Terms(hide=("Heron", "Zoë Roe"))
-    assert choices.terms(choices.settled(choices.made(release, 1.0), followed, stored, []).matter) == release
+    assert (
+        choices.terms(
+            choices.in_force(choices.settled(choices.made(release, 1.0), followed, stored, []).matter)
+        )
+        == release
+    )
 
 
 async def test_published_texts_are_found_by_their_start(store: Store) -> None:
@@ -169,15 +196,12 @@ async def test_published_texts_are_found_by_their_start(store: Store) -> None:
 
 @pytest.mark.parametrize("meanwhile", ["a new matter has its label", "a draft copied it"])
 async def test_undoing_a_release_heeds_what_came_between(store: Store, meanwhile: str) -> None:
-    first, new = await hide(store, "Sale", "elk"), request(matter="Sale")
-    before = await store.terms.get("ann", key := matter_key("Sale"))
-    change = Change({key: before}, [Choice("elk", RELEASE, (1.0,))], {})
-    stray, _ = await store.sessions.create(new, conditions=Conditions(change=change))
+    first, stray = await hide(store, "Sale", "elk"), await released(store, "refused")
     if reused := meanwhile == "a new matter has its label":
-        for session in stray, first:
-            await store.sessions.delete(session.id)
+        for session in stray[0], first.id:
+            await store.sessions.delete(session)
     await create(store, matter="Sale")
-    await store.sessions.bar(stray.id, new, change)
-    kept = (await store.terms.get("ann", key)).choices.values()
-    continued = choices.settled([], set(), [], [*kept, *([] if reused else change.choices)])
+    await store.sessions.bar(*stray)
+    kept = choices.in_force((await store.terms.get("ann", matter_key("Sale"))).choices.values())
+    continued = choices.settled([], set(), [], [] if reused else choices.in_force(stray[2].choices), kept)
     assert choices.terms(continued.session).hide == (() if reused else ("elk",))

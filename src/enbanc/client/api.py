@@ -3,6 +3,7 @@
 import math
 import os
 import secrets
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar, Unpack
 from urllib.parse import quote, urlencode
@@ -53,6 +54,8 @@ class Client:
         self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
+        self._unsettled: dict[str, float] = {}
+        """When each start that may be repeated was first sent, by its idempotency key."""
 
     def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
         """Start a session and wait for its end. `finish_reason` says how it ended."""
@@ -76,11 +79,22 @@ class Client:
         key = idempotency_key or secrets.token_hex(16)
         if not key.isprintable() or max(key) > "\xff":
             raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
+        first_sent = self._unsettled.setdefault(key, time.time())
+
+        def headers() -> dict[str, str]:
+            """The age keeps a release from taking back a Hide that she has made since."""
+            age_ms = max(0, round(1000 * (time.time() - first_sent)))
+            return {"Idempotency-Key": key, "Request-Age": str(age_ms)}
+
         try:
-            return _decode(self._retried("POST", "/v1/sessions", body, {"Idempotency-Key": key}), Session)
+            session = _decode(self._retried("POST", "/v1/sessions", body, headers), Session)
         except ClientError as error:
             error.idempotency_key = key if error.outcome_unknown else None
+            if not (idempotency_key or error.outcome_unknown):
+                self._unsettled.pop(key, None)
             raise
+        self._unsettled.pop(key, None)
+        return session
 
     def stream(self, session: str, after: int = 0) -> Iterator[Event]:
         """The events from output token `after` to `Done`, with no token missed or repeated.
@@ -140,12 +154,18 @@ class Client:
             return _decode(response.read(), shape)
 
     def _retried(
-        self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        headers: Callable[[], Mapping[str, str]] = dict,
     ) -> bytes:
         patience, unsettled = self._patience(), None
         while True:
             try:
-                with self._transport.open(method, path, body, headers, timeout_s=self._timeout_s) as response:
+                with self._transport.open(
+                    method, path, body, headers(), timeout_s=self._timeout_s
+                ) as response:
                     return response.read()
             except ClientError as error:
                 if method != "GET" and error.outcome_unknown:

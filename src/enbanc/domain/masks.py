@@ -74,12 +74,14 @@ class AskedTerms(Terms, frozen=True):
     ] = ()
 
 
-class Choice(msgspec.Struct, frozen=True, array_like=True):
+class Choice(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """One spelling of a term that she chose. `gateway/masking/choices.py` says what the stamps mean."""
 
     term: str
     kind: str
     stamps: tuple[float, ...] = ()
+    by: str = ""
+    """In a matter, the request that made a release. It is undone alone if that request is refused."""
 
 
 class Mask(msgspec.Struct, frozen=True):

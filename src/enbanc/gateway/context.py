@@ -1,6 +1,7 @@
 """What a handler gets from its request: the gateway's parts, the caller and checked input."""
 
 import asyncio
+import math
 import re
 import time
 from collections.abc import AsyncIterator, Callable
@@ -116,9 +117,17 @@ async def _check_again(request: web.Request, *, arrived: bool = True) -> None:
 async def asking(request: web.Request) -> AsyncIterator[Asker]:
     """For a block that draws up sessions for the `caller`. It ends with a 401 if her key is revoked."""
     if _ASKER not in request:
-        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), request[ARRIVED])
+        arrived = request[ARRIVED]
+        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived, arrived - _age(request))
     async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
         yield request[_ASKER]
+
+
+def _age(request: web.Request) -> float:
+    """Seconds since its first attempt. OpenAI's clients say only that they have made one."""
+    if (age := request.headers.get("Request-Age")) is not None:
+        return whole_number("Request-Age", age) / 1000
+    return 0 if request.headers.get("X-Stainless-Retry-Count", "0") == "0" else math.inf
 
 
 def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:

@@ -30,7 +30,7 @@ async def create(request: web.Request) -> web.Response:
     asked = await body(request, SessionRequest)
     async with asking(request) as asker:
         asker.idempotency_key = key
-        with gateway.attempts.first(user.id, key, asked, asker.arrived) as asker.arrived:
+        with gateway.attempts.first(user.id, key, asked, asker.first_sent) as asker.first_sent:
             session, created = await gateway.intake.start(asker, asked)
     transcript = Transcript(session, 0, []) if created else await gateway.sessions.read(user, session.id)
     response = reply(await _view(gateway, transcript), 201)

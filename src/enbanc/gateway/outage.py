@@ -21,7 +21,7 @@ async def outwait(attempt: Callable[[], Awaitable[_Result]], patience_s: float) 
         try:
             return await attempt()
         except Unavailable as error:
-            if time.monotonic() > deadline:
+            if time.monotonic() + _RETRY_S > deadline:  # The next might stall for as long again.
                 structlog.get_logger().warning("the store is unavailable", reason=str(error))
                 raise StoreAway from None
         await asyncio.sleep(_RETRY_S)

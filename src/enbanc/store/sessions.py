@@ -112,15 +112,10 @@ class Sessions:
         sql = """INSERT INTO tombstones (id, number, deleted_at)
                  SELECT $1, 0, $2
                  WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1) ON CONFLICT DO NOTHING"""
-        await self._database.transact(Statement(sql, (session, now)), lock=lock)
-        key = terms.matter_key(new.matter)
-        if change and new.matter and (undone := terms.taking_back(new.user, key, change)):
-            # Its user may have deleted it since. Only a session that was made has a number.
-            sql = f"""SELECT 1 FROM sessions WHERE user_id = $2 AND matter_key = $3 AND matter <> ''
-                      AND {number_of("$1")} <> 0 LIMIT 1"""
-            made = Statement(sql, (session, new.user, key), guard=True)
-            await self._database.transact(made, *undone, lock=lock)
-        await self._database.transact(*_burying([session]), lock=lock)
+        statements = [Statement(sql, (session, now)), *_burying([session])]
+        if change and new.matter:
+            statements.append(terms.taking_back(new.user, terms.matter_key(new.matter), change))
+        await self._database.transact(*statements, lock=lock)
 
     async def get(self, session: str) -> Session | None:
         return next(iter(await self._find("s.id = $1", session)), None)

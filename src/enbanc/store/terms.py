@@ -5,12 +5,10 @@ here they are only read, and changed in the transaction that makes a session.
 """
 
 import hashlib
-import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from enbanc.domain.masks import HIDE, RELEASE, Choice
 from enbanc.domain.spelling import label_key
@@ -20,7 +18,16 @@ _MOST_DETECTED = 2000
 _CHOSEN = f"kind IN ('{HIDE}', '{RELEASE}')"
 _OF_MATTER = "user_id = $1 AND matter = $2"
 _UNKEYED = "matter <> '' AND matter_key IS NULL"
-_stamps = msgspec.json.Decoder(tuple[float, ...]).decode
+
+
+class _Signed(msgspec.Struct):
+    """What the column `stamps` holds for a choice that names its request. Others have a bare list."""
+
+    stamps: tuple[float, ...]
+    by: str
+
+
+_stamps = msgspec.json.Decoder(tuple[float, ...] | _Signed).decode
 
 
 class Remembered(NamedTuple):
@@ -61,7 +68,9 @@ class MatterTerms:
         found = Remembered({}, {})
         for row, term, kind, stamps in rows:
             if kind in (HIDE, RELEASE):
-                found.choices[row] = Choice(term, kind, _stamps(stamps))
+                known = _stamps(stamps)
+                rest = (known.stamps, known.by) if isinstance(known, _Signed) else (known, "")
+                found.choices[row] = Choice(term, kind, *rest)
             else:
                 found.detected[term] = kind
         return found
@@ -108,10 +117,10 @@ def changing(user: str, key: str | None, change: Change) -> list[Statement]:
     ]
     if key is None:
         return statements
-    before, after = change.read[key], _rows(change.choices)
-    if gone := before.choices.keys() - after.keys():
+    before, after = change.read[key], set(change.choices)
+    if gone := [row for row, choice in before.choices.items() if choice not in after]:
         statements.append(_removing(user, key, gone))
-    if added := {row: choice for row, choice in after.items() if row not in before.choices}:
+    if added := _added(key, change):
         statements.append(_adding(user, key, added))
     detected = {_storable(term): kind for term, kind in change.detected.items()}
     if rows := [
@@ -126,28 +135,21 @@ def changing(user: str, key: str | None, change: Change) -> list[Statement]:
     return statements
 
 
-def taking_back(user: str, key: str, change: Change) -> list[Statement]:
-    """Undoes the releases of a change, if the matter has them. Later sessions may rely on its Hides.
+def taking_back(user: str, key: str, change: Change) -> Statement:
+    """Undoes the releases of a change. Later sessions may rely on its Hides."""
+    return _removing(user, key, [row for row, choice in _added(key, change).items() if choice.by])
 
-    A Hide comes back with a new stamp, since a later session may have copied the release of its old ones.
-    """
-    before, after = change.read[key].choices, _rows(change.choices)
-    added = [row for row, choice in after.items() if row not in before and choice.kind == RELEASE]
-    lost = _rows(
-        replace(choice, stamps=(*choice.stamps, time.time())) if choice.kind == HIDE else choice
-        for row, choice in before.items()
-        if row not in after
-    )
-    sql = f"SELECT 1 FROM terms WHERE {_OF_MATTER} AND id IN (SELECT id FROM {{batch}}) LIMIT 1"
-    kept = Statement(sql, (user, key), _ids(added), guard=True)
-    return [kept, _removing(user, key, added), _adding(user, key, lost)] if added else []
+
+def _added(key: str, change: Change) -> dict[str, Choice]:
+    before = set(change.read[key].choices.values())
+    return {_digest(choice): choice for choice in change.choices if choice not in before}
 
 
 def _adding(user: str, key: str, choices: Mapping[str, Choice]) -> Statement:
-    rows = [
-        (row, _storable(choice.term), choice.kind, msgspec.json.encode(choice.stamps).decode())
-        for row, choice in choices.items()
-    ]
+    rows = []
+    for row, choice in choices.items():
+        stamps = msgspec.json.encode(_Signed(choice.stamps, choice.by) if choice.by else choice.stamps)
+        rows.append((row, _storable(choice.term), choice.kind, stamps.decode()))
     return Statement(
         """INSERT INTO terms SELECT $1, $2, id, term, kind, stamps FROM {batch} WHERE TRUE
            ON CONFLICT DO NOTHING""",
@@ -159,10 +161,6 @@ def _adding(user: str, key: str, choices: Mapping[str, Choice]) -> Statement:
 def _removing(user: str, key: str, rows: Collection[str]) -> Statement:
     sql = f"DELETE FROM terms WHERE {_OF_MATTER} AND id IN (SELECT id FROM {{batch}})"
     return Statement(sql, (user, key), _ids(rows))
-
-
-def _rows(choices: Iterable[Choice]) -> dict[str, Choice]:
-    return {_digest(choice): choice for choice in choices}
 
 
 def _ids(rows: Iterable[str]) -> Batch:

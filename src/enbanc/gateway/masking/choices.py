@@ -3,10 +3,13 @@
 Each Hide has a stamp, and a release lists the stamps that it takes back: those that its request is known to
 have followed. A term is hidden while any of its stamps is not taken back. So it makes no difference when a
 write lands, or through which sessions a choice has come, and where the order is unknown Hide wins.
+
+A matter keeps a Hide beside the releases that take it back, and each of those belongs to one request.
+To undo a refused request's release is therefore only to remove it.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence, Set
 from typing import NamedTuple
 
 from enbanc.domain.masks import HIDE, MAX_TERMS, RELEASE, Choice, Terms
@@ -16,6 +19,8 @@ from enbanc.domain.spelling import term_key
 
 _MOST_STAMPS = 32
 """Of one term. A release that has forgotten a stamp no longer takes it back, which errs towards hiding."""
+_MOST_RELEASES = 8
+"""Of one term in a matter. The term is hidden again if all that are kept turn out to have been refused."""
 _UNSTAMPED = (0.0,)
 """The Hides of releases before 0.3.0."""
 
@@ -23,13 +28,13 @@ _UNSTAMPED = (0.0,)
 class Settled(NamedTuple):
     session: list[Choice]
     matter: list[Choice]
-    """The same, but for the releases that were only inherited."""
+    """Without the releases that were only inherited, and with the Hides that its own take back."""
 
 
-def made(terms: Terms, stamp: float | None) -> list[Choice]:
+def made(terms: Terms, stamp: float | None, by: str = "") -> list[Choice]:
     stamps = () if stamp is None else (stamp,)
     hides = [Choice(term.strip(), HIDE, stamps) for term in terms.hide]
-    return hides + [Choice(term.strip(), RELEASE) for term in terms.release]
+    return hides + [Choice(term.strip(), RELEASE, by=by) for term in terms.release]
 
 
 def of(session: NewSession) -> Sequence[Choice]:
@@ -45,34 +50,70 @@ def preceding(first_read: Iterable[Choice], arrived: float, read_at: float) -> s
     return {stamp for each in first_read for stamp in _stamps(each) if not arrived <= stamp <= read_at}
 
 
+def in_force(matter: Iterable[Choice]) -> list[Choice]:
+    return settled([], set(), matter, []).session
+
+
+def unforgotten(inherited: Iterable[Choice], their_matter: Iterable[Choice]) -> list[Choice]:
+    """A session's choices, but for those on terms that its matter has hidden too often to recall them all.
+
+    The matter took that session's Hides in, and has them still or has later ones, so it speaks for them.
+    """
+    full = {term_key(each.term) for each in their_matter if len(each.stamps) >= _MOST_STAMPS}
+    return [each for each in inherited if not (full and each.stamps and term_key(each.term) in full)]
+
+
 def settled(
-    asked: Sequence[Choice], followed: Set[float], matter: Iterable[Choice], inherited: Iterable[Choice]
+    asked: Sequence[Choice],
+    followed: Set[float],
+    matter: Iterable[Choice],
+    inherited: Iterable[Choice],
+    elsewhere: Sequence[Choice] = (),
 ) -> Settled:
-    """Every spelling that she hid is kept. Only a request in a matter frees what that matter hides."""
-    own, kept, others = _by_key(asked), _by_key(matter), _by_key(inherited)
-    result = Settled([], [])
+    """Every spelling that she hid is kept. An inherited release frees nothing that a matter hides.
+
+    `elsewhere` has what is in force in the matters that it inherits from.
+    """
+    own, kept, others = _by_key(asked), _by_key(matter), _by_key([*inherited, *elsewhere])
+    binding, result = _by_key(elsewhere), Settled([], [])
     for key in filter(None, kept | others | own):
         earlier = [*others[key], *kept[key]]
-        known = dict.fromkeys(stamp for each in earlier for stamp in _stamps(each))
-        freed = _freed(earlier) - (_stamped(kept[key]) - _freed(kept[key]))
+        known = {stamp for each in earlier for stamp in _stamps(each)}
+        freed = _freed(kept[key]) | _freed(others[key]) - _stamped([*kept[key], *binding[key]])
         if _only(RELEASE, own[key]):
-            freed |= followed & known.keys()
-        standing = _stamped([*earlier, *own[key]]) - freed | _stamped(own[key])
-        stamps = (*sorted(known.keys() - standing), *sorted(standing))[-_MOST_STAMPS:]
-        if standing:
-            kind, spellings = HIDE, _only(HIDE, [*kept[key], *others[key], *own[key]])
+            freed |= followed & known
+        if standing := _stamped(earlier) - freed | _stamped(own[key]):
+            hides = _only(HIDE, [*kept[key], *others[key], *own[key]])
+            choices = _spelt(hides, HIDE, _capped(known, standing))
+            result.matter.extend(choices)
         else:
-            kind, spellings = RELEASE, own[key] or _only(RELEASE, kept[key]) or _only(RELEASE, earlier)
-        choices = [Choice(term, kind, stamps) for term in dict.fromkeys(each.term for each in spellings)]
+            stamps, releases = _capped(known, _stamped(kept[key])), _only(RELEASE, kept[key])
+            choices = _spelt(own[key] or releases or _only(RELEASE, earlier), RELEASE, stamps)
+            taken = tuple(stamp for stamp in stamps if stamp in followed)
+            mine = [Choice(each.term, RELEASE, taken, each.by) for each in own[key]]
+            rest = [each for each in releases if not (mine and each.by == mine[0].by)]
+            result.matter.extend([*_only(HIDE, kept[key]), *(rest[: _MOST_RELEASES - 1] if mine else rest)])
+            result.matter.extend(dict.fromkeys(mine))
         result.session.extend(choices)
-        result.matter.extend(choices if standing or own[key] or kept[key] else ())
     return result
 
 
-def require_room(choices: Sequence[Choice], in_matter: int) -> None:
+def require_room(after: Settled, matter: Collection[Choice]) -> None:
     """An older release could overfill a matter, which must stay usable."""
-    if len(choices) > max(MAX_TERMS, in_matter):
+    if (size := _size(after)) > MAX_TERMS and size > _size(Settled(in_force(matter), list(matter))):
         raise RequestError(f"with those of its matter and parent, mask has over {MAX_TERMS} terms", "mask")
+
+
+def _size(choices: Settled) -> int:
+    return max(len(choices.session), len(_only(HIDE, choices.matter)))
+
+
+def _capped(known: Set[float], needed: Set[float]) -> tuple[float, ...]:
+    return (*sorted(known - needed), *sorted(needed))[-_MOST_STAMPS:]
+
+
+def _spelt(choices: Iterable[Choice], kind: str, stamps: tuple[float, ...]) -> list[Choice]:
+    return [Choice(term, kind, stamps) for term in dict.fromkeys(each.term for each in choices)]
 
 
 def _by_key(choices: Iterable[Choice]) -> defaultdict[str, list[Choice]]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -42,6 +43,7 @@ class Context:
     asked: Terms
     stamp: float
     sources: Sources
+    id: str = field(default_factory=lambda: secrets.token_hex(8))
     followed: set[float] = field(default_factory=set)
     read: dict[str, Remembered] = field(default_factory=dict)
     """Its own matter and those of its sources, as they last were."""
@@ -70,14 +72,14 @@ class Masker:
             if not hers:
                 del self._under_way[context.user]
 
-    async def begin(self, context: Context) -> None:
-        """Learns which Hides came before the request. Its releases take back no others."""
+    async def begin(self, context: Context, first_sent: float) -> None:
+        """Learns which Hides came before the request's first attempt. Its releases take back no others."""
         if context.key or context.sources.matters:
             await self._store.terms.give_keys(context.user)
         await self.refresh(context)
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
-        context.followed = choices.preceding(known, context.stamp, time.time())
+        context.followed = choices.preceding(known, first_sent, time.time())
 
     async def refresh(self, context: Context) -> None:
         keys = filter(None, {context.key, *map(matter_key, context.sources.matters)})
@@ -108,23 +110,28 @@ class Masker:
         """`new`, which `tokenize` made from `request`, with tokens that spell placeholders."""
         ordinary, effort = await self.detector.ordinary(), Effort()
         read, sources, unsaved = context.read, context.sources, self._unsaved(context)
-        asked = choices.made(context.asked, context.stamp)
+        asked = choices.made(context.asked, context.stamp, context.id)
         matter = read[context.key] if context.key else Remembered({}, {})
         theirs = [read[key] for key in read if key != context.key]
-        near = [*(each for other in theirs for each in other.choices.values()), *sources.absent_hides]
-        near += unsaved
         known = {term: kind for other in theirs for term, kind in other.detected.items()}
 
-        def settle(others: list[Choice]) -> choices.Settled:
-            return choices.settled(
-                asked, context.followed, matter.choices.values(), [*sources.choices, *others]
-            )
-
         def work() -> tuple[Hidden, choices.Settled, list[Choice], dict[str, str]]:
+            inherited = _inherited(sources, read)
+            elsewhere = [each for other in theirs for each in choices.in_force(other.choices.values())]
             # Of other matters, it takes the choices on its own terms, and the Hides that occur in its text.
             keys = {term_key(each.term) for each in (*asked, *matter.choices.values(), *sources.choices)}
-            keyed = [(term_key(each.term), each) for each in near]
-            terms = choices.terms(settle([c for key, c in keyed if key in keys or c.kind == HIDE]).session)
+            keyed = {each: term_key(each.term) for each in (*elsewhere, *sources.absent_hides, *unsaved)}
+
+            def settle(wanted: Callable[[Choice], bool]) -> choices.Settled:
+                return choices.settled(
+                    asked,
+                    context.followed,
+                    matter.choices.values(),
+                    [*inherited, *filter(wanted, (*sources.absent_hides, *unsaved))],
+                    list(filter(wanted, elsewhere)),
+                )
+
+            terms = choices.terms(settle(lambda each: keyed[each] in keys or each.kind == HIDE).session)
             kinds = with_short_forms(
                 (known | detected[0] | matter.detected | sources.found).items(), ordinary
             )
@@ -135,15 +142,15 @@ class Masker:
                 for mask in hidden.masks
                 if (kind := kind_of(mask.placeholder)) not in _FORGOTTEN and len(mask.text) <= LONGEST_TERM
             ]
-            unused = [c for key, c in keyed if key not in keys and c.kind == HIDE]
-            settled = settle([c for key, c in keyed if key in keys])
+            unused = [each for each, key in keyed.items() if key not in keys and each.kind == HIDE]
+            settled = settle(lambda each: keyed[each] in keys)
+            choices.require_room(settled, matter.choices.values())
             return hidden, settled, unused, with_short_forms(found, ordinary)
 
         try:
             hidden, settled, unused, found = await asyncio.to_thread(work)
         finally:
             effort.abandoned = True
-        choices.require_room(settled.session, len(matter.choices))
         turns = zip(new.messages, hidden.texts, strict=False)
         messages = tuple(Turn(message.role, text) for message, text in turns)
         prompt = "" if messages else hidden.texts[0]
@@ -155,7 +162,7 @@ class Masker:
         shown = {mask.text for mask in hidden.masks}
         absent = tuple(each for each in (known | sources.found).items() if each[0] not in shown)[-MAX_MASKS:]
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
-        new = replace(new, choices=tuple(settled.session), absent_hides=tuple(dict.fromkeys(unused)))
+        new = replace(new, choices=tuple(settled.session), absent_hides=tuple(unused))
         return Masked(new, Change(read, settled.matter, found))
 
     def _unsaved(self, context: Context) -> list[Choice]:
@@ -175,6 +182,14 @@ class Masker:
             shared = os.path.commonprefix([precedent + "\n", text + "\n"])  # noqa: RUF071  # They are no paths.
             lengths.append(shared.rfind("\n") + 1)
         return max(lengths)
+
+
+def _inherited(sources: Sources, read: dict[str, Remembered]) -> list[Choice]:
+    found = []
+    for label in dict.fromkeys(sources.choices.values()):
+        own = [choice for choice, matter in sources.choices.items() if matter == label]
+        found += choices.unforgotten(own, read[matter_key(label)].choices.values()) if label else own
+    return found
 
 
 def _texts(new: NewSession) -> list[str]:

@@ -24,7 +24,8 @@ class Sources:
     """Of the first that is masked. The new session keeps those placeholders."""
     found: dict[str, str] = field(default_factory=dict)
     """The kind of each term that any of them hid."""
-    choices: dict[Choice, None] = field(default_factory=dict)
+    choices: dict[Choice, str] = field(default_factory=dict)
+    """Each with the label of its session's matter."""
     absent_hides: dict[Choice, None] = field(default_factory=dict)
     matters: set[str] = field(default_factory=set)
 
@@ -34,7 +35,7 @@ class Sources:
         if masking := session.masking:
             if not self.masked:
                 self.masked, self.masks = True, masking.masks
-            self.choices |= dict.fromkeys(choices.of(session))
+            self.choices |= dict.fromkeys(choices.of(session), session.matter)
             self.absent_hides |= dict.fromkeys(session.absent_hides)
             # The words that its models built on a placeholder. [Person 1]ian was shown as Idaian.
             written = tokenizer.decode([*session.prompt[-_SEAM:], *draft.tokens])

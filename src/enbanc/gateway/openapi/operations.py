@@ -50,7 +50,10 @@ GROUPS: dict[str, list[Operation]] = {
             views.SessionView,
             SessionRequest,
             201,
-            headers={"Idempotency-Key": ("string", "The same key and body give the same session.")},
+            headers={
+                "Idempotency-Key": ("string", "The same key and body give the same session."),
+                "Request-Age": ("integer", "In a repeat, the milliseconds since the first attempt."),
+            },
         ),
         Operation(
             "GET /v1/sessions",
