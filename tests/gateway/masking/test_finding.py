@@ -1,6 +1,7 @@
 """Detection, with the real model."""
 
 import asyncio
+import contextlib
 import json
 import random
 import re
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.domain.masks import Terms
+from enbanc.domain.masks import LONGEST_MASK, Terms
 from enbanc.gateway.limits.shares import Shares, Visit
 from enbanc.gateway.masking import detector, recogniser
 from enbanc.gateway.masking.detector import passages
@@ -89,17 +90,41 @@ def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
         "jane.roe\n@quillon.com",
         "jane.roe@quillon-\nwidgets.co.uk",
         "jane.roe@mail.\nquillon.com",
-        *(
-            pytest.param(each, marks=pytest.mark.xfail(strict=True, reason="a match ends at such a break"))
-            for each in ("https://deals.example.com/rooms/\nkestrel/bid", "jane.roe@\n> quillon.com")
-        ),
+        "jane.roe@\n> quillon.com",
+        "jane-\n> > roe@quillon-\n>> widgets.com",
+        "https://deals.example.com/rooms/\nkestrel/bid",
+        "https://deals.example.com/rooms/\n> Kestrel",
+        "https://deals.example.com/open?\n  room=kestrel&\n  part=bid",
+        "https://deals.example.com/rooms/okon\nkwo",
+        "https://deals.example.\ncom/kestrel.\ndocx",
+        "https://deals.example.com/project-\nkestrel",
+        pytest.param("https://example.com/" + "a1/" * 1500 + "kestrel", id="long"),
     ],
 )
-def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
-    text, model = f"send it to {detail} at once", recogniser.load()
-    found = {text[start:end]: kind for start, end, kind in find(text, model)}
-    [masked] = hide([text], found, Terms(), (), model.is_ordinary).texts
-    assert re.fullmatch(r"send it to \[(Website|Email) 1\] at once", masked)
+async def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
+    text = await masked(f"send it to {detail} at once")
+    assert re.fullmatch(r"send it to (\[(Website|Email) \d\])+ at once", text)
+    assert text.count("[") == -(-len(detail) // LONGEST_MASK)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("see www.example.com/terms\nwhich apply", "see [Website 1]\nwhich apply"),
+        ("see www.example.com/terms.\nPayment is due", "see [Website 1].\nPayment is due"),
+        ("see www.example.com/\nThe fee is due", "see [Website 1]\nThe fee is due"),
+        ("see www.example.com/\n2.1 The fee", "see [Website 1]\n2.1 The fee"),
+        ("see www.example.com/\n\nkestrels nest", "see [Website 1]\n\nkestrels nest"),
+        ("www.example.com/\nwww.example.org/\njo@example.net", "[Website 1]\n[Website 2]\n[Email 1]"),
+    ],
+)
+async def test_a_link_does_not_take_in_the_prose_below_it(text: str, expected: str) -> None:
+    assert await masked(text) == expected
+
+
+async def masked(text: str) -> str:
+    with contextlib.closing(detector.Detector()) as finder:
+        return hide([text], await finder.terms("ada", text), Terms(), (), await finder.ordinary()).texts[0]
 
 
 def test_a_passage_cannot_grow_as_it_is_made_plain(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -13,6 +13,7 @@ import structlog
 from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.masking import recogniser
 from enbanc.gateway.masking.finding import find
+from enbanc.gateway.masking.links import links
 from enbanc.gateway.masking.reading import Found
 from enbanc.gateway.masking.words import Ordinary
 from enbanc.gateway.replies import ApiError
@@ -58,6 +59,9 @@ class Detector:
                     for start, end, kind in await self._find(user, passage, model):
                         if offset + end > public:
                             terms.setdefault(passage[start:end], kind)
+        for start, end in await asyncio.to_thread(list, links(text, model.is_ordinary)):
+            if end > public:
+                terms.setdefault(text[start:end], "Website")
         return terms
 
     async def ordinary(self) -> Ordinary:

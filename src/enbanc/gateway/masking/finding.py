@@ -4,7 +4,7 @@ from enbanc.domain.spelling import plain
 from enbanc.gateway.masking.addresses import addresses
 from enbanc.gateway.masking.names import names
 from enbanc.gateway.masking.numbers import numbers
-from enbanc.gateway.masking.patterns import DETAILS, EMAIL, LINK
+from enbanc.gateway.masking.patterns import DETAILS, EMAIL
 from enbanc.gateway.masking.reading import Found, Reading
 from enbanc.gateway.masking.recogniser import Recogniser
 
@@ -27,6 +27,4 @@ def find(passage: str, model: Recogniser) -> list[Found]:
     found += reading.take(list(addresses(reading, [name.found for name in names(reading) if name.sure])))
     found += reading.take(numbers(reading))
     found += [name.found for name in names(reading)]
-    # In plain text %20 is a space, which would end a link.
-    spaced = [(*link.span(), "Website") for link in LINK.finditer(passage) if "%20" in link[0]]
-    return [*spaced, *((*view.original(start, end), kind) for start, end, kind in found)]
+    return [(*view.original(start, end), kind) for start, end, kind in found]

@@ -1,4 +1,4 @@
-"""Emails, websites and amounts, in plain text. Every repetition is bounded, so matching takes linear time."""
+"""Emails, websites and amounts, in plain text. Matching takes linear time."""
 
 import re
 
@@ -13,15 +13,18 @@ _NUMBER = (
     "|(?:twen|thir|four?|for|fif|six|seven|eigh|nine)(?:teen|ty))"
 )
 
-_HOST_PART = r"(?:[\w-]|(?<=-)\n){1,63}"
+_WRAP = r"\n(?:>[ \t]?){0,8}"
+_HOST_PART = rf"(?:[\w-]|(?<=-){_WRAP}){{1,63}}"
 
 EMAIL = re.compile(
-    rf"\b(?:[\w.+'-]|(?<=-)\n){{1,64}}\n?@\n?{_HOST_PART}(?:\.(?:\n(?=[a-z]))?{_HOST_PART}){{1,5}}"
+    rf"\b(?:[\w.+'-]|(?<=-){_WRAP}){{1,64}}(?:{_WRAP})?@(?:{_WRAP})?"
+    rf"{_HOST_PART}(?:\.(?:{_WRAP}(?=[a-z]))?{_HOST_PART}){{1,5}}"
 )
-"""It may wrap beside its @, after a hyphen, or after a dot of its host."""
+"""It may wrap, also onto a quoted line, beside its @, after a hyphen, or after a dot of its host."""
 _ENDINGS = r"com|net|org|io|ai|eu|de|co\.uk|org\.uk|com\.au"
 _SITE = rf"(?:[\w-]{{1,63}}\.){{1,3}}(?:{_ENDINGS}|{_ENDINGS.upper()})\b"
-LINK = re.compile(rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}/)[^\s<>\"”]{{0,2000}}[\w/]")
+LINK_PIECE = r"[^\s<>\"”]*[\w/]"
+LINK = re.compile(rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}/){LINK_PIECE}")
 DETAILS = {
     "Website": re.compile(rf"{LINK.pattern}|\b{_SITE}"),
     "Amount": re.compile(
