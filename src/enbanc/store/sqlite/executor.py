@@ -9,11 +9,12 @@ import contextlib
 import fcntl
 import os
 import pickle
+import select
 import signal
 import sqlite3
 import struct
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 from urllib.parse import quote
 
@@ -71,7 +72,9 @@ class Executor:
             # Recovery after a crash can reveal a commit that never reached the disk. A write flushes it.
             self._connection.execute("PRAGMA application_id = 0x656E6263")
 
-    def run(self, requests: Sequence[Sequence[Statement]]) -> list[Reply]:
+    def run(
+        self, requests: Sequence[Sequence[Statement]], abandoned: Callable[[], bool] = bool
+    ) -> list[Reply]:
         """Runs each request atomically. Writes share one transaction, and so one flush."""
         if self._role != "write":
             replies = [self._attempt(request) for request in requests]
@@ -83,6 +86,8 @@ class Executor:
         with self._turn():
             try:
                 self._connection.execute("BEGIN IMMEDIATE")
+                if abandoned():  # Its node may have said that it failed, and can no longer undo it.
+                    return [("unavailable", "the node has gone")] * len(requests)
                 replies = [self._attempt(request) for request in requests]
                 self._connection.execute("COMMIT")
             finally:
@@ -179,12 +184,18 @@ def _arrivals() -> Iterator[list[Sequence[Statement]]]:
                 yield requests
 
 
+def _hung_up() -> bool:
+    parent = select.poll()
+    parent.register(0, select.POLLHUP)
+    return bool(parent.poll(0))
+
+
 def serve(path: str, role: str) -> None:
     executor = None
     for requests in _arrivals():
         try:
             executor = executor or Executor(path, role)
-            replies = executor.run(requests)
+            replies = executor.run(requests, _hung_up)
         except (sqlite3.Error, OSError) as error:
             replies = [_failure(error)] * len(requests)
             if executor:
