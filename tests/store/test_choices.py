@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import random
+import time
 from collections.abc import AsyncIterator
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -262,6 +263,23 @@ async def test_a_refused_release_is_undone_for_drafts_that_were_made_meanwhile(
     await until(lambda: rig.store.sessions.deleted_at(strays[0]))
     for place in {"matter": "Sale"}, {"parent": between}:
         assert not {"owl", "elk"} & set((await sent(rig, **place)).split())
+
+
+@pytest.mark.parametrize("error_s", [-3600, 3600])
+async def test_a_gateways_wrong_clock_does_not_put_a_hide_before_a_release(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, error_s: int
+) -> None:
+    with monkeypatch.context() as wrong:
+        for module in "app", "masking.masker":
+            wrong.setattr(
+                f"enbanc.gateway.{module}.time", Mock(wraps=time, time=lambda: time.time() + error_s)
+            )
+        await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
+    body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": ["elk"]}}
+    await rig.user.call("POST", "/v1/sessions", 201, json=body, headers={"Request-Age": "600000"})
+    assert "elk" not in await sent(rig, matter="Sale")
+    await rig.user.call("POST", "/v1/sessions", 201, json=body)
+    assert "elk" in await sent(rig, matter="Sale")
 
 
 @pytest.mark.parametrize("hides", [20, 33])

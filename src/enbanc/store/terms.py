@@ -61,6 +61,10 @@ class MatterTerms:
     def __init__(self, database: Database) -> None:
         self._database = database
 
+    async def now(self) -> float:
+        """Unix time by the store's clock, the one that orders choices."""
+        return float((await self._database.read("SELECT {now}"))[0][0])
+
     async def get(self, user: str, key: str) -> Remembered:
         rows = await self._database.read(
             f"SELECT id, term, kind, stamps FROM terms WHERE {_OF_MATTER} ORDER BY term, kind", user, key

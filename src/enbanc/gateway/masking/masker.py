@@ -74,12 +74,19 @@ class Masker:
 
     async def begin(self, context: Context, first_sent: float) -> None:
         """Learns which Hides came before the request's first attempt. Its releases take back no others."""
+        skew = await self._skew() if context.asked.hide or context.asked.release else 0
+        context.stamp += skew
         if context.key or context.sources.matters:
             await self._store.terms.give_keys(context.user)
         await self.refresh(context)
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
-        context.followed = choices.preceding(known, first_sent, time.time())
+        context.followed = choices.preceding(known, first_sent + skew, time.time() + skew)
+
+    async def _skew(self) -> float:
+        """The least by which the store's clock is ahead of this gateway's."""
+        before, theirs, after = time.time(), await self._store.terms.now(), time.time()
+        return theirs - min(max(theirs, before), after)
 
     async def refresh(self, context: Context) -> None:
         keys = filter(None, {context.key, *map(matter_key, context.sources.matters)})

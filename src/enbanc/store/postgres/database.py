@@ -32,6 +32,7 @@ _DIALECT = {
     "is_batch_id": "= ANY (ARRAY[batch.id])",
     "position": "strpos",
     "for_share": "FOR SHARE",
+    "now": "CAST(extract(epoch FROM clock_timestamp()) AS DOUBLE PRECISION)",
     "rewritten_often": "WITH (fillfactor = 30)",
     "random_bytes": "uuid_send(gen_random_uuid())",
     "tables": "(SELECT tablename::text AS name FROM pg_tables WHERE schemaname = 'enbanc')",

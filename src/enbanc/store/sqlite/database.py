@@ -25,6 +25,7 @@ _DIALECT = {
     "is_batch_id": "= batch.id",
     "position": "instr",
     "for_share": "",
+    "now": "((julianday('now') - 2440587.5) * 86400)",
     "rewritten_often": "WITHOUT ROWID",
     "random_bytes": "randomblob(16)",
     "tables": "(SELECT name FROM sqlite_master WHERE type = 'table')",
