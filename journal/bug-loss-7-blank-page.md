@@ -22,5 +22,28 @@ dropped, which is now skipped. The operator tester's script looks a standby up b
 each row is in the index, not that each entry has its row. I did not try the rest. `pg_checksums` skips blank pages, and would take a page that was torn by the crash for damaged. Checking before every vote would add the
 whole cost to each failover.
 
-**Left open.** A page that goes bad on a running node is found only by the next check. `pg_xact` has [a weaker check of its own](bug-loss-new-blank-outcomes.md). A database that 0.2.0 made lacks
-the extension until a newer node has led it, so its first election is unchecked. `test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page` shows the first as an expected failure: with its last page cut off, a table gave 1,808 of 2,000 rows and no error. No fix was attempted, since PostgreSQL takes such a file for sound at every read.
+**A blank behind the cache.** The check read through PostgreSQL's cache, and itself keeps a small database there. So a page could be blank on the disk for
+any length of time, and be met only at an eviction or by a copy. The check now also reads each page's header from the file. A page whose last change is older than the last
+checkpoint must be there. `test_a_blank_page_is_found_while_the_primary_still_has_it_cached` shows it. It costs one more small read for each page.
+
+**Tried and failed: keeping a running primary from passing a blank on.** On three real nodes, a table of 2,000 rows was pushed out of the primary's cache and one page was zeroed.
+
+| Then | Rows on the primary | On each standby |
+| --- | --- | --- |
+| Nothing | 1,808 | 2,000 |
+| A vacuum, which cuts off the blank last page | 1,808 | 1,808 |
+| A vacuum that may not shorten the table | 1,808 | 2,000 |
+| The same with a middle page, and then 100 inserts | 1,874 | 1,874 |
+| One insert, and no vacuum at all | 1,809 | 1,809 |
+| One insert, with `wal_consistency_checking = all` | 1,809 | 1,809 |
+
+No statement gave an error. So checking before each vacuum, or forbidding it to shorten tables, does not stop the loss: an ordinary insert takes the blank page for a new one,
+and its record tells the standbys to wipe theirs. The primary cannot tell the two apart, since PostgreSQL extends a file with the same zeroes. A standby could, but replay does not look at the old page, and
+its consistency check compares only the results.
+
+These were considered and not built. A standby that vets each record before replaying it needs a way to replay up to a given place and no further, which PostgreSQL has only at a start.
+A cache as large as the database does not hold for a large store, or for a file that is cut short. A library under PostgreSQL that never lets a zero page reach the disk would need compiling on every store machine.
+
+**Left open.** A page that goes blank on a running primary, and is read from the disk before the next check. `test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page` and
+`test_a_running_primary_does_not_pass_a_lost_page_on` are expected failures. `pg_xact` has [a check of its own](bug-loss-new-blank-outcomes.md), with the same gap. A database that 0.2.0 made lacks
+the extensions until a newer node has led it, so its first election is unchecked.

@@ -6,12 +6,18 @@
 
 **Cause.** That record has no checksums, and zero means that a transaction never committed. The check of the pages did not read it.
 
-**Fix.** `replica/outcomes.py` looks for a sector with no outcome among the transactions that had ended by the last checkpoint. A crash leaves at most one blank for each connection, so 1,024 are damage. Fewer are damage if one of their rows can still be seen, since a row that has been read notes for itself that it was committed.
+**Fix.** The log has checksums and names every commit. At each check `replica/outcomes.py` leaves a seal: a digest of the commits before the last checkpoint, and that checkpoint's place in the log.
+The next check reads the log from there with `pg_walinspect`. The record must hold every commit that the log names before the newest checkpoint, and without the named ones it must match the seal.
+That finds a blank of any length and a wrong bit in either direction, however the node had stopped. The seal is in the database's folder, so a copy or a rewind brings the seal of its own history.
 
-**Test.** `test_the_longest_log_does_not_win_with_blank_outcomes` in `tests/replica/test_blank_outcomes.py`, whose first two cases failed without the fix. `test_a_short_blank_is_no_damage_if_nothing_in_it_committed` guards against condemning a sound disk. A test with a real crash was tried for that first, but passed even when every blank counted, so it was dropped. The tester's script now loses nothing.
+**Test.** `tests/replica/test_blank_outcomes.py`. A long blank, a short one whose row nobody has read, and a single bit each lose the election. A bit that is flipped during a clean stop is found, and the same stop without it condemns nobody.
+Commits, rollbacks and subtransactions are each found changed, both before and after they are sealed.
 
-**Cost.** Each check reads `pg_xact`, at most about 50 MB. A short blank, which is rare, costs a scan of the tables.
+**Cost.** Each check reads `pg_xact`, at most about 50 MB, and the log since the checkpoint before the last check. On a loaded machine 5.1 MB of log, from 20 s of 20 sessions, took 0.06 s. A whole gigabyte was not timed.
 
-**Tried and dropped.** The first version counted only long blanks, and a test with 50 transactions in the sector still lost them. Counting every blank would condemn all three sound disks after an unlucky crash. `track_commit_timestamp` would give a second record, but was only considered: by my understanding it is written before the log is flushed, so a crash can make the two disagree.
+**Tried and dropped.** The first fix judged blanks by their length: a crash leaves at most one for each connection, so 1,024 were damage, and fewer if one of their rows could still be seen. It missed short blanks and wrong bits,
+and [once condemned a sound disk](bug-stop-new-sound-outcomes-condemned.md). Comparing the candidates' records was only considered: two voters make no majority, and a former primary's outcomes may rightly differ.
+So was `track_commit_timestamp`, which has no checksums either.
 
-**Left open.** A blank is missed if under 1,024 of its sector's transactions had ended and none of their rows had been read, which the test's last case shows as an expected failure. So are flipped bits in `pg_xact`.
+**Left open.** A node that has no seal, or lacks the log since it, takes its record on trust and seals that: a new copy, or a node that took over a gigabyte of log between two checks.
+Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).

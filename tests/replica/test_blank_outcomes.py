@@ -1,31 +1,21 @@
-"""One node's record of which transactions committed has a blank sector."""
+"""One node's record of which transactions committed is damaged."""
 
+import functools
 import shutil
 from pathlib import Path
 
 import pytest
 
 from enbanc.replica import disk, outcomes
-from enbanc.store.postgres.servers import dial
+from enbanc.store.postgres.servers import connect, dial, fetch, tls
+from enbanc.wire import address
+from enbanc.wire.credentials import Role
 from tests.replica.test_pages import overwritten
 from tests.replica.test_rejoining import diverge, superuser
 from tests.replica.trio import Trio
 
-COMMITTED = b"\x55"
 SECTOR = 2048
 """The transactions whose outcomes take 512 bytes."""
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash can leave the same files")
-
-
-def test_only_ended_transactions_can_be_blank(tmp_path: Path) -> None:
-    (tmp_path / "pg_xact").mkdir()
-    (tmp_path / "pg_xact/0FFF").write_bytes(COMMITTED * (1 << 18))
-    (tmp_path / "pg_xact/0000").write_bytes(COMMITTED * 512 + bytes(512) + b"\x10" + bytes(511))
-    for first in (700, (1 << 32) - 2_000_000):  # the numbers wrap around, and old files are removed
-        assert list(outcomes.blanks(tmp_path, first, 2048)) == []
-        assert list(outcomes.blanks(tmp_path, first, 4098)) == [range(2048, 4096), range(4096, 4098)]
-        assert list(outcomes.blanks(tmp_path, first, 4099)) == [range(2048, 4096)]
-    assert list(outcomes.blanks(tmp_path, 700, 699)) == []
 
 
 async def burn(trio: Trio, primary: int, until: int) -> None:
@@ -40,66 +30,87 @@ async def next_sector(trio: Trio, primary: int) -> int:
         return int(await admin.fetchval("SELECT txid_current()")) // SECTOR + 1
 
 
+def flip(data: Path, xid: int, bits: int) -> None:
+    file = data / "pg_xact/0000"
+    overwritten(xid // 4, bytes([file.read_bytes()[xid // 4] ^ bits << xid % 4 * 2]))(file)
+
+
 @pytest.mark.heavy
-@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
-async def test_a_short_blank_is_no_damage_if_nothing_in_it_committed(
-    trio: Trio, tmp_path: Path, end: str
-) -> None:
-    """A crash leaves such a blank. Here it is in a copy of the record."""
+async def test_any_changed_outcome_is_found_before_and_after_it_is_sealed(trio: Trio, tmp_path: Path) -> None:
+    """On copies of the primary's record, with a seal of their own."""
     primary, *_ = await trio.healthy()
-    async with superuser(trio, primary) as admin:
-        await admin.execute(f"CREATE TABLE public.ended_by_{end} (n int)")
-        sector = await next_sector(trio, primary)
-        await burn(trio, primary, sector * SECTOR)
-        await admin.execute(f"BEGIN; INSERT INTO public.ended_by_{end} VALUES (1); {end}")
+    host, port = address.split(trio.nodes[primary])
+    ssl = tls(trio.issue(Role.STORE, "admin"))
+    admin = await connect(host=host, port=port, ssl=ssl, user="postgres", database="enbanc", direct_tls=False)
+    check = functools.partial(outcomes.damage, functools.partial(fetch, admin), tmp_path)
+
+    async def checkpoint() -> None:
         await admin.execute("CHECKPOINT")
-        copy = shutil.copytree(trio.folder(primary) / "postgres/pg_xact", tmp_path / "pg_xact")
-        assert await outcomes.damage(admin, tmp_path) == ""
-        overwritten(sector * 512, bytes(512))(copy / "0000")
-        assert bool(await outcomes.damage(admin, tmp_path)) == (end == "COMMIT")
+        await admin.execute("SET synchronous_commit = local")
+        shutil.copytree(trio.folder(primary) / "postgres/pg_xact", tmp_path / "pg_xact", dirs_exist_ok=True)
+
+    await admin.execute("CREATE TABLE public.ended (n int)")
+    await checkpoint()
+    assert await check() == ""
+    xids = []
+    for begin, end in ("BEGIN", "COMMIT"), ("BEGIN", "ROLLBACK"), ("BEGIN; SAVEPOINT inside", "COMMIT"):
+        await admin.execute(begin)
+        xids.append(await admin.fetchval("INSERT INTO public.ended VALUES (1) RETURNING xmin::text::int"))
+        await admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 2500000))")
+        await admin.execute(end)
+    for _ in "named by the log", "sealed":
+        await checkpoint()
+        for xid in xids:
+            flip(tmp_path, xid, 3)
+            assert "pg_xact/0000" in await check()
+            flip(tmp_path, xid, 3)
+        assert await check() == ""
+    admin.terminate()
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize(
-    ("ended", "read"), [(SECTOR, False), (50, True), pytest.param(50, False, marks=UNSEEN)]
-)
-async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, ended: int, read: bool) -> None:
-    """So many of the sector's transactions had `ended`. One wrote a row, which may have been `read`."""
+@pytest.mark.parametrize("harm", ["long blank", "short blank", "one bit"])
+async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, harm: str) -> None:
+    """One of the transactions wrote a row, which nobody has read."""
     victim, *_ = await trio.healthy()
-    owner, table = await dial(trio.nodes[victim], trio.identity), f"fragile_{ended}_{read}"
+    owner, table = await dial(trio.nodes[victim], trio.identity), harm.replace(" ", "_")
     await owner.execute(f"CREATE SCHEMA IF NOT EXISTS enbanc; CREATE TABLE {table} (n int)")
     sector = await next_sector(trio, victim)
     await burn(trio, victim, sector * SECTOR)
-    await owner.execute(f"INSERT INTO {table} VALUES (1)")
-    if read:
-        await owner.execute(f"SELECT FROM {table}")
+    xid = await owner.fetchval(f"INSERT INTO {table} VALUES (1) RETURNING xmin::text::int")
     owner.terminate()
-    await burn(trio, victim, sector * SECTOR + ended)
+    await burn(trio, victim, sector * SECTOR + (SECTOR if harm == "long blank" else 50))
     async with superuser(trio, victim) as admin:
         await admin.execute("CHECKPOINT")
     await diverge(trio, victim)
     trio.kill()
-    overwritten(sector * 512, bytes(512))(trio.folder(victim) / "postgres/pg_xact/0000")
+    if harm == "one bit":
+        flip(trio.folder(victim) / "postgres", xid, 1)
+    else:
+        overwritten(sector * 512, bytes(512))(trio.folder(victim) / "postgres/pg_xact/0000")
+    since = [len(trio.log(index)) for index in range(3)]
     trio.start()
     assert (await trio.healthy())[0] != victim
+    assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == [victim]
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("oldest_active", [0, 6006])
-async def test_a_clean_stops_checkpoint_vouches_for_no_outcome(
-    trio: Trio, tmp_path: Path, oldest_active: int
-) -> None:
-    """It names no active transaction, and replay moves its `next_xid` on before `pg_xact` is written."""
-    (tmp_path / "pg_xact").mkdir()
-    (tmp_path / "pg_xact/0000").write_bytes(COMMITTED * 512 + bytes(7680))
-    async with superuser(trio, (await trio.healthy())[0]) as admin:
-        await admin.execute(
-            f"""BEGIN; CREATE SCHEMA staged; SET LOCAL search_path = staged, pg_catalog;
-                CREATE FUNCTION pg_control_checkpoint(OUT oldest_xid int, OUT oldest_active_xid int,
-                OUT next_xid text) RETURN ROW(3, {oldest_active}, '0:6006'::text)"""
-        )
-        assert bool(await outcomes.damage(admin, tmp_path)) == bool(oldest_active)
-        await admin.execute("ROLLBACK")
+async def test_after_a_clean_stop_only_a_damaged_record_is_condemned(trio: Trio) -> None:
+    victim, *_ = await trio.healthy()
+    await burn(trio, victim, (await next_sector(trio, victim) + 2) * SECTOR)
+    for harmed in False, True:
+        owner = await dial(trio.nodes[victim], trio.identity)
+        xid = await owner.fetchval("SELECT txid_current()")
+        owner.terminate()
+        since = [len(trio.log(index)) for index in range(3)]
+        trio.stop()
+        if harmed:
+            flip(trio.folder(victim) / "postgres", xid, 1)
+        trio.start()
+        primary, *_ = await trio.healthy()
+        condemned = [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]]
+        assert condemned == [victim] * harmed
+        victim = primary
 
 
 def test_a_bad_page_in_the_database_that_nodes_log_in_to_is_not_harmless() -> None:

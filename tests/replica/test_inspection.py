@@ -1,6 +1,7 @@
 """The parts of a check of the pages that need no database."""
 
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -21,7 +22,7 @@ async def rest_after_a_freeze(monkeypatch: pytest.MonkeyPatch, leisure_s: float)
     monkeypatch.setattr(pages, "fetch", AsyncMock(return_value=[]))
     monkeypatch.setattr(asyncio, "sleep", sleep)
     connection = MagicMock(execute=lambda _: sleep(0 if now else 20))
-    inspection = pages._Inspection(connection, lambda: 50 * (now < 20 + leisure_s))
+    inspection = pages._Inspection(connection, Path(), lambda: 50 * (now < 20 + leisure_s))
     for _ in range(2):
         await inspection._batch("keys", None, "SELECT")
     return now - 20

@@ -5,14 +5,18 @@ import os
 import signal
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
+from typing import cast
 
 import asyncpg
 import pytest
 
 from enbanc.lab import processes
 from enbanc.replica import pages
+from enbanc.replica.disk import Disk
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import dial
+from enbanc.wire.credentials import Role
 from tests.replica.load import loaded
 from tests.replica.test_disks import leave_behind
 from tests.replica.test_rejoining import diverge, named, superuser
@@ -66,9 +70,21 @@ async def settled(trio: Trio, relation: str) -> tuple[int, Path]:
 
 async def rows(trio: Trio, index: int) -> int:
     owner = await dial(trio.nodes[index], trio.identity)
+    await owner.execute("SET enable_seqscan = on; SET enable_indexscan = off")  # an index alone could answer
     count: int = await owner.fetchval("SELECT count(*) FROM fragile WHERE n % 1 = 0")
     owner.terminate()
     return count
+
+
+async def evict(trio: Trio, index: int) -> None:
+    """Pushes everything out of PostgreSQL's cache, with a table that is larger."""
+    async with superuser(trio, index) as admin:
+        await admin.execute(
+            """BEGIN; SET LOCAL search_path = public; CREATE EXTENSION pg_prewarm;
+            CREATE UNLOGGED TABLE public.large WITH (fillfactor = 10)
+                AS SELECT repeat('x', 900) FROM generate_series(1, 12000);
+            SELECT pg_prewarm('public.large') FROM generate_series(1, 10); ROLLBACK"""
+        )
 
 
 @pytest.mark.parametrize("name", HARMS)
@@ -100,12 +116,42 @@ async def test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page
         overwritten(len(whole) - PAGE, whole[-PAGE:])(file)
 
 
+@pytest.mark.parametrize("name", ["blank page of rows", "blank page of an index"])
+async def test_a_blank_page_is_found_while_the_primary_still_has_it_cached(trio: Trio, name: str) -> None:
+    relation, harm = HARMS[name]
+    primary, file = await settled(trio, relation)
+    files = SimpleNamespace(identity=trio.issue(Role.STORE, "admin"), data=trio.folder(primary) / "postgres")
+    assert await pages.damage(trio.nodes[primary], cast(Disk, files)) == ""  # which reads it into the cache
+    sound = file.read_bytes()
+    harm(file)
+    try:
+        found = await pages.damage(trio.nodes[primary], cast(Disk, files))
+    finally:
+        overwritten(0, sound)(file)
+    assert f"{relation} is blank or missing" in found
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL logs the page's reuse like any use")
+async def test_a_running_primary_does_not_pass_a_lost_page_on(trio: Trio) -> None:
+    primary, file = await settled(trio, "fragile")
+    owner = await dial(trio.nodes[primary], trio.identity)
+    await evict(trio, primary)
+    overwritten(file.stat().st_size - PAGE, bytes(PAGE))(file)
+    await owner.execute("SET synchronous_commit = remote_apply; INSERT INTO fragile VALUES (0)")
+    try:
+        assert min([await rows(trio, index) for index in range(3) if index != primary]) >= ROWS
+    finally:
+        await owner.execute("DROP TABLE fragile")
+        owner.terminate()
+
+
 async def test_a_check_that_gets_no_answer_is_given_up(trio: Trio, monkeypatch: pytest.MonkeyPatch) -> None:
     primary, *_ = await trio.healthy()
     connection = await dial(trio.nodes[primary], trio.identity)
+    inspection = pages._Inspection(connection, trio.folder(primary) / "postgres", float)
     monkeypatch.setattr(pages, "_PATIENCE_S", 0.5, raising=False)
     with pytest.raises((asyncpg.ConnectionDoesNotExistError, asyncpg.InterfaceError, ConnectionError)):
-        await pages._Inspection(connection, float)._batch("pg_class", None, "SELECT 0 FROM pg_sleep(20)")
+        await inspection._batch("pg_class", None, "SELECT 0 FROM pg_sleep(20)")
 
 
 async def test_unused_pages_are_no_damage(trio: Trio) -> None:

@@ -82,6 +82,14 @@ class Disk:
         return f"{name}-{self._origin.st_mtime_ns:x}"
 
     @property
+    def edition(self) -> str:
+        """A name for the database's files, which changes when they are replaced."""
+        try:
+            return self.witness(f"{(self.data / 'PG_VERSION').stat().st_mtime_ns:x}")
+        except OSError:
+            return ""
+
+    @property
     def swapped(self) -> bool:
         """Whether the folder is no longer the one that the node started with, as after a late mount."""
         try:

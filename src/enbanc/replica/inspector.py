@@ -36,7 +36,7 @@ class Inspector:
             if self._config.check_pages:
                 await self._inspect(condemn)
         except pages.NoInspector:
-            log.error("damaged pages go unnoticed: install PostgreSQL's contrib modules, for pageinspect")
+            log.error("damaged pages go unnoticed: install PostgreSQL's contrib modules")
         while True:
             member.inspected, member.inspected_in = True, member.reign
             await asyncio.sleep(POLL_S)

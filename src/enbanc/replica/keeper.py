@@ -87,7 +87,7 @@ class Keeper:
         Otherwise it stays as it is, able to vote, until a complete copy is ready beside it.
         """
         term = self._member.term
-        if ending == "diverged" and await self._dispensable():
+        if ending == "diverged" and not self._member.flawed and await self._dispensable():
             self._disk.give_up()
             if (primary := self._member.working_primary()) is not None and self._member.term == term:
                 log.info("rewinding the database", source=self._config.nodes[primary])
@@ -174,22 +174,30 @@ class Keeper:
     async def _copy_sound_pages(self, primary: int, *, keep: bool) -> None:
         """A copy reads more than the check of the pages does: every file, and none from a cache.
 
-        So a primary may stay in office with a page that fails every copy. The third node's database may be
-        older than this one's, and so replaces it only on the same terms as a rewind.
+        So a primary may have a page that fails every copy, and it stays until this node is back.
+        The third node's database may be older than this one's, and so replaces it only as a rewind would.
         """
         nodes = self._config.nodes
         [third] = set(range(NODES)) - {primary, self._config.index}
         try:
-            await self._disk.copy(nodes[primary], keep=keep)
+            await self._copy_verified(primary, keep=keep)
         except BadSource as bad:
             log.error("the primary's disk has bad pages", primary=nodes[primary], reason=str(bad))
             if await self._dispensable():
                 log.info("copying the database", source=nodes[third])
                 with contextlib.suppress(BadSource):
-                    return await self._disk.copy(nodes[third], keep=keep)
+                    return await self._copy_verified(third, keep=keep)
             if not bad.harmless:
                 raise
             await self._disk.copy(nodes[primary], keep=keep, verify=False)
+
+    async def _copy_verified(self, source: int, *, keep: bool) -> None:
+        edition = self._member.edition_of(source)
+        try:
+            await self._disk.copy(self._config.nodes[source], keep=keep)
+        except BadSource:
+            self._member.bad_editions |= {edition} - {""}
+            raise
 
     async def _during(self, term: Term | None, work: Coroutine[None, None, None]) -> bool:
         """Whether it finished. It is given up if the primary's term ends."""
@@ -228,6 +236,9 @@ class Keeper:
         while process.poll() is None and self._disk.exists and not self._member.damaged:
             if self._disk.diverged:
                 return "diverged"
+            if self._member.may_shed_flaw():
+                log.warning("the database has a bad page, and is replaced")
+                return "useless"
             if self._inspector.cut_short > 2:
                 return "mute"
             reading, term = self._member.reading, self._member.term

@@ -45,6 +45,8 @@ class Member:
         """Set by the keeper of the database while there is none, and none is on its way."""
         self.damaged = False
         """Set by the keeper from when the database is found damaged until it has been replaced."""
+        self.bad_editions: set[str] = set()
+        """Databases in which a copy met a bad checksum. The keeper adds them; nodes tell each other."""
         self.inspected = False
         """Set by the inspector once the database's pages have been checked. Until then it does not vote."""
         self.inspected_in = ""
@@ -77,7 +79,9 @@ class Member:
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
             unchecked=self.unchecked,
-            disk="damaged" if self.damaged else self._pulse.state,
+            disk="damaged" if self.damaged or self.flawed else self._pulse.state,
+            edition=self._disk.edition,
+            bad_editions=tuple(self.bad_editions),
             flush_s=self._pulse.flush_s,
             hears=tuple(self._peers.current()),
             resent=self._losses.shares,
@@ -147,6 +151,20 @@ class Member:
             await asyncio.sleep(POLL_S)
         return False
 
+    def edition_of(self, node: int) -> str:
+        peer = self._peers.current().get(node)
+        return peer.edition if peer else ""
+
+    @property
+    def flawed(self) -> bool:
+        """A bad checksum gives errors and never wrong answers, so the log still counts in elections."""
+        return self._config.check_pages and self._disk.edition in self.bad_editions
+
+    def may_shed_flaw(self) -> bool:
+        """Only while both others are in service and well, or a shared flaw would go round for ever."""
+        others = sorted((peer.role, peer.disk) for peer in self._peers.current().values())
+        return self.flawed and others == [("primary", "sound"), ("standby", "sound")]
+
     def duty(self) -> Duty:
         if self._leads():
             return "primary"
@@ -183,6 +201,7 @@ class Member:
         with contextlib.closing(self._probe(self._config.index)) as probe:
             while True:
                 self.reading = await probe.read()
+                self.bad_editions.update(*(peer.bad_editions for peer in self._peers.current().values()))
                 if self.reading.primary if self.reading else self._promotion_failed():
                     self._promoting_until = 0.0
                 await asyncio.sleep(self._poll_s)

@@ -1,61 +1,136 @@
-"""Looks for blank sectors in `pg_xact`, PostgreSQL's record of which transactions committed.
+"""Checks `pg_xact`, PostgreSQL's record of which transactions committed, which has no checksums.
 
-It has no checksums, and a transaction whose two bits are zero counts as undone. A crash leaves such bits
-too, but for at most one transaction on each connection, so a much longer run of them is damage. A short run
-is damage if one of its rows can be seen: a row that has been read notes for itself that it was committed.
+The log has them, and names every commit. So a node keeps a *seal*: a digest of the commits before some
+place in the log. The record must hold exactly those, and the ones that the log names from there on.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+import os
+import zlib
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
+from typing import Any
 
 import asyncpg
+import msgspec
+import structlog
 
-from enbanc.store.postgres.servers import Connection, fetch
-
-_IN_SECTOR, _IN_FILE, _ALL = 2048, 1 << 20, 1 << 32
-_TOO_MANY = 1024
-"""Well above `max_connections`."""
-_SETTLED = "SELECT oldest_xid::text::bigint, oldest_active_xid::text::bigint FROM pg_control_checkpoint()"
-"""The transactions from the first up to the second had ended by the last checkpoint, which wrote them out.
-
-A clean stop's gives 0 for the second. Its `next_xid` cannot stand in, since replay moves that on unwritten.
+_SEAL = "enbanc_outcomes"
+"""In the database's own folder, so that a copy or a rewind brings the seal of the history that it brings."""
+_IN_FILE = 1 << 20
+_STEP = 1 << 20
+"""Bytes of log for one query, whose records PostgreSQL holds in memory."""
+_COMMITTED = bytes(byte & ~(byte >> 1) & 0x55 for byte in range(256))
+"""Keeps those of a byte's four outcomes that are commits. The others all mean that nothing was done."""
+_WRITTEN = "SELECT (redo_lsn - '0/0')::bigint FROM pg_control_checkpoint()"
+"""Every commit before this place is in the files. Later ones may be."""
+_END = """
+    SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END
+        - '0/0')::bigint
 """
-_TABLES = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'"
+_COMMITS = """
+    SELECT (max(start_lsn) - '0/0')::bigint,
+        array_agg((start_lsn - '0/0')::bigint) FILTER (WHERE record_type = 'COMMIT'),
+        array_agg(concat(xid, substring(description, '; subxacts:([ 0-9]+)')))
+            FILTER (WHERE record_type = 'COMMIT')
+    FROM pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
+"""
+_NO_LOG = asyncpg.InternalServerError, asyncpg.UndefinedFileError, asyncpg.InvalidParameterValueError
+
+Ask = Callable[..., Awaitable[Sequence[Any]]]
+_Record = dict[int, bytes]
+"""The commits in each file, by its number."""
+
+log = structlog.get_logger()
 
 
-async def damage(connection: Connection, data: Path) -> str:
-    """Which transactions have lost their outcomes, if any."""
-    [(first, end)] = await fetch(connection, _SETTLED)
-    if not end:
+class _Seal(msgspec.Struct):
+    lsn: int
+    digests: dict[int, int]
+
+
+async def damage(ask: Ask, data: Path) -> str:
+    """What is wrong with the record, if anything. Otherwise the seal moves up to the last checkpoint."""
+    seal = await asyncio.to_thread(_load, data)
+    [(written,)] = await ask(_WRITTEN)
+    if seal and seal.lsn > written:
+        return ""  # it came with a copy or a rewind, from a node that was a checkpoint ahead
+    record = await asyncio.to_thread(_read, data)
+    [(end,)] = await ask(_END)
+    commits = await _commits(ask, seal.lsn, end) if seal else None
+    if seal and commits is not None:
+        if wrong := await asyncio.to_thread(_wrong_files, record, seal, commits, written):
+            return f"pg_xact/{min(wrong):04X} disagrees with the log about which transactions committed"
+    elif (commits := await _commits(ask, written, end)) is None:
         return ""
-    for run in await asyncio.to_thread(list, blanks(data, first, end)):
-        if len(run) >= _TOO_MANY or await _has_rows(connection, run):
-            return f"pg_xact is blank from transaction {run.start}"
+    if not seal or seal.lsn < written:
+        later = [xid for xid, lsn in commits.items() if lsn >= written]
+        with contextlib.suppress(OSError):  # a full disk keeps the older seal
+            await asyncio.to_thread(lambda: _save(data, _Seal(written, _digests(record, later))))
     return ""
 
 
-def blanks(data: Path, first: int, end: int) -> Iterator[range]:
-    """Each sector's part of those transactions, if it has no outcome at all."""
-    count, name, content = (end - first) % _ALL, "", b""
-    for sector in range(first - first % _IN_SECTOR, first + count if count < _ALL // 2 else 0, _IN_SECTOR):
-        start, stop = max(sector, first), min(sector + _IN_SECTOR, first + count)
-        if name != (name := f"{sector % _ALL // _IN_FILE:04X}"):
-            try:
-                content = (data / "pg_xact" / name).read_bytes()
-            except FileNotFoundError:
-                content = b""  # a vacuum has removed it since
-        at = sector % _IN_FILE // 4
-        bits = int.from_bytes(content[at : at + _IN_SECTOR // 4], "little") >> 2 * (start - sector)
-        if at < len(content) and start < stop and not bits % 4 ** (stop - start):
-            yield range(start % _ALL, start % _ALL + stop - start)
+async def _commits(ask: Ask, start: int, end: int) -> dict[int, int] | None:
+    """Where each transaction committed, in that part of the log. None if it is gone, as after a copy."""
+    found: dict[int, int] = {}
+    try:
+        for stop in range(start + _STEP, end + _STEP, _STEP):
+            [(last, places, families)] = await ask(_COMMITS, start, min(stop, end))
+            for lsn, family in zip(places or (), families or (), strict=True):
+                found.update(dict.fromkeys(map(int, family.split()), lsn))
+            start = last or start
+    except _NO_LOG as error:
+        log.info("the log cannot vouch for the record of transactions", reason=str(error))
+        return None
+    return found
 
 
-async def _has_rows(connection: Connection, run: range) -> bool:
-    for (table,) in await fetch(connection, _TABLES):
-        sql = f"SELECT FROM ONLY {table} WHERE xmin::text::bigint BETWEEN $1 AND $2 LIMIT 1"
-        with contextlib.suppress(asyncpg.UndefinedTableError, asyncpg.LockNotAvailableError):
-            if await fetch(connection, sql, max(run.start, 3), run[-1]):  # 1 and 2 are always committed
-                return True
-    return False
+def _wrong_files(record: _Record, seal: _Seal, commits: dict[int, int], written: int) -> set[int]:
+    """A missing file is none of them: a vacuum removes old ones, and PostgreSQL guesses no outcome there."""
+    wrong = {
+        file for file, digest in _digests(record, commits).items() if digest != seal.digests.get(file, 0)
+    }
+    for xid, lsn in commits.items():
+        file, at, bit = _place(xid)
+        if lsn < written and file in record and not int.from_bytes(record[file][at : at + 1]) & bit:
+            wrong.add(file)
+    return wrong
+
+
+def _digests(record: _Record, without: Iterable[int]) -> dict[int, int]:
+    """That of a file with no commit is 0."""
+    rest = {file: bytearray(content) for file, content in record.items()}
+    for file, at, bit in map(_place, without):
+        if at < len(rest.get(file, b"")):
+            rest[file][at] &= ~bit
+    return {file: zlib.crc32(content.rstrip(b"\0")) for file, content in rest.items()}
+
+
+def _place(xid: int) -> tuple[int, int, int]:
+    return xid // _IN_FILE, xid % _IN_FILE // 4, 1 << xid % 4 * 2
+
+
+def _read(data: Path) -> _Record:
+    record = {}
+    for path in (data / "pg_xact").glob("[0-9A-F]" * 4):
+        with contextlib.suppress(FileNotFoundError):
+            record[int(path.name, 16)] = path.read_bytes().translate(_COMMITTED)
+    return record
+
+
+def _load(data: Path) -> _Seal | None:
+    try:
+        return msgspec.json.decode((data / _SEAL).read_bytes(), type=_Seal)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+
+
+def _save(data: Path, seal: _Seal) -> None:
+    draft = data / "pgsql_tmp.outcomes"  # copies and rewinds skip this prefix
+    with draft.open("wb") as file:
+        file.write(msgspec.json.encode(seal))
+        file.flush()
+        os.fchown(file.fileno(), data.stat().st_uid, -1)
+        os.fsync(file.fileno())
+    draft.replace(data / _SEAL)

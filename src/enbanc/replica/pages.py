@@ -7,6 +7,7 @@ in an index, to a row or to another of its pages, may lead to such a page.
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -26,6 +27,8 @@ _LONGEST_REST_S = 5.0
 """A batch that was frozen or stalled did no more work for it."""
 _PATIENCE_S = 30.0
 """For one answer. Others may be waiting for the check, so it then drops its connection and begins again."""
+_OUTCOMES_S = 60.0
+"""A long check returns to `pg_xact` this often, while the log since its last visit is still there."""
 _BAD_FILES = ("XX", "58P01", "58030", "3D000", "22023", "42P01", "42703", "42704", "42883")
 """Error codes: corrupt, missing or unreadable files, or a catalogue that lacks what these queries name."""
 _OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
@@ -42,7 +45,20 @@ _SEQUENCES = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S' AND r
 _SIZE = "(pg_relation_size({}::text::regclass) / current_setting('block_size')::int)"
 _BLANK = r"substring(get_raw_page({}, {}) FROM 15 FOR 2) = '\x0000'"
 _BLOCKS = f"generate_series($2::bigint, least($2 + {_BATCH}, {_SIZE.format('$1')}) - 1) AS block"
-_BLANKS = f"SELECT block FROM {_BLOCKS} WHERE {_BLANK.format('$1', 'block')}"
+_FILE = """(
+    SELECT pg_relation_filepath($1::text::regclass) AS path, redo_lsn, database_block_size AS size,
+        blocks_per_segment AS most
+    FROM pg_control_checkpoint(), pg_control_init() OFFSET 0) AS file
+"""
+# PostgreSQL's cache hides a page that is blank on the disk until it is evicted, and a copy would take the
+# blank. A page that last changed before the last checkpoint began must have been written.
+_GONE = rf"""CASE
+    WHEN {_BLANK.format("$1", "block")} THEN true
+    WHEN pg_read_binary_file(
+        path || coalesce('.' || nullif(block / most, 0), ''), block % most * size + 14, 2, true) = '\x0000'
+    THEN (page_header(get_raw_page($1, block))).lsn BETWEEN '0/1' AND redo_lsn END
+"""
+_BLANKS = f"SELECT block FROM {_FILE}, {_BLOCKS} WHERE {_GONE}"
 _USED = f"SELECT block FROM {_BLOCKS} WHERE block > 0 AND NOT {_BLANK.format('$1', 'block')} OFFSET 0"
 # A page ends with its right neighbour, its level and four more bytes. Unless it is the last of its level,
 # its first item is a bound, and no link.
@@ -60,11 +76,14 @@ _TO_OWN_PAGES = f"""
     UNION {_ITEMS.format(link="item.ctid", leaf=False)}
 """
 _DOUBTFUL = "SELECT DISTINCT target FROM ({}) AS links (target) WHERE target >= $3 OR target = ANY($4)"
-_LOST = f"SELECT CASE WHEN $2 >= {_SIZE.format('$1')} THEN true ELSE {_BLANK.format('$1', '$2')} END"
+_LOST = f"""
+    SELECT CASE WHEN block >= {_SIZE.format("$1")} THEN true ELSE {_GONE} END
+    FROM {_FILE}, (SELECT $2::bigint AS block) AS wanted
+"""
 
 
 class NoInspector(Exception):
-    """PostgreSQL's pageinspect is not installed on this machine."""
+    """PostgreSQL's pageinspect or pg_walinspect is not installed on this machine."""
 
 
 class _Lost(Exception):
@@ -88,7 +107,7 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     connection = None
     try:
         connection = await connect(host=host, port=port, ssl=tls(disk.identity), **login)
-        await _Inspection(connection, rest).run(disk.data)
+        await _Inspection(connection, disk.data, rest).run()
     except _Lost as lost:
         return str(lost)
     except asyncpg.PostgresError as error:
@@ -102,26 +121,23 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
 
 
 class _Inspection:
-    def __init__(self, connection: Connection, rest: Callable[[], float]) -> None:
+    def __init__(self, connection: Connection, data: Path, rest: Callable[[], float]) -> None:
         self._connection = connection
+        self._data = data
+        self._outcomes_due = math.inf
         self._rest = rest
         self._rested_at = 0.0
         self._watchdog: asyncio.TimerHandle | None = None
 
-    async def run(self, data: Path) -> None:
+    async def run(self) -> None:
         await self._connection.execute(
             "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
-            "SET enable_seqscan = on"
+            "SET enable_seqscan = on; SET work_mem = '32MB'"
         )
-        # This may scan whole tables, so it comes before the first question that has a deadline.
-        if blank := await outcomes.damage(self._connection, data):
-            raise _Lost(blank)
-        if not await self._ask("SELECT FROM pg_available_extensions WHERE name = 'pageinspect'"):
-            raise NoInspector
-        if not await self._ask("SELECT FROM pg_extension WHERE extname = 'pageinspect'"):
-            if await self._ask("SELECT WHERE pg_is_in_recovery()"):
-                return  # an earlier release made the database, and none of this one has led it yet
-            await self._ask("CREATE EXTENSION pageinspect SCHEMA pg_catalog")
+        if await self._has("pg_walinspect"):
+            self._outcomes_due = 0.0
+        if not await self._has("pageinspect"):
+            return
         for table, indexes in await self._ask(_RELATIONS):
             with contextlib.suppress(*_OUT_OF_REACH):
                 await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
@@ -131,6 +147,16 @@ class _Inspection:
             with contextlib.suppress(*_OUT_OF_REACH):
                 if not await self._batch(sequence, None, f"SELECT 0 FROM {sequence}"):
                     raise _Lost(f"the page of {sequence} is blank or missing")
+
+    async def _has(self, extension: str) -> bool:
+        """False if an earlier release made the database, and none of this one has led it yet."""
+        if not await self._ask("SELECT FROM pg_available_extensions WHERE name = $1", extension):
+            raise NoInspector
+        if not await self._ask("SELECT FROM pg_extension WHERE extname = $1", extension):
+            if await self._ask("SELECT WHERE pg_is_in_recovery()"):
+                return False
+            await self._ask(f"CREATE EXTENSION {extension} SCHEMA pg_catalog")
+        return True
 
     async def _check(self, table: str, relation: str, index: str | None, links: str) -> None:
         """Reads the relation, and follows those of the index's links into it that may lead nowhere."""
@@ -145,6 +171,10 @@ class _Inspection:
 
     async def _batch(self, table: str, lost_in: str | None, sql: str, *values: object) -> list[int]:
         """Page numbers, or only those that are lost in a relation. Meanwhile the table cannot shrink."""
+        if time.monotonic() > self._outcomes_due:
+            if wrong := await outcomes.damage(self._ask, self._data):
+                raise _Lost(wrong)
+            self._outcomes_due = time.monotonic() + _OUTCOMES_S
         while True:
             while (owed_s := self._rested_at - time.monotonic()) > 0 and self._rest():  # noqa: ASYNC110
                 await asyncio.sleep(min(owed_s, POLL_S))

@@ -43,6 +43,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     suspects: str = ""
     """The term whose primary it wants replaced."""
     disk: DiskState = "sound"
+    edition: str = ""
+    """Names its database's files, until a copy or a rewind replaces them."""
+    bad_editions: tuple[str, ...] = ()
+    """Those of any node in which, as far as it has heard, a copy met a bad checksum."""
     flush_s: float = 0.0
     """How long its disk has lately taken to flush one byte."""
     hears: tuple[int, ...] = ()
