@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from importlib.util import find_spec
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,6 @@ from enbanc.lab.cluster import Cluster
 from enbanc.lab.home import Home
 from tests.models.tiny import save_tiny
 
-pytest.importorskip("torch")
 pytestmark = pytest.mark.heavy
 
 START = """
@@ -34,7 +34,9 @@ def test_the_nodes_need_no_further_kernel(shared_cluster: Cluster, tmp_path: Pat
         subprocess.run(command, env=os.environ | {"ENBANC_CACHE": str(tmp_path)}, check=True)
         return set(tmp_path.rglob("*.nbc"))
 
-    save_tiny(tmp_path / "network", "gpt_neox")
-    models = Home(shared_cluster.directory).model(0), tmp_path / "network"
+    models = [Home(shared_cluster.directory).model(0)]
+    if find_spec("torch"):
+        save_tiny(tmp_path / "network", "gpt_neox")
+        models.append(tmp_path / "network")
     compiled = kernels_after("-m", "enbanc", "compile", *models)
     assert compiled and kernels_after("-c", START, *models) == compiled

@@ -16,6 +16,8 @@ from enbanc.domain.settings import Settings
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
 from enbanc.wire.feed import Commit
+from enbanc.wire.reuse import handle_of
+from enbanc.wire.work import Tagged, Work
 from tests.engine.rig import Rig
 from tests.engine.test_room import Roomy
 from tests.simulation.parts import Letters
@@ -194,5 +196,7 @@ async def test_a_session_that_does_not_fit_is_opened_when_another_ends(desk: Des
     first = desk.id
     await desk.start()
     assert list(desk.running_at(0)) == [first]
+    desk.engine.tag(desk.id, tagged := Tagged(handle_of(desk.id), [7]))
     desk.sessions.decided(Decided(first, 0, WORDS[:2], bytes(4), [0.0] * 2))
+    assert Work.decode(dict(desk.engine.step(1).sends)[0]).tags == [tagged]  # though it had to wait
     assert list(desk.running_at(1)) == [desk.id]

@@ -79,6 +79,7 @@ class Story:
         for firm in set(range(len(rig.models))) - {link // rig.servers for link in self.live}:
             self.restart(firm * rig.servers)
         rig.run(rng.random(), sorted(self.live), steps=2000)
+        assert not rig.engine.sessions, "a session hangs"
         # A session that lacked a server rests and tries again. Now that none comes or goes, once must do.
         for halt in [halt for halt in rig.halted if halt.reason == "server_away"]:
             assert halt.firm in self.capped | self.unaudited

@@ -157,7 +157,6 @@ def drafted(lengths, users=None, tuning=None, first_seed=0):
         return [len(rig.written[name]) for name in names]
 
     assert play({f"earlier {at}": 150 for at in range(len(lengths))}, 120) == [150] * len(lengths)
-    rig.now += 1  # so that the users' shares are reviewed as they arrive
     return play({str(at): length for at, length in enumerate(lengths)}, 8)
 
 

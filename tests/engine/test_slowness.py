@@ -31,6 +31,7 @@ def test_only_a_lasting_excess_of_work_has_a_price():
 
 def test_neither_the_backlog_of_a_stall_nor_the_usual_spread_has_a_price():
     assert prices_after([0.1] * 10 + [0.9, 0.6, 0.5, 0.4, 0.3, 0.3, 0.2, 0.2, 0.15]) == [0, 0, 0]
+    assert prices_after([0.1] * 10 + [0.9, 0.9, 0.1]) == [0, 0, 0]
     assert prices_after([0.12] * 80) == [0, 0, 0]
 
 

@@ -135,7 +135,7 @@ async def test_a_read_that_races_a_deletion_gives_all_or_404(
         return answer.status, content
 
     monkeypatch.setattr(rig.store.database, "read", then_delete)
-    statuses = set()
+    statuses = []
     for reads in range(5):
         session = await rig.user.create(max_tokens=2)
         await rig.puppet.commit(session, [500, 501])
@@ -145,6 +145,7 @@ async def test_a_read_that_races_a_deletion_gives_all_or_404(
             await rig.store.sessions.delete(session)
         status, content = await fetch(session)
         plan.clear()
-        statuses.add(status)
+        statuses.append(status)
         assert status == 404 or content == whole
-    assert statuses == {200, 404}
+    assert statuses[0] == 404
+    assert set(statuses[1:]) >= ({200} if route in ("", "/stream") else {200, 404})  # Those two read once.

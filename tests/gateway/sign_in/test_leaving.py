@@ -97,6 +97,9 @@ async def test_a_provider_that_does_not_ask_admits_only_a_login_made_since(
     await expect(page.locator("#who")).to_have_text("Jo Li · a")
     await button(page, "Sign out").click()
     await expect(page.get_by_role("status")).to_contain_text("sign out there too")
+    careless.claims["auth_time"] = int(time.time()) - 3600
+    await button(page, "Continue with your firm").click()
+    await expect(page.get_by_role("alert")).to_contain_text("still signed in at your firm's")
 
 
 async def test_a_refused_try_does_not_admit_a_login_for_ever(page: Page, careless: Careless) -> None:
