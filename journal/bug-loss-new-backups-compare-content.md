@@ -15,6 +15,6 @@
 
 **Test.** In `tests/store/test_restores.py`: `test_a_stale_store_replaces_no_backup_that_holds_what_it_has_lost`, `test_the_schedules_go_on_after_a_plain_restore_or_move`, `test_an_early_record_restores_though_it_has_no_uptime`, `test_the_cancellation_of_a_session_that_a_restore_lost_is_kept` and `test_a_record_keeps_revoked_certificates_until_their_authority_is_replaced`. All failed without the fix, except the case of the schedules after a move.
 
-**Cost.** Replacing a backup reads the ids in the old file, so one that is too damaged to read must be moved away by hand. A lost setting, term or precedent can still go unnoticed, since a store in use changes and drops those too.
+**Cost.** Replacing a backup reads the ids in the old file, so one that is too damaged to read must be moved away by hand. Settings, terms and precedents [came later](bug-loss-4-settings-terms-and-precedents.md).
 
 **Tried and dropped.** Considered and not built: every session's id in the record, which would no longer be small.

@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from enbanc.files import locked
+from enbanc.gateway import retention
 from enbanc.gateway.masking import choices
 from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
 from enbanc.store.database import Trigger
@@ -162,6 +163,80 @@ async def test_a_stale_store_replaces_no_backup_that_holds_what_it_has_lost(
         assert content(name) == good
     with pytest.raises(StoreError, match="no newer"):
         await backups.restore(Path("full"), "last.db", removals="image.db")
+
+
+@pytest.mark.parametrize("route", ["put back", "moved"])
+@pytest.mark.parametrize("change", ["publication", "withdrawal", "retention", "used kit"])
+async def test_a_stale_store_replaces_no_backup_for_the_sake_of_one_setting_or_precedent(
+    old: Store, address: str, route: str, change: str
+) -> None:
+    precedent = await old.precedents.publish("Lease", "The tenant shall")
+    await retention.save(old, retention.Retention(30), "first")
+    image("old.db", "image.db")
+    match change:
+        case "publication":
+            await old.precedents.publish("Sale", "The buyer shall")
+        case "withdrawal":
+            await old.precedents.withdraw(precedent.id)
+        case "retention":
+            await retention.save(old, retention.Retention(None), "second")
+        case _:
+            await old.registry.put_once("kit/7", b"its key")
+    for name in "full", "record":
+        await backups.back_up("old.db", Path(name), removals_only=name == "record")
+    if route == "moved":
+        await backups.move("image.db", address)
+    async with await open_store(stale := "image.db" if route == "put back" else address) as store:
+        await store.precedents.publish("Loan", "The borrower shall")  # It has changes of its own.
+        await retention.save(store, retention.Retention(7), "third")
+        await create(store)
+    for name in "full", "record":
+        good = content(name)
+        with pytest.raises(StoreError, match="has lost a (setting|change)"):
+            await backups.back_up(stale, Path(name), removals_only=name == "record")
+        assert content(name) == good
+    if change != "used kit":
+        with pytest.raises(StoreError, match="no newer"):
+            await backups.restore(Path("full"), "last.db", removals=stale)
+
+
+async def test_a_restored_store_replaces_no_backup_with_a_term_that_it_lacks(
+    old: Store, address: str
+) -> None:
+    await hide(old, "Lease", "Quillon")
+    await hide(old, "Sale", "Heron")
+    [sale, _] = await ids(old)
+    await backups.back_up("old.db", Path("monday"))
+    await backups.back_up("old.db", Path("tuesday"))
+    await hide(old, "Lease", "Okonkwo")
+    await old.sessions.delete((await ids(old))[0])
+    await backups.back_up("old.db", Path("wednesday"))
+    await old.sessions.delete(sale)
+    await backups.back_up("old.db", Path("record"), removals_only=True)
+    await backups.restore(Path("monday"), address, removals="record")
+    await backups.back_up(address, Path("tuesday"))
+    with pytest.raises(StoreError, match="has lost a term"):
+        await backups.back_up(address, Path("wednesday"))
+
+
+async def test_a_store_that_changes_and_drops_things_itself_replaces_its_backups(old: Store) -> None:
+    standings, server = Standings(old), ServerId("firm-00", 0)
+    precedent = await old.precedents.publish("Lease", "The tenant shall")
+    await hide(old, "Lease", "Quillon")
+    await standings.dispute(server, "it scores wrongly")
+    for change in (
+        lambda: retention.save(old, retention.Retention(30), "first"),
+        lambda: retention.save(old, retention.Retention(None), "second"),
+        lambda: old.precedents.withdraw(precedent.id),
+        lambda: standings.settle(server),
+        lambda: old.database.write("UPDATE terms SET kind = 'release'"),
+    ):
+        await change()
+        for name in "full", "record":
+            await backups.back_up("old.db", Path(name), removals_only=name == "record")
+    await backups.restore(Path("full"), "new.db", removals="record")
+    async with await open_store("new.db") as restored:
+        assert await restored.precedents.ids() == []
 
 
 async def test_a_record_keeps_revoked_certificates_until_their_authority_is_replaced(old: Store) -> None:

@@ -38,6 +38,7 @@ async def save(store: Store, retention: Retention, change: str) -> None:
     while change not in (stored := _decode(old := await store.registry.get(_DOCUMENT))).changes:
         new = _Stored(retention.days, (*stored.changes, change)[-_CHANGES_KEPT:])
         await store.registry.replace(_DOCUMENT, old, msgspec.json.encode(new))
+    await store.registry.note_change()
 
 
 def _decode(document: bytes | None) -> _Stored:

@@ -18,7 +18,7 @@ import msgspec
 from enbanc.files import sync_folder
 from enbanc.store import copying, fence, seal
 from enbanc.store.address import shown, sqlite_path
-from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, lost
+from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term
 from enbanc.store.copying import Progress
 from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.drafts import draft_beside, sole_replacer
@@ -274,11 +274,13 @@ async def _require_superseded(file: Path, old: Stamp, draft: Path, new: Stamp) -
     advice = "nothing was changed. If you no longer need it, move it away"
     if not new.descends_from(old):
         raise StoreError(f"{file} is newer than this store, or is of another with the same origin; {advice}")
-    kinds = [ENDINGS]
-    if old.closed == FULL:
-        kinds += [SESSIONS] if new.inherits_all_of(old) else [SESSIONS, PRECEDENTS]
+    kinds = [ENDINGS, SESSIONS, SETTINGS] if old.closed == FULL else [ENDINGS, SETTINGS]
     async with snapshot(file) as earlier, snapshot(draft) as later:
-        if missing := await lost(later, earlier, *kinds):
+        if old.closed == FULL and not new.inherits_all_of(old):
+            missing = await lost(later, earlier, *kinds, PRECEDENTS) or await lost_term(later, earlier)
+        else:
+            missing = await lost(later, earlier, *kinds)
+        if missing:
             raise StoreError(f"{file} is newer than this store, which has lost {missing}; {advice}")
 
 

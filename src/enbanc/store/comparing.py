@@ -11,7 +11,9 @@ from enbanc.store.copying import CUT_SHORT, lost_endings
 from enbanc.store.database import Batch, Reader
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.stamps import document
+from enbanc.store.registry import CHANGE
+from enbanc.store.stamps import OWN, document, table_names
+from enbanc.store.terms import matter_key
 from enbanc.wire.certificates import revoked_grants
 from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 
@@ -24,11 +26,13 @@ class Kind(NamedTuple):
     name: str
     table: str
     where: str = "TRUE"
+    key: str = "id"
 
 
 ENDINGS = Kind("a cancellation or failure", "sessions", "finish_reason IN ('cancelled', 'failed')")
 _INHERITED = ENDINGS._replace(where=f"finish_reason IN {CUT_SHORT}")
 SESSIONS = Kind("a session", "sessions")
+SETTINGS = Kind("a setting", "documents", f"name NOT LIKE 'standing/%' AND name NOT IN {OWN}", "name")
 PRECEDENTS = Kind("a precedent", "precedents")
 """A store does drop these, so they tell only where it may never have had them."""
 _ALWAYS = (
@@ -38,6 +42,7 @@ _ALWAYS = (
     Kind("a deletion", "tombstones"),
     Kind("a roster", "rosters"),
     Kind("a retirement", "rosters", "retired_at IS NOT NULL"),
+    Kind("a change to a setting or precedent", "documents", f"name LIKE '{CHANGE}%'", "name"),
 )
 
 
@@ -46,11 +51,12 @@ async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
     tables = layout(MIGRATIONS[: len(await backup.read("SELECT version FROM migrations"))])
     remembered = set(await lost_endings(later))
     for kind in (each for each in (*_ALWAYS, *also) if each.table in tables):
-        select = f"SELECT id FROM {kind.table} WHERE {kind.where}"
+        select = f"SELECT {kind.key} FROM {kind.table} WHERE {kind.where}"
         if "expires_at" in tables[kind.table].columns:  # A store drops the sign-ins that have expired.
             select += f" AND (expires_at IS NULL OR expires_at > {time.time()})"
+        select += f" AND {kind.key} > $1 ORDER BY {kind.key} LIMIT {_AT_ONCE}"
         after = ""
-        while rows := await backup.read(f"{select} AND id > $1 ORDER BY id LIMIT {_AT_ONCE}", after):
+        while rows := await backup.read(select, after):
             ids = [name for (name,) in rows if not (kind is ENDINGS and name in remembered)]
             if not await _has_all(later, kind, ids):
                 return kind.name
@@ -64,6 +70,27 @@ async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
     return None
 
 
+async def lost_term(restored: Reader, backup: Reader) -> str | None:
+    """For a store that was restored from an earlier state, and so may never have had the backup's terms.
+
+    Any other has them if it has the backup's sessions and deletions, since terms change only with those.
+    """
+    if "terms" not in await table_names(backup):
+        return None
+    for (user,) in await backup.read("SELECT DISTINCT user_id FROM terms"):
+        sql = "SELECT DISTINCT matter FROM sessions WHERE user_id = $1"
+        matters = {matter_key(label) for (label,) in await restored.read(sql, user)}
+        if any(key in matters for key, _, _ in await _terms(backup, user) - await _terms(restored, user)):
+            return "a term"
+    return None
+
+
+async def _terms(database: Reader, user: str) -> set[tuple[str, str, str]]:
+    """Releases before 0.3.0 stored them under a matter's label."""
+    rows = await database.read("SELECT matter, term, kind FROM terms WHERE user_id = $1", user)
+    return {(matter if matter[:1] == "\t" else matter_key(matter), term, kind) for matter, term, kind in rows}
+
+
 async def _revoked(database: Reader, authority: bytes | None) -> set[int]:
     """A replaced authority's list counts for nothing, though it stays until the new one publishes its own."""
     if listing := await document(database, REVOCATIONS_DOCUMENT):
@@ -75,8 +102,8 @@ async def _revoked(database: Reader, authority: bytes | None) -> set[int]:
 
 
 async def _has_all(database: Reader, kind: Kind, ids: Sequence[str]) -> bool:
-    chosen = "id IN (SELECT id FROM {batch})"
-    sql = f"SELECT id FROM {kind.table} WHERE {chosen} AND {kind.where}"
+    chosen = f"{kind.key} IN (SELECT id FROM {{batch}})"
+    sql = f"SELECT {kind.key} FROM {kind.table} WHERE {chosen} AND {kind.where}"
     if kind.table == "sessions":
         sql += f" UNION SELECT id FROM tombstones WHERE {chosen}"
     return len(await database.read(sql, batch=Batch("id TEXT", [(name,) for name in ids]))) == len(ids)

@@ -7,6 +7,7 @@ import msgspec
 
 from enbanc.domain.search import distinct_words, query_words
 from enbanc.store.database import Database, Statement
+from enbanc.store.registry import Registry
 
 MOST_PRECEDENTS = 2000
 MOST_CHARACTERS = 10_000_000
@@ -48,7 +49,9 @@ class Precedents:
             (name, title, text[:_PREVIEW], len(text), time.time(), words, text, MOST_CHARACTERS - len(text)),
         )
         await self._database.transact(insert, lock="precedents")
-        return await self.get(name)
+        if published := await self.get(name):
+            await Registry(self._database).note_change()
+        return published
 
     async def withdraw(self, precedent: str) -> None:
         """Only the publication that it has seen, so that it spares a later one if it lands late."""
@@ -58,6 +61,7 @@ class Precedents:
             await self._database.write(
                 "DELETE FROM precedents WHERE id = $1 AND created_at = $2 RETURNING 1", precedent, created_at
             )
+            await Registry(self._database).note_change()
 
     async def get(self, precedent: str) -> Precedent | None:
         rows = await self._database.read(

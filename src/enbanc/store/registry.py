@@ -1,8 +1,12 @@
 """What nodes publish to each other: live coordinators, and the installation's small documents."""
 
+import secrets
+
 import msgspec
 
 from enbanc.store.database import Database
+
+CHANGE = "change/"
 
 
 class Coordinator(msgspec.Struct, frozen=True):
@@ -68,5 +72,13 @@ class Registry:
         sql = "UPDATE documents SET content = $3 WHERE name = $1 AND content IN ($2, $3) RETURNING 1"
         return bool(await self._database.write(sql, name, old, new))
 
+    async def note_change(self) -> None:
+        """Leaves a mark for good, by which a backup tells a store that lost a change from one that undid it.
+
+        It follows each change to a setting or precedent, before that is confirmed.
+        """
+        await self.put(CHANGE + secrets.token_hex(8), b"")
+
     async def delete(self, name: str) -> None:
+        """Backups take the lack of any document but those under `standing/` for a loss."""
         await self._database.write("DELETE FROM documents WHERE name = $1", name)

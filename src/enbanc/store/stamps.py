@@ -47,7 +47,7 @@ class Stamp(NamedTuple):
     counts: list[int]
     """Numbers that never fall while a store serves. A backup from before 0.3.0 has none.
 
-    They may show that a state is behind where `comparing` cannot see, as in settings, but never rule it out.
+    They may show that a state is behind where `comparing` cannot see, but never rule it out.
     """
 
     def descends_from(self, earlier: "Stamp") -> bool:
