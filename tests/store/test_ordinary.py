@@ -12,6 +12,7 @@ from enbanc.lab.cluster import Cluster, ClusterError
 from enbanc.store import Store, StoreError, Unavailable, backups, open_store
 from enbanc.store.address import is_replicated, shown
 from enbanc.store.postgres import libpq
+from enbanc.wire.certificates import Root, key_pem, new_key
 from tests.gateway.rig import issue_certificate, until
 from tests.store.samples import ROSTER, append, create, tokens
 from tests.store.server import PASSWORD, Server
@@ -112,6 +113,46 @@ async def test_a_demand_is_met_or_refused_wherever_it_is_written(
     monkeypatch.setenv("SSL_CERT_FILE", str(server.root / "ca.pem"))
     monkeypatch.setenv("PGCHANNELBINDING", "require")
     await (await open_store(server.address(query="channel_binding=prefer"))).close()
+
+
+@heavy
+async def test_a_server_that_may_be_elsewhere_must_prove_who_it_is(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def afar(query: str = "") -> str:
+        """The system takes 127.1 for 127.0.0.1, but to enbanc it is a name like any other."""
+        return server.address(query=query).replace("127.0.0.1", "127.1")
+
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("SSL_CERT_FILE", str(server.root / "ca.pem"))
+    assert "Hostname mismatch" in await refusal(afar())
+    root, key = Root.create("database"), new_key()
+    (server.root / "key.pem").write_bytes(key_pem(key))
+    (server.root / "cert.pem").write_bytes(
+        root.sign(key.public_key(), "db", role="gateway", days=1, hosts=["127.1"])
+    )
+    server.crash()
+    server.start()
+    assert "sslrootcert=" in await refusal(afar())
+    (authority := tmp_path / "ca.pem").write_bytes(root.pem())
+    await (await open_store(afar(f"sslrootcert={authority}"))).close()
+    with monkeypatch.context() as patch:
+        patch.setenv("SSL_CERT_FILE", str(authority))
+        await (await open_store(afar())).close()
+    (tmp_path / ".postgresql").mkdir()
+    authority.rename(tmp_path / ".postgresql/root.crt")
+    await (await open_store(afar())).close()
+
+    (server.root / "hba").write_text("host all all 127.0.0.1/32 scram-sha-256\n")
+    server.crash()
+    server.start(ssl="off")
+    assert "sslmode=disable" in await refusal(afar())
+    (services := tmp_path / "services").write_text("[db]\nsslmode=disable\n")
+    monkeypatch.setenv("PGSERVICEFILE", str(services))
+    for address in server.address(), afar("sslmode=disable"), afar("service=db"):
+        await (await open_store(address)).close()
+    monkeypatch.setenv("PGSSLMODE", "prefer")
+    await (await open_store(afar())).close()
 
 
 def test_hosts_and_ports_are_read_as_libpq_reads_them(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,7 +1,6 @@
 """HTTPS towards clients, and the rule that keys and prompts never cross a network in the clear."""
 
 import asyncio
-import ipaddress
 import ssl
 from pathlib import Path
 from typing import NoReturn
@@ -71,16 +70,9 @@ def configure(config: GatewayConfig) -> Https | None:
         return Https(Path(config.tls_cert), Path(config.tls_key))
     if config.tls_cert or config.tls_key:
         raise ConfigError("tls_cert and tls_key go together; set both or neither")
-    if not (config.behind_proxy or is_loopback(address.split(config.listen)[0])):
+    if not (config.behind_proxy or address.is_loopback(address.split(config.listen)[0])):
         raise ConfigError(
             f"listen: {config.listen} is not loopback, so keys and prompts would cross the network in the "
             "clear. Set tls_cert and tls_key, or set behind_proxy = true if a proxy in front provides HTTPS"
         )
     return None
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

@@ -1,5 +1,7 @@
 """Network addresses as people write them."""
 
+import ipaddress
+
 
 def split(address: str) -> tuple[str, int]:
     """The host and port of `host:port` or `[ipv6]:port`."""
@@ -11,3 +13,10 @@ def split(address: str) -> tuple[str, int]:
 
 def join(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

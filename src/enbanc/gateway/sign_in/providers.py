@@ -8,7 +8,7 @@ from yarl import URL
 
 from enbanc.config import read_toml
 from enbanc.errors import ConfigError
-from enbanc.gateway.https import is_loopback
+from enbanc.wire.address import is_loopback
 
 _Firm = Annotated[str, msgspec.Meta(pattern=r"^\w[\w .&-]{0,99}$")]
 

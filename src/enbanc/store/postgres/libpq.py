@@ -14,6 +14,7 @@ from urllib.parse import unquote
 
 from enbanc.store.address import split_uri
 from enbanc.store.postgres.servers import Unfit
+from enbanc.wire.address import is_loopback
 
 _HANDED_ON = {
     *("user", "password", "passfile", "dbname", "options", "krbsrvname", "gsslib"),
@@ -71,6 +72,18 @@ class Settings(NamedTuple):
     promotes: str
     """Which standbys the operator may promote. This one is ours, not libpq's."""
 
+    def insists_on_tls(self, host: Host) -> bool:
+        """libpq's default would let anybody on the way to another machine read every prompt."""
+        is_here = host.name is None or host.name.startswith("/") or is_loopback(host.name)
+        return not is_here and "sslmode" not in self.for_driver
+
+    def for_host(self, host: Host) -> dict[str, str]:
+        if not self.insists_on_tls(host):
+            return self.for_driver
+        own = os.path.expanduser("~/.postgresql/root.crt")
+        trusted = own if os.path.exists(own) else _system_authorities()
+        return {"sslmode": "verify-full", "sslrootcert": trusted} | self.for_driver
+
 
 def read(address: str) -> Settings:
     """As in libpq, the URI overrides its service, which overrides the environment."""
@@ -92,8 +105,7 @@ def read(address: str) -> Settings:
     if settings.get("requiressl") == "1" or settings.get("ssl") == "true":
         settings.setdefault("sslmode", "require")
     if settings.get("sslrootcert") == "system":
-        paths = ssl.get_default_verify_paths()
-        settings |= {"sslrootcert": paths.cafile or paths.openssl_cafile, "sslmode": "verify-full"}
+        settings |= {"sslrootcert": _system_authorities(), "sslmode": "verify-full"}
     if not (seconds := settings.get("connect_timeout", "0")).isdecimal():
         raise Unfit("connect_timeout must be a whole number of seconds")
     handed_on = {name: value for name, value in settings.items() if name in _HANDED_ON}
@@ -101,6 +113,11 @@ def read(address: str) -> Settings:
         raise Unfit("promotes must be any, synchronous or none")
     hosts = _hosts(settings.get("host", ""), settings.get("port", ""))
     return Settings(hosts, int(seconds), handed_on, promotes)
+
+
+def _system_authorities() -> str:
+    paths = ssl.get_default_verify_paths()
+    return paths.cafile or paths.openssl_cafile
 
 
 def _of_uri(address: str) -> dict[str, str]:

@@ -14,7 +14,11 @@ _REFUSALS = (
     asyncpg.InvalidCatalogNameError,
     asyncpg.InvalidParameterValueError,
     asyncpg.SyntaxOrAccessError,
-    ssl.SSLCertVerificationError,
+)
+_TLS_ADVICE = (
+    "A database on another machine must have TLS, and a certificate for the name in its address. "
+    "Add sslrootcert=FILE to the address to name its authority, "
+    "or sslmode=disable if something else keeps the network from reading prompts"
 )
 _REQUIRED = {
     "fsync": ("on", "a power cut could lose commits"),
@@ -33,19 +37,14 @@ class OrdinaryServers(Nodes):
     silence = "the database did not answer"
 
     def __init__(self, address: str) -> None:
-        settings = libpq.read(address)
+        self._settings = settings = libpq.read(address)
         self._hosts = {str(host): host for host in settings.hosts}
         super().__init__(list(self._hosts))
         self._timeout_s = settings.timeout_s or _CONNECT_S
-        self._uri = f"postgresql://?{urlencode(settings.for_driver, quote_via=quote)}"
         self._promotes = settings.promotes
 
     async def dial(self, node: str) -> Connection:
-        host, port = self._hosts[node]
-        try:
-            connection = await connect(dsn=self._uri, host=host, port=port, timeout=self._timeout_s)
-        except (*_REFUSALS, asyncpg.ClientConfigurationError) as error:
-            raise Unfit(f"cannot connect to PostgreSQL: {error}") from None
+        connection = await self._connect(self._hosts[node])
         try:
             self._judge(*await glance(connection, _SURVEY, self._timeout_s))
             if self._promotes != "none":
@@ -62,6 +61,18 @@ class OrdinaryServers(Nodes):
         if self._promotes != "none":
             self._judge_standbys(*(await fetch(connection, standbys.SURVEY))[0])
 
+    async def _connect(self, host: libpq.Host) -> Connection:
+        uri = f"postgresql://?{urlencode(self._settings.for_host(host), quote_via=quote)}"
+        try:
+            return await connect(dsn=uri, host=host.name, port=host.port, timeout=self._timeout_s)
+        except (*_REFUSALS, asyncpg.ClientConfigurationError) as error:
+            raise Unfit(f"cannot connect to PostgreSQL: {error}") from None
+        except OSError as error:
+            if not _is_about_tls(error, host):
+                raise
+            advice = f". {_TLS_ADVICE}" * self._settings.insists_on_tls(host)
+            raise Unfit(f"cannot connect to PostgreSQL over TLS: {str(error).rstrip('.')}{advice}") from None
+
     def _judge_standbys(self, synchronous: str, *senders: list[str]) -> None:
         if risk := standbys.risk(self._promotes, synchronous, *senders):
             raise Unfit(risk)
@@ -70,3 +81,10 @@ class OrdinaryServers(Nodes):
         for found, (name, (wanted, risk)) in zip(settings, _REQUIRED.items(), strict=True):
             if found != wanted:
                 raise Unfit(f"PostgreSQL has {name} = {found}, so {risk}: it must be {wanted}")
+
+
+def _is_about_tls(error: OSError, host: libpq.Host) -> bool:
+    """A socket that is missing is an outage, and a certificate's file is not."""
+    if isinstance(error, FileNotFoundError):
+        return host.name is not None and not host.name.startswith("/")
+    return isinstance(error, ssl.SSLCertVerificationError) or "rejected SSL upgrade" in str(error)
