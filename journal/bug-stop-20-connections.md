@@ -1,26 +1,22 @@
-# STOP-20: a full database keeps out healthy coordinators
-
-**Not fixed.**
+# STOP-20: a full database kept out healthy coordinators
 
 **Found** by a model that read the journal and the manual for faults that they admit.
 
-**How it shows.** The replicated store takes 400 connections. A busy gateway needs up to 20 and a coordinator 8, so about
-twenty gateways fill it. A coordinator that must then connect, at its start or after a failover, is refused and cannot write
-its heartbeat. The others take a missing heartbeat for death.
+**How it showed.** The replicated store takes 400 connections. A busy gateway took up to 20 and a coordinator 8, so about twenty gateways filled it. A coordinator that then had to connect, at its start or after a failover, could not write its heartbeat, and was taken for dead.
 
-**Cause.** Every node connects in the same role, first come, first served, and a pool never shrinks. Nothing keeps room for heartbeats.
+**Cause.** Every node connects in the same role, first come, first served, and a pool never shrinks.
 
-**Test.** `test_a_coordinator_can_beat_after_a_gateway_has_filled_the_database` in `tests/store/test_connections.py`, a strict `xfail`.
-An ordinary PostgreSQL has room for 8 connections. One pool fills it in a burst and falls idle, and a heartbeat from another then fails with
-"remaining connection slots are reserved". It failed in five runs of five, and passed when the server had room for 27 more.
-It shows the refused heartbeat. It does not run coordinators to show the takeover, nor the replicated store at 400.
+**Fix.** A pool asks on each new connection how full the server is, by the tightest of the server's, the database's and the role's limits (`store/postgres/pool.py`). Beyond three quarters it keeps no more than two connections, and its statements take turns on those. Beyond nine tenths a gateway keeps no new connection at all. A crowded pool dials once a second, where it used to dial for each statement.
 
-**Mends considered.** None was built.
+**Test.** `test_a_coordinator_can_beat_however_many_gateways_want_connections` in `tests/store/test_connections.py` adds busy gateways' pools until one is refused, and then beats. It failed without the fix. It replaces a test that waited until one pool had filled the database, which no pool now does. It runs no coordinator, and not the replicated store at 400.
+
+**Cost.** One more query for most new connections. Gateways can use only nine tenths of the limit, and are slower beyond three quarters. A connection counts until it has asked, so a burst of dials can still fill the server for a moment, and a heartbeat then tries again. Nothing keeps out other programs, or more coordinators than the last tenth has room for.
+
+**Tried and dropped.** Considered and not built:
 
 | Mend | Why not |
 | --- | --- |
 | A higher `max_connections` | It only moves the limit and costs memory, and a standby must have it before its primary does. |
-| Closing idle connections | It would pass the test, but busy gateways would still keep a coordinator out. |
-| Connections reserved for heartbeats | This would remove the cause. It needs a role of its own, in the replicated store and in a consortium's own database, which is no small change. |
-
-Until then, keep 20 for each gateway and 8 for each coordinator within the limit.
+| Closing idle connections | Busy gateways would still keep a coordinator out. |
+| Holding the heartbeat's connection for good | A start or a failover needs a new one. |
+| PostgreSQL's reserved connections | They need version 16, and a second role in every installation. |

@@ -96,7 +96,7 @@ async def _wait_for_store(url: str, stop: asyncio.Event) -> Store | None:
     """At boot the store may well come up after the gateway. None if we are told to stop first."""
     while not stop.is_set():
         try:
-            return await open_store(url, patience_s=_STORE_TRY_S)
+            return await open_store(url, patience_s=_STORE_TRY_S, yielding=True)
         except Unavailable as error:
             structlog.get_logger().warning("waiting for the store", reason=str(error))
         except StoreError as error:

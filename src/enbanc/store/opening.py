@@ -21,12 +21,15 @@ if TYPE_CHECKING:
     from enbanc.store.postgres.database import PostgresDatabase
 
 
-async def open_store(address: str | Path, *, patience_s: float = 0, few: bool = False) -> Store:
+async def open_store(
+    address: str | Path, *, patience_s: float = 0, few: bool = False, yielding: bool = False
+) -> Store:
     """Opens a store, creating and migrating its tables as needed. It waits `patience_s` for it to come up.
 
     With `few` it makes only a few connections, so that a database can serve more such nodes.
+    With `yielding` it leaves the database's last connections to others.
     """
-    database, deadline = connect(address, few=few), time.monotonic() + patience_s
+    database, deadline = connect(address, few=few, yielding=yielding), time.monotonic() + patience_s
     try:
         while True:
             try:
@@ -36,7 +39,7 @@ async def open_store(address: str | Path, *, patience_s: float = 0, few: bool = 
                     await migrate(database)
                 if reason := reason or await document(database, CLOSED):
                     raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")
-                return Store(database, history=connect(address))
+                return Store(database, history=connect(address, yielding=yielding))
             except Unavailable:
                 if time.monotonic() >= deadline:
                     raise
@@ -46,10 +49,10 @@ async def open_store(address: str | Path, *, patience_s: float = 0, few: bool = 
         raise
 
 
-def connect(address: str | Path, *, few: bool = False) -> Database:
+def connect(address: str | Path, *, few: bool = False, yielding: bool = False) -> Database:
     if (path := sqlite_path(address)) is not None:
         return SqliteDatabase(path)
-    return _postgres(str(address), few)
+    return _postgres(str(address), few, yielding)
 
 
 @contextlib.asynccontextmanager
@@ -63,7 +66,7 @@ async def snapshot(address: str | Path) -> AsyncIterator[Reader]:
             yield moment
 
 
-def _postgres(address: str, few: bool) -> "PostgresDatabase":
+def _postgres(address: str, few: bool, yielding: bool = False) -> "PostgresDatabase":
     if not is_postgres(address):
         raise StoreError(
             "a store's address is a path, or starts with sqlite://, postgresql:// or postgres://"
@@ -72,6 +75,5 @@ def _postgres(address: str, few: bool) -> "PostgresDatabase":
     from enbanc.store.postgres.ordinary import OrdinaryServers
     from enbanc.store.postgres.servers import Servers, parse_address
 
-    return PostgresDatabase(
-        Servers(*parse_address(address)) if is_replicated(address) else OrdinaryServers(address), few=few
-    )
+    servers = Servers(*parse_address(address)) if is_replicated(address) else OrdinaryServers(address)
+    return PostgresDatabase(servers, few=few, yielding=yielding)

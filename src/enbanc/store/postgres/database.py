@@ -62,12 +62,14 @@ class PostgresDatabase:
     server has not been deposed.
     """
 
-    def __init__(self, servers: Nodes, patience_s: float = PATIENCE_S, *, few: bool = False) -> None:
+    def __init__(
+        self, servers: Nodes, patience_s: float = PATIENCE_S, *, few: bool = False, yielding: bool = False
+    ) -> None:
         self.answers = 0
         """Counts the primary's answers to statements. They go on, however slow, unless it is out of reach."""
         self._servers = servers
         self._patience_s = patience_s
-        self._pool = Pool(servers)
+        self._pool = Pool(servers, yielding=yielding)
         self._readers = asyncio.Semaphore(_FEW if few else _READERS)
         self._writers = asyncio.Semaphore(_FEW if few else _WRITERS)
         self._running: set[asyncio.Task[object]] = set()
