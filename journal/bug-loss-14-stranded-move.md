@@ -10,6 +10,6 @@
 
 **Test.** `test_a_move_that_fails_leaves_the_old_store_in_use` and `test_the_old_store_opens_after_its_move_was_killed` in `tests/store/test_restores.py`. The first failed without the fix; the second stops the command at a step that the old code lacks.
 
-**Cost.** A kill between the last two writes still leaves both closed until the command is run again: no order of two writes avoids both that and two open stores. `test_one_store_opens_after_a_move_ends_between_its_last_two_writes` shows it, as an expected failure. Each SQLite read asks for one pragma more.
+**Cost.** A kill between the last two writes left both closed, [at first](bug-loss-14-commit-point.md). Each SQLite read asks for one pragma more.
 
 **Tried and dropped.** Nothing else was tried.

@@ -754,7 +754,6 @@ async def test_the_old_store_opens_after_its_move_was_killed(old: Store) -> None
         assert await ids(reopened) == [] and await create(reopened)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both stay closed until the move is run again")
 async def test_one_store_opens_after_a_move_ends_between_its_last_two_writes(
     old: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -770,6 +769,41 @@ async def test_one_store_opens_after_a_move_ends_between_its_last_two_writes(
             async with await open_store(name):
                 opened.append(name)
     assert len(opened) == 1
+
+
+async def test_a_whole_copy_opens_only_if_its_own_move_handed_over(
+    old: Store, address: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail(*arguments: object) -> None:
+        raise InterruptedError
+
+    async def move_until(owner: object, step: str, target: str) -> None:
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(owner, step, fail)
+            await backups.move("old.db", target)
+
+    async def stays_closed(target: str) -> None:
+        with pytest.raises(StoreError, match="has not finished"):
+            await open_store(target)
+
+    await move_until(fence, "hand_over", "abandoned.db")
+    await stays_closed("abandoned.db")
+    session = await create(old)
+    await move_until(Filling, "open", address)
+    await stays_closed("abandoned.db")
+    await move_until(copying, "copy_all", address)
+    await stays_closed(address)
+
+    async def a_node_is_quicker(path: Path) -> None:
+        await real(path)
+        await (await open_store(address)).close()
+
+    real = fence.hand_over
+    monkeypatch.setattr(fence, "hand_over", a_node_is_quicker)
+    await backups.move("old.db", address)
+    async with await open_store(address) as new:
+        later = await create(new)
+        assert await ids(new) == [later.id, session.id]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a backup has lost its sessions' numbers")

@@ -183,7 +183,8 @@ async def restore(
             "SELECT id FROM rosters WHERE retired_at IS NOT NULL AND id IN (SELECT roster FROM live)"
         )
         taken_at = backup.stamp.taken_at
-        await target.open([*later.stamp.lineage, Fork(taken_at, backup.stamp.counts)])
+        await target.complete([*later.stamp.lineage, Fork(taken_at, backup.stamp.counts)])
+        await target.open()
     removals_at = max(later.stamp.taken_at, taken_at) if knows_all else taken_at
     return Restored(
         sessions,
@@ -224,8 +225,10 @@ async def move(origin: str, address: str, *, progress: Progress = _unwatched) ->
         async with _checked(origin) as closed:
             await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
         await copying.erase_orphans(target)
+        lineage = [*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)]
+        await target.complete(lineage, path.resolve())
         await fence.hand_over(path)
-        await target.open([*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)])
+        await target.open()
 
 
 def _in_use(stamp: Stamp, address: str) -> Stamp:

@@ -1,18 +1,33 @@
-"""Closes the SQLite store that a move copies, and opens it again if the move ends before its hand-over."""
+"""Which of a move's two stores is open. One write decides: the hand-over, in the old SQLite file.
+
+If the move ends before it, the next node opens the old store again. If after it, the next opens the new one.
+"""
 
 import contextlib
 import fcntl
+import os
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 from enbanc.files import locked
-from enbanc.store.database import Definition, Trigger, closing
+from enbanc.store.database import Database, Definition, Statement, Trigger, closing
 from enbanc.store.errors import StoreError
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.database import SqliteDatabase, snapshot
-from enbanc.store.stamps import CLOSED, MOVE, MOVED, MOVING, TAKEN_AT, table_names, why_closed
+from enbanc.store.stamps import (
+    CLOSED,
+    MOVE,
+    MOVED,
+    MOVING,
+    TAKEN_AT,
+    WHOLE,
+    document,
+    table_names,
+    why_closed,
+)
 
+FILLING_LOCK = "filling"
 _UNFENCED = {"coordinators", "uptime", "migrations", "sqlite_sequence"}
 
 
@@ -63,6 +78,38 @@ async def reason_not_to_open(path: Path) -> bytes | None:
         with contextlib.suppress(BlockingIOError), locked(_lock(path), fcntl.LOCK_SH | fcntl.LOCK_NB):
             return await _reopen(path)
     return reason
+
+
+def ending(move: bytes | None) -> bytes:
+    """How the mark on a store that is being filled ends."""
+    return b")" if move is None else b" of move %s)" % move
+
+
+async def reason_not_to_serve(store: Database) -> bytes | None:
+    """Changes nothing, unless a move filled the store, handed over to it, and ended before it opened it."""
+    if (reason := await document(store, CLOSED)) is None:
+        return None
+    mark, _, origin = (await document(store, WHOLE) or b"").partition(b"\0")
+    if mark == reason and await _has_handed_over(Path(os.fsdecode(origin)), mark):
+        await open_filled(store, mark)
+    return await document(store, CLOSED)
+
+
+async def open_filled(store: Database, mark: bytes) -> None:
+    """Only if no later run has taken it over."""
+    sql = f"""DELETE FROM documents WHERE name IN ('{CLOSED}', '{WHOLE}')
+              AND $1 = (SELECT content FROM documents WHERE name = '{CLOSED}')"""
+    await store.transact(Statement(sql, (mark,)), lock=FILLING_LOCK)
+
+
+async def _has_handed_over(path: Path, mark: bytes) -> bool:
+    """False also where the file cannot be read, as on another machine."""
+    with contextlib.suppress(StoreError, OSError):
+        if path.is_file():  # noqa: ASYNC240
+            async with snapshot(path) as old:
+                move = await document(old, MOVE) or b""
+                return await why_closed(old) == MOVED and mark.endswith(ending(move))
+    return False
 
 
 async def _reopen(path: Path) -> bytes | None:

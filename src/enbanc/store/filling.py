@@ -1,12 +1,14 @@
 """The empty store that a restore or move fills. It has one owner, and no node opens it before it is whole."""
 
 import contextlib
+import os
 import secrets
 from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
 
 import msgspec
 
-from enbanc.store import copying
+from enbanc.store import copying, fence
 from enbanc.store.address import shown
 from enbanc.store.database import Batch, Database, Definition, Migration, Row, Statement, Value, closing
 from enbanc.store.errors import StoreError
@@ -18,13 +20,13 @@ from enbanc.store.stamps import (
     FILLING,
     HIGHEST_NUMBER,
     LINEAGE,
+    WHOLE,
     Fork,
     document,
     table_names,
     why_closed,
 )
 
-_LOCK = "filling"
 _UNFINISHED = f"SELECT 1 FROM documents WHERE name = '{CLOSED}' AND substr(content, 1, {len(FILLING)}) = $1"
 _VACANT = f"""{_UNFINISHED} UNION ALL SELECT 1
     WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = '{CLOSED}')
@@ -37,36 +39,44 @@ class Filling:
 
     def __init__(self, database: Database, address: str) -> None:
         self._database, self._address = database, shown(address)
-        self._mark = b""
+        self._mark = self._lineage = b""
 
     async def claim(self, migrations: Sequence[Migration], move: bytes | None = None) -> None:
         """Changes nothing unless the store is empty, or an earlier run has not finished with it."""
-        self._mark = b"%s (run %s%s)" % (FILLING, secrets.token_hex(8).encode(), _of(move))
+        self._mark = b"%s (run %s%s" % (FILLING, secrets.token_hex(8).encode(), fence.ending(move))
         vacant = Statement(_VACANT, (FILLING,), guard=True)
         tables = await table_names(self._database) - {"migrations"}
         if not tables or ("documents" in tables and await self.read(_VACANT, FILLING)):
             await migrate(self._database, migrations)
-            if await self._database.transact(vacant, Statement(_PUT, (CLOSED, self._mark)), lock=_LOCK):
+            if await self._database.transact(
+                vacant, Statement(_PUT, (CLOSED, self._mark)), lock=fence.FILLING_LOCK
+            ):
                 return await copying.clear(self, layout(migrations))
         raise StoreError(f"{self._address} is not empty; nothing was changed")
 
     async def awaits(self, move: bytes) -> bool:
         """Whether this very move has left it unfinished. One from before 0.3.0 has an empty id."""
         mark = await why_closed(self) or b""
-        return mark.endswith(b"%s)" % _of(move)) or (not move and mark == FILLING)
+        return mark.endswith(fence.ending(move)) or (not move and mark == FILLING)
 
-    async def open(self, lineage: list[Fork]) -> None:
+    async def complete(self, lineage: list[Fork], origin: Path | None = None) -> None:
+        """The last write before `open`. A move names its `origin`, whose hand-over then decides."""
         [(highest,)] = await self.read(HIGHEST_NUMBER)
-        ours = msgspec.json.encode(lineage)
-        try:
-            await self.transact(
-                Statement("{number_sessions_after}", (max(highest, 1),)),
-                Statement(_PUT, (LINEAGE, ours)),
-                Statement("DELETE FROM documents WHERE name = $1", (CLOSED,)),
-            )
-        except StoreError:
-            if await document(self, LINEAGE) != ours:  # or else it was repeated, and met its own work
-                raise
+        self._lineage = msgspec.json.encode(lineage)
+        await self.transact(
+            Statement("{number_sessions_after}", (max(highest, 1),)),
+            Statement(_PUT, (LINEAGE, self._lineage)),
+            *([Statement(_PUT, (WHOLE, self._mark + b"\0" + os.fsencode(origin)))] if origin else []),
+        )
+
+    async def open(self) -> None:
+        """It may find its work done, by a repeat of the same write or by a node."""
+        await fence.open_filled(self._database, self._mark)
+        if await why_closed(self) or await document(self, LINEAGE) != self._lineage:
+            raise self._taken_over()
+
+    def _taken_over(self) -> StoreError:
+        return StoreError(f"a later restore or move has taken {self._address} over, so this one has stopped")
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self._database.read(sql, *arguments, batch=batch)
@@ -82,19 +92,17 @@ class Filling:
         ours = Statement(
             "SELECT 1 FROM documents WHERE name = $1 AND content = $2", (CLOSED, self._mark), guard=True
         )
-        if results := await self._database.transact(ours, *statements, lock=_LOCK, repeatable=repeatable):
+        if results := await self._database.transact(
+            ours, *statements, lock=fence.FILLING_LOCK, repeatable=repeatable
+        ):
             return results[1:]
-        raise StoreError(f"a later restore or move has taken {self._address} over, so this one has stopped")
+        raise self._taken_over()
 
     async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         await self._database.define(statements, patience_s=patience_s)
 
     async def close(self) -> None:
         await self._database.close()
-
-
-def _of(move: bytes | None) -> bytes:
-    return b"" if move is None else b" of move %s" % move
 
 
 @contextlib.asynccontextmanager

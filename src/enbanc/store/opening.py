@@ -11,11 +11,10 @@ from enbanc.store.address import is_postgres, is_replicated, shown, sqlite_path
 from enbanc.store.base import Store
 from enbanc.store.database import Database, Reader, closing
 from enbanc.store.errors import StoreError, Unavailable
-from enbanc.store.fence import reason_not_to_open
+from enbanc.store.fence import reason_not_to_open, reason_not_to_serve
 from enbanc.store.schema import migrate
 from enbanc.store.sqlite.database import SqliteDatabase
 from enbanc.store.sqlite.database import snapshot as sqlite_snapshot
-from enbanc.store.stamps import CLOSED, document
 
 if TYPE_CHECKING:
     from enbanc.store.postgres.database import PostgresDatabase
@@ -37,7 +36,7 @@ async def open_store(
                 path = sqlite_path(address)
                 if not (reason := await reason_not_to_open(path) if path and path.is_file() else None):
                     await migrate(database)
-                if reason := reason or await document(database, CLOSED):
+                if reason := reason or await reason_not_to_serve(database):
                     raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")
                 return Store(database, history=connect(address, yielding=yielding))
             except Unavailable:

@@ -19,7 +19,9 @@ MOVED = b"it was moved by `enbanc store move`; if that did not finish, run it ag
 INSTALLATION, LINEAGE, TAKEN_AT, COUNTS = "installation", "lineage", "backup taken at", "backup counts"
 MOVE = "move"
 """The id of the move that closed a file. It is also in the mark on that move's target."""
-OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE)
+WHOLE = "whole"
+"""In a move's target: the mark of the run that has filled it, a NUL, and the path of the file that it copied."""
+OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE)
 """The documents that describe one database, and are never copied to another."""
 
 HIGHEST_NUMBER = """SELECT coalesce(max(number), 0) FROM (
