@@ -10,6 +10,6 @@
 
 **Test.** `test_one_wrong_bit_is_found_before_anything_is_restored` in `tests/store/test_restores.py`, which failed without the fix.
 
-**Cost.** One more pass over the file, when it is written and when it is restored. A wrong word in a backup from before 0.3.0 cannot be found.
+**Cost.** One more pass over the file, when it is written and when it is restored. A wrong word in a backup from before 0.3.0 cannot be found: the file holds each text once, so one with a changed word is the very file that a store with that word would have given. That is a limit, stated in the manual.
 
 **Tried and dropped.** Considered and not built: a digest of the file's bytes. A `VACUUM`, or an earlier release that opens the file by mistake, would have spoilt a sound backup.

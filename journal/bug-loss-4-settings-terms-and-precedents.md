@@ -10,6 +10,6 @@
 
 **Test.** `test_a_stale_store_replaces_no_backup_for_the_sake_of_one_setting_or_precedent` and `test_a_restored_store_replaces_no_backup_with_a_term_that_it_lacks` in `tests/store/test_restores.py`, which failed without the fix. `test_a_store_that_changes_and_drops_things_itself_replaces_its_backups` guards against false alarms.
 
-**Cost.** One more write and one small row for each such change. No change of schema. Changes that an earlier release made have no mark. A store that was restored from an earlier state cannot tell a term that it lost from one that was released since, and refuses to replace the later file in both cases.
+**Cost.** One more write and one small row for each such change. No change of schema. Changes that an earlier release made have no mark. Nor has the undoing of a refused release whose session its user had already deleted. A store that was restored from an earlier state cannot tell a term that it lost from one that was released since, and refuses to replace the later file in both cases.
 
 **Tried and dropped.** Considered and not built: a counter, which a stale store overtakes; and triggers, which would also fire while a backup is copied.

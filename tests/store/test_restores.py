@@ -192,7 +192,7 @@ async def test_a_stale_store_replaces_no_backup_for_the_sake_of_one_setting_or_p
         await create(store)
     for name in "full", "record":
         good = content(name)
-        with pytest.raises(StoreError, match="has lost a (setting|change)"):
+        with pytest.raises(StoreError, match=r"has lost a (setting|change)"):
             await backups.back_up(stale, Path(name), removals_only=name == "record")
         assert content(name) == good
     if change != "used kit":
@@ -806,10 +806,12 @@ async def test_a_whole_copy_opens_only_if_its_own_move_handed_over(
         assert await ids(new) == [later.id, session.id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a backup has lost its sessions' numbers")
-async def test_history_keeps_its_order_around_deleted_sessions_in_an_early_backup(old: Store) -> None:
+async def test_no_page_of_history_is_wrong_around_deleted_sessions_in_an_early_backup(
+    old: Store, address: str
+) -> None:
     """Releases before 0.3.0 numbered a backup's sessions anew, but not its tombstones."""
-    first, second, deleted, last = [(await old.sessions.cancel((await create(old)).id)).id for _ in range(4)]
+    made = [(await old.sessions.cancel((await create(old)).id)).id for _ in range(5)]
+    first, second, deleted, deleted_since, last = made
     for session in first, deleted:
         await old.sessions.delete(session)
     await backups.back_up("old.db", Path("backup"))
@@ -817,11 +819,15 @@ async def test_history_keeps_its_order_around_deleted_sessions_in_an_early_backu
         backup.executescript(
             f"""DROP TABLE seal; PRAGMA user_version = 0; DELETE FROM documents WHERE name = 'backup counts';
                 UPDATE sessions SET number = 1 WHERE id = '{second}';
-                UPDATE sessions SET number = 2 WHERE id = '{last}'"""
+                UPDATE sessions SET number = 2 WHERE id = '{deleted_since}';
+                UPDATE sessions SET number = 3 WHERE id = '{last}'"""
         )
-    await backups.restore(Path("backup"), "new.db", removals=None)
-    async with await open_store("new.db") as restored:
-        assert await ids(restored, before=deleted) == [second]
+    await old.sessions.delete(deleted_since)
+    await backups.restore(Path("backup"), address, removals="old.db")
+    async with await open_store(address) as restored:
+        assert await ids(restored, before=deleted_since) == [second]
+        assert await restored.sessions.has_place("ann", deleted_since)
+        assert not await restored.sessions.has_place("ann", deleted)
 
 
 async def test_a_backup_that_is_stopped_leaves_no_copy(old: Store, tmp_path: Path) -> None:

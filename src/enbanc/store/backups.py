@@ -45,6 +45,7 @@ from enbanc.store.stamps import (
     stamp_of,
     why_closed,
 )
+from enbanc.store.terms import MatterTerms
 
 _TRIES = 3
 
@@ -168,6 +169,8 @@ async def restore(
             await copying.repeat_removals(later.database, target, tables)
         else:
             await target.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
+        if not backup.stamp.counts:
+            await copying.place_deletions(backup.database, target, tables)
         if knows_all:
             await copying.update_documents(later.database, target)
             has_texts = not (is_record and later.sealed)
@@ -175,7 +178,7 @@ async def restore(
                 later.database, target, tables, has_texts=has_texts
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
-        await copying.erase_orphans(target)
+        await MatterTerms(target).erase_orphans()
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )
@@ -224,7 +227,7 @@ async def move(origin: str, address: str, *, progress: Progress = _unwatched) ->
         await fence.close(path, move_id)
         async with _checked(origin) as closed:
             await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
-        await copying.erase_orphans(target)
+        await MatterTerms(target).erase_orphans()
         lineage = [*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)]
         await target.complete(lineage, path.resolve())
         await fence.hand_over(path)

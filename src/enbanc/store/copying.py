@@ -11,7 +11,6 @@ from enbanc.store.database import Batch, Database, Reader, Row, Statement
 from enbanc.store.layout import SESSION_ID, Layout, Table
 from enbanc.store.registry import Registry
 from enbanc.store.stamps import OWN, document
-from enbanc.store.terms import MatterTerms, matter_key
 from enbanc.store.uptime import MINUTES, Uptime
 
 Progress = Callable[[int], None]
@@ -163,26 +162,17 @@ async def update_private(later: Reader, target: Database, tables: Layout, *, rep
             await _copy(later, target, table, overrule=table.columns)
 
 
-async def erase_orphans(database: Database) -> None:
-    """Terms go with their matter's last session, so nothing would ever erase those of a matter with none.
+async def place_deletions(backup: Reader, target: Database, tables: Layout) -> None:
+    """Releases before 0.3.0 numbered a backup's sessions anew, while every tombstone kept its old number.
 
-    Those that an older release stored under a label may have lost the sessions with that very label,
-    by which `give_keys` would find them, while the matter has others. So they get their key first.
+    A session that was deleted since takes its place in the backup. Where the others stood cannot be known.
     """
-    labels = await database.read("SELECT DISTINCT matter FROM terms WHERE substr(matter, 1, 1) <> $1", "\t")
-    batch = Batch(
-        "label TEXT, keyed TEXT, prefix TEXT",
-        [(label, matter_key(label), f"{n}:") for n, (label,) in enumerate(labels)],
-    )
-    await database.transact(
-        Statement(  # The rows may come from two databases, whose ids are alike.
-            """INSERT INTO terms SELECT user_id, keyed, min(prefix || id), term, kind, stamps
-               FROM terms JOIN {batch} ON matter = label GROUP BY user_id, keyed, term, kind, stamps""",
-            batch=batch,
-        ),
-        Statement("DELETE FROM terms WHERE matter IN (SELECT label FROM {batch})", batch=batch),
-    )
-    await MatterTerms(database).erase_orphans()
+    await target.write("UPDATE tombstones SET number = 0")
+    async for rows in _read(backup, tables["sessions"], ["number", "id"]):
+        await target.write(
+            "UPDATE tombstones SET number = batch.number FROM {batch} WHERE tombstones.id {is_batch_id}",
+            batch=Batch("number BIGINT, id TEXT", rows),
+        )
 
 
 async def clear(database: Database, tables: Layout) -> None:

@@ -129,9 +129,9 @@ class Sessions:
         return None if session is None else await self.get(session), deletions
 
     async def has_place(self, user: str, session: str) -> bool:
-        """Whether her history can go on from this session, which may have been deleted."""
+        """Whether her history can go on from this session, which may have been deleted. 0 is no place."""
         sql = """SELECT 1 FROM sessions WHERE id = $1 AND user_id = $2
-                 UNION ALL SELECT 1 FROM tombstones WHERE id = $1"""
+                 UNION ALL SELECT 1 FROM tombstones WHERE id = $1 AND number > 0"""
         return bool(await self._database.read(sql, session, user))
 
     async def get_many(self, sessions: Sequence[str]) -> list[Session]:

@@ -20,7 +20,7 @@ INSTALLATION, LINEAGE, TAKEN_AT, COUNTS = "installation", "lineage", "backup tak
 MOVE = "move"
 """The id of the move that closed a file. It is also in the mark on that move's target."""
 WHOLE = "whole"
-"""In a move's target: the mark of the run that has filled it, a NUL, and the path of the file that it copied."""
+"""In a move's target: the mark of the run that has filled it, a NUL, and the old file's path."""
 OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE)
 """The documents that describe one database, and are never copied to another."""
 

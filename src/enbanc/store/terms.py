@@ -83,20 +83,35 @@ class MatterTerms:
         """Gathers what an older release stored under each label. It must precede a `get` or a deletion."""
         sql = f"SELECT DISTINCT matter FROM sessions WHERE user_id = $1 AND {_UNKEYED} LIMIT 500"
         while labels := await self._database.read(sql, user):
-            batch = Batch("label TEXT, keyed TEXT", [(label, matter_key(label)) for (label,) in labels])
-            statements = (
-                """INSERT INTO terms SELECT $1, keyed, min(id), term, kind, stamps FROM {batch} JOIN terms
-                   ON user_id = $1 AND matter = label WHERE TRUE GROUP BY keyed, term, kind, stamps
-                   ON CONFLICT DO NOTHING""",
-                "DELETE FROM terms WHERE user_id = $1 AND matter IN (SELECT label FROM {batch})",
-                "UPDATE sessions SET matter_key = keyed FROM {batch} WHERE user_id = $1 AND matter = label",
-            )
-            await self._database.transact(
-                *(Statement(each, (user,), batch) for each in statements), lock=lock_of(user)
-            )
+            await self._gather(user, [label for (label,) in labels])
+
+    async def _gather(self, user: str, labels: Sequence[str]) -> None:
+        """After a restore the rows may come from two databases whose ids are alike, hence the prefix."""
+        rows = [(label, matter_key(label), f"{n}:") for n, label in enumerate(labels)]
+        batch = Batch("label TEXT, keyed TEXT, prefix TEXT", rows)
+        statements = (
+            """INSERT INTO terms SELECT $1, keyed, min(prefix || id), term, kind, stamps
+               FROM {batch} JOIN terms ON user_id = $1 AND matter = label
+               WHERE TRUE GROUP BY keyed, term, kind, stamps ON CONFLICT DO NOTHING""",
+            "DELETE FROM terms WHERE user_id = $1 AND matter IN (SELECT label FROM {batch})",
+            "UPDATE sessions SET matter_key = keyed FROM {batch} WHERE user_id = $1 AND matter = label",
+        )
+        await self._database.transact(
+            *(Statement(each, (user,), batch) for each in statements), lock=lock_of(user)
+        )
 
     async def erase_orphans(self) -> None:
-        """Erases the terms of matters that have no session, as a restore can leave them."""
+        """Erases the terms of matters that have no session, as a restore can leave them.
+
+        Those that an older release stored under a label may have lost the sessions with that very label,
+        by which `give_keys` would find them, while the matter has others. So they get their key first.
+        """
+        labels: dict[str, list[str]] = {}
+        sql = "SELECT DISTINCT user_id, matter FROM terms WHERE substr(matter, 1, 1) <> $1"
+        for user, label in await self._database.read(sql, "\t"):
+            labels.setdefault(user, []).append(label)
+        for user, hers in labels.items():
+            await self._gather(user, hers)
         for (user,) in await self._database.read(f"SELECT DISTINCT user_id FROM sessions WHERE {_UNKEYED}"):
             await self.give_keys(user)
         await self._database.write(
