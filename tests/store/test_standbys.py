@@ -92,8 +92,11 @@ async def test_the_search_for_a_primary_outlasts_any_error() -> None:
 @pytest.mark.heavy
 async def test_a_pooler_that_drops_our_settings_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.delitem(servers._SETTINGS, "search_path")
-    with Server() as server, pytest.raises(StoreError, match="pooler"):
-        await open_store(server.address())
+    with Server() as server:
+        for default in "public", "enbanc":
+            server.sql(f"ALTER ROLE drafting SET search_path = {default}")
+            with pytest.raises(StoreError, match="pooler"):
+                await open_store(server.address())
 
 
 def test_a_subscriber_that_may_acknowledge_for_a_standby_must_be_waited_for_too():

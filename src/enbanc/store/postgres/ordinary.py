@@ -25,9 +25,11 @@ _REQUIRED = {
     "full_page_writes": ("on", "a power cut could tear pages"),
     "synchronous_commit": ("on", "a crash could lose commits"),
     "server_encoding": ("UTF8", "some text could not be stored"),
-    "search_path": ("enbanc", "a pooler must be dropping enbanc's own settings; connect directly"),
 }
-_SURVEY = "SELECT " + ", ".join(f"current_setting('{name}')" for name in _REQUIRED)
+_IS_OURS = "(SELECT source = 'client' FROM pg_settings WHERE name = 'search_path')"
+"""Whether our settings came with this connection. The right value alone may be the role's default."""
+_SURVEY = f"SELECT {_IS_OURS}, " + ", ".join(f"current_setting('{name}')" for name in _REQUIRED)
+_POOLER = "a pooler must be in the way, since PostgreSQL does not get enbanc's settings: connect directly"
 _OF_A_PRIMARY = f"{standbys.SURVEY} WHERE NOT pg_is_in_recovery()"
 
 
@@ -67,6 +69,10 @@ class OrdinaryServers(Nodes):
             return await connect(dsn=uri, host=host.name, port=host.port, timeout=self._timeout_s)
         except (*_REFUSALS, asyncpg.ClientConfigurationError) as error:
             raise Unfit(f"cannot connect to PostgreSQL: {error}") from None
+        except asyncpg.ProtocolViolationError as error:
+            if "unsupported startup parameter" not in str(error):
+                raise
+            raise Unfit(_POOLER) from None
         except OSError as error:
             if not _is_about_tls(error, host):
                 raise
@@ -77,7 +83,9 @@ class OrdinaryServers(Nodes):
         if risk := standbys.risk(self._promotes, synchronous, *senders):
             raise Unfit(risk)
 
-    def _judge(self, *settings: object) -> None:
+    def _judge(self, is_ours: bool, *settings: object) -> None:
+        if not is_ours:
+            raise Unfit(_POOLER)
         for found, (name, (wanted, risk)) in zip(settings, _REQUIRED.items(), strict=True):
             if found != wanted:
                 raise Unfit(f"PostgreSQL has {name} = {found}, so {risk}: it must be {wanted}")
