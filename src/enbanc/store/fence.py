@@ -17,6 +17,7 @@ from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.database import SqliteDatabase, snapshot
 from enbanc.store.stamps import (
     CLOSED,
+    FILLING,
     MOVE,
     MOVED,
     MOVING,
@@ -77,6 +78,9 @@ async def reason_not_to_open(path: Path) -> bytes | None:
     if reason == MOVING:
         with contextlib.suppress(BlockingIOError), locked(_lock(path), fcntl.LOCK_SH | fcntl.LOCK_NB):
             return await _reopen(path)
+    if reason and reason.startswith(FILLING):
+        async with closing(SqliteDatabase(path)) as database:
+            return await reason_not_to_serve(database)
     return reason
 
 
