@@ -24,7 +24,12 @@ The outside check can now take a server from every firm on one machine, and its 
 | 45 s before each fault | All 17 rules held, for 1,804 sessions. No fault paused one for over 1.8 s. In the opening rush, before any fault, a first token took 41 s |
 
 So the rule holds for one loss at a time, and not for a second before the copies have been read again.
-`test_sessions_carry_on_through_the_loss_of_a_second_server` shows both, the second as a strict expected failure.
+
+**A second loss is a limit.** A server can score a text only once it has read it. A session whose home and copy both go before a third server has read it has no reader left, whatever a coordinator does.
+Only a copy at every server would avoid that. Then no number of servers would read faster than one, a firm would hold no more sessions than one server does,
+and a firm with two would still pause if it lost one just after the other had restarted empty. So [the manual](../docs/firms.md#when-a-server-is-lost) states it, with the length of the pause.
+`test_sessions_carry_on_through_the_loss_of_a_second_server` has the losses 15 s apart. Its case "at once", an expected failure, became
+`test_a_second_loss_at_once_pauses_only_unread_texts_by_name_and_for_their_reading`: only sessions that the survivor never held stand, each names the firm, and all go on with the right text within the manual's sum.
 
 **Cost.** `enbanc simulate WORKLOAD --coordinators 3 --window 40`, with the first six firms of `large-models` and one seed:
 

@@ -15,5 +15,5 @@ Letting both score everything until they disagree again needs twice the room, an
 **Test.** `tests/coordinator/test_disputes.py` gives a real worker a fault that its probes do not show, and restarts it and both coordinators. It was written after the fix and not run without it.
 `test_no_list_of_a_distrusted_server_decides_a_token_of_any_session` covers the lists already filed. The tester's script passes, but so it would with WRONG-1 mended.
 
-**Cost.** A firm with one or two servers stops the consortium until the operator acts, even after a passing fault. With three, one fault heals unaided [unless it is compared with both twins](bug-stop-new-dispute-unseats-all.md).
+**Cost.** A firm with one or two servers stops the consortium until the operator acts, even after a passing fault. With three, one fault [heals unaided](bug-stop-new-dispute-unseats-all.md).
 Other coordinators hear of a dispute up to a quarter of a second, and a write, later. A coordinator that dies before that write loses it.

@@ -118,3 +118,14 @@ async def test_the_shortest_pass_of_a_model_whose_tokens_take_time_has_one_token
     sizes = []
     monkeypatch.setattr(Pacer, "now", lambda _: 60.0 * sum(sizes))
     assert await quickest_s(court, lambda prefix: sizes.append(len(prefix))) // 60 == 1
+
+
+@pytest.mark.parametrize("dropped", [False, True], ids=["still connected", "dropped"])
+async def test_a_new_roster_does_not_start_a_firms_silence_afresh(court: Court, dropped: bool) -> None:
+    await (await court.join(replace(HELLO, offers=[OFFER, replace(OFFER, model="model-b")]))).got.get()
+    assert court.convene("model-c").roll_call(time.monotonic())[1] == []
+    line = court.links.servers["a", 0]
+    line.heard_at -= 3
+    if dropped:
+        line.close("the peer sent nothing")
+    assert court.convene("model-b").roll_call(time.monotonic()) == (["a"], ["a"])

@@ -5,8 +5,9 @@ import pytest
 from enbanc.coordinator.placement.room import DRAFTS
 from enbanc.coordinator.policy.clock import Clock
 from enbanc.domain.settings import Reconstruction, Settings
-from tests.engine.rig import Rig
+from tests.engine.rig import MadeUp, Rig
 from tests.engine.test_copies import PROMPT, Busy
+from tests.engine.test_homes import NO_COPIES, omit
 from tests.engine.test_losses import without_reading
 from tests.engine.test_room import begin, limited, play
 
@@ -88,3 +89,35 @@ def test_no_session_is_referred_to_a_hung_server_while_a_twin_discloses_enough(c
     assert {name: rig.written[name] for name in requests} == {
         name: rig.expected(PROMPT, request) for name, request in requests.items()
     }
+
+
+@pytest.mark.parametrize("known", [True, False], ids=["found hung before", "found hung afterwards"])
+@pytest.mark.parametrize("hung", [1, 2])
+@pytest.mark.parametrize("tuning", [NO_COPIES, None], ids=["no copies", "copies"])
+def test_a_session_that_its_home_omits_does_not_stay_at_a_hung_twin(monkeypatch, tuning, hung, known):
+    monkeypatch.setattr("enbanc.coordinator.placement.homes._LOPSIDED", 100)
+    rig = Busy(3, 0, tuning=tuning)
+    rig.requests = {str(seed): Settings(seed=seed, max_tokens=390) for seed in range(18)}
+    for session, request in rig.requests.items():
+        rig.engine.open(session, PROMPT, 0, request, 0)
+    rig.rounds(10)
+    sessions = [name for name, givers in rig.rounds(3).items() if set(givers) == {0}]
+    rig.rounds(25 * known, without=[hung])
+    for session in sessions:
+        omit(monkeypatch, rig.scorers[0], session)
+    givers = rig.rounds(35, without=[hung])
+    assert min(givers.get(session, {}).get(3 - hung, 0) for session in sessions) > 10
+
+
+def test_drafts_that_a_firm_scored_before_it_froze_are_decided_whenever_a_slower_firm_answers():
+    """So no time bounds the last commit after a freeze. The frozen firm's own lists do."""
+    rig, request = Rig((1, 1), drafter=MadeUp(9)), Settings(seed=1, max_tokens=300)
+    rig.engine.open("s", PROMPT, 0, request, 0)
+    rig.run(links=[0], steps=10)
+    rig.run(links=[], steps=100)
+    assert not rig.written["s"]
+    rig.run(links=[1], steps=100)
+    written = list(rig.written["s"])
+    rig.run(links=[1], steps=100)
+    assert [] != written == rig.written["s"] == rig.expected(PROMPT, request)[: len(written)]
+    assert rig.engine.stalled(2) == {"s": [0]}

@@ -1,6 +1,7 @@
 """A lost server costs only time, and no more of it than its sessions take to read."""
 
 import pytest
+from msgspec.structs import replace
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.placement.room import DRAFTS
@@ -262,18 +263,35 @@ def test_lockstep_goes_on_after_a_server_is_lost_while_nothing_runs(lost):
     assert rig.written["later"] == rig.expected([1, 7], request)
 
 
-_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-5: a lost copy must be read again")
-
-
-@pytest.mark.parametrize("between", [300, pytest.param(2, marks=_OPEN)], ids=["15 s later", "at once"])
-def test_sessions_carry_on_through_the_loss_of_a_second_server(monkeypatch, between):
+def lose_two_of_three(monkeypatch, between):
     rig = limited(None, None, None)
-    for number in range(18):
-        begin(rig, str(number), 390 + number, user=number)
+    requests = {str(number): begin(rig, str(number), 390 + number, user=number) for number in range(18)}
     play(rig, 10)
+    never_held = {name for name in requests if handle_of(name) not in held(rig, 2)}
     monkeypatch.setattr(Budget, "reading", lambda *_: 20)
     for link, rounds in enumerate((between, 45)):
         rig.engine.detach(link)
         del rig.budgets[link]
         play(rig, rounds)
+    return rig, requests, never_held
+
+
+def test_sessions_carry_on_through_the_loss_of_a_second_server(monkeypatch):
+    rig, _, _ = lose_two_of_three(monkeypatch, 300)
     assert (len(running(rig)), rig.engine.stalled(2)) == (18, {})
+
+
+def test_a_second_loss_at_once_pauses_only_unread_texts_by_name_and_for_their_reading(monkeypatch):
+    rig, requests, never_held = lose_two_of_three(monkeypatch, 2)
+    stalled = rig.engine.stalled(2)
+    assert set() < stalled.keys() <= never_held < requests.keys()
+    before = {name: len(rig.written[name]) for name in requests}
+    play(rig, 5)
+    standing = {name for name in requests if len(rig.written[name]) == before[name]}
+    assert standing <= stalled.keys()
+    assert all(firms == [0] for firms in stalled.values())
+    play(rig, sum(len(requests[name][0]) + before[name] for name in stalled) // 20)
+    assert (rig.halted, rig.engine.stalled(2)) == ([], {})
+    for name, (prompt, settings) in requests.items():
+        assert len(written := rig.written[name]) > before[name]
+        assert written == rig.expected(prompt, replace(settings, max_tokens=len(written)))

@@ -12,6 +12,7 @@ import msgspec
 import structlog
 
 from enbanc.coordinator.delays import with_sample
+from enbanc.coordinator.hearings import Evidence, Hearing
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.domain.outline import Outline
@@ -63,17 +64,22 @@ class Links:
         self.on_change = on_change
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
-        self.on_dispute: Callable[[dict[ServerId, str]], None] = lambda _reasons: None
+        self.on_dispute: Callable[[ServerId, int, str, Evidence], None] = lambda *_: None
+        """Told of a server, its rival's number, the story, and where they differed."""
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
         """Of every server that has connected to any coordinator, and was not forgotten."""
         self.panels: dict[str, Panel] = {}
+        self.hearings: dict[ServerId, Hearing] = {}
+        """By the server that each may clear. These alone seat servers that are in dispute."""
         self.current = ""
         """The id of the roster that new sessions get."""
         self.servers: dict[tuple[str, int], Downlink] = {}
         self.answered_at: dict[str, float] = {}
         """For each firm, when one of its servers last answered work."""
+        self.left_at: dict[ServerId, float] = {}
+        """When each server that has left was last heard."""
         self.probes: dict[tuple[str, int, str, str, str], bool] = {}
         """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
@@ -100,6 +106,9 @@ class Links:
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
         panel.expect(self.caps)
+        heard = self.left_at | {ServerId(*name): server.heard_at for name, server in self.servers.items()}
+        for name in sorted(heard, key=heard.__getitem__):
+            panel.backdate(name.firm, heard[name])
         for server in list(self.servers.values()):
             server.review()
 
@@ -113,13 +122,22 @@ class Links:
         """Nobody can tell which of two answers is the wrong one, so neither of their servers stays."""
         reasons: dict[ServerId, str] = {}
         while panel.engine.disputes:
-            firm, numbers = panel.engine.disputes.pop()
+            (firm, numbers), position = panel.engine.disputes.popitem()
             servers = [ServerId(panel.firms[firm], number) for number in sorted(numbers)]
             story = f"{' and '.join(map(str, servers))} gave two different answers for one position"
             _log.error("servers are in dispute", reason=story, roster=panel.id)
             reasons |= dict.fromkeys(servers, story)
+            evidence = Evidence(panel.roster, panel.tokenizer, position, time.monotonic())
+            for server, rival in zip(servers, reversed(servers), strict=True):
+                self.on_dispute(server, rival.number, story, evidence)
         self.suspend(self.disputed | reasons)
-        self.on_dispute(reasons)
+
+    def hold(self, hearings: dict[ServerId, Hearing]) -> None:
+        """Seat servers at exactly these hearings."""
+        if hearings != self.hearings:
+            self.hearings = hearings
+            for server in list(self.servers.values()):
+                server.review()
 
     def suspend(self, disputed: dict[ServerId, str]) -> None:
         """Unseat exactly these servers, and discard all that they have answered."""
@@ -220,6 +238,7 @@ class Downlink(Channel[FromWorker]):
             return
         _log.warning("server left", server=f"{self.hello.firm}/{self.hello.server}", reason=reason)
         del self._links.servers[self.hello.firm, self.hello.server]
+        self._links.left_at[ServerId(self.hello.firm, self.hello.server)] = self.heard_at
         for panel, seat in self._lanes.values():
             panel.unseat(seat)
         self._lanes.clear()
@@ -235,13 +254,15 @@ class Downlink(Channel[FromWorker]):
         links, hello = self._links, self.hello
         name = ServerId(hello.firm, hello.server)
         disputed = name in links.disputed
+        hearings = [hearing for hearing in links.hearings.values() if name in hearing.servers]
+        allowed = [*hearings, *(() if disputed else links.panels.values())]
         for lane, (panel, seat) in list(self._lanes.items()):
-            if disputed or links.panels.get(panel.id) is not panel or isinstance(panel.match(hello), str):
+            if panel not in allowed or isinstance(panel.match(hello), str):
                 del self._lanes[lane]
                 panel.unseat(seat)
                 self.send(Release(lane))
-        seated, objections = {panel.id for panel, _ in self._lanes.values()}, []
-        for panel in links.panels.values():
+        seated, objections = {panel for panel, _ in self._lanes.values()}, []
+        for panel in (*links.panels.values(), *hearings):
             offer = panel.match(hello)
             if isinstance(offer, str):
                 objections.append(offer)
@@ -252,7 +273,7 @@ class Downlink(Channel[FromWorker]):
             elif not links.probes[claim]:
                 differs = "scores the probes differently" + ", or is configured otherwise," * bool(claim[-1])
                 objections.append(f"model {offer.model} {differs} here than it first did")
-            elif not disputed and panel.id not in seated:
+            elif panel in allowed and panel not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
                     return
@@ -266,9 +287,10 @@ class Downlink(Channel[FromWorker]):
     def status(self) -> ServerStatus:
         assert self.hello is not None
         hello, report = self.hello, self._report
-        well_at = [panel.well_at(seat) for panel, seat in self._lanes.values()]
+        seats = [(panel, seat) for panel, seat in self._lanes.values() if not isinstance(panel, Hearing)]
+        well_at = [panel.well_at(seat) for panel, seat in seats]
         well = bool(well_at) and time.monotonic() - min(well_at) < SILENCE_S
-        waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
+        waits = [panel.seats[seat].waits for panel, seat in seats]
         offers = [  # from which the operator may make a roster
             offer
             for offer in hello.offers

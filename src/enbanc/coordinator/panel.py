@@ -42,6 +42,7 @@ class Seat:
     line: Line
     lane: int
     firm: int
+    number: int
     name: str
     proven: bool = False
     """Whether it has ever been out of debt. Reconnecting, alone, does not end a firm's silence."""
@@ -63,6 +64,11 @@ class Panel:
         self._well_at = [now] * len(self.firms)
         self._stuck = False
 
+    def backdate(self, firm: str, heard_at: float) -> None:
+        """A firm's silence may have begun before this roster was taken up."""
+        if firm in self.firms:
+            self._well_at[self.firms.index(firm)] = heard_at
+
     def match(self, hello: Hello) -> Offer | str:
         """The model with which a server may sit here, or why it has none."""
         if hello.firm not in self.firms:
@@ -79,7 +85,7 @@ class Panel:
 
     def seat(self, link: int, line: Line, lane: int, hello: Hello, open_tokens: int | None = None) -> None:
         firm = self.firms.index(hello.firm)
-        self.seats[link] = Seat(line, lane, firm, f"{hello.firm}/{hello.server}")
+        self.seats[link] = Seat(line, lane, firm, hello.server, f"{hello.firm}/{hello.server}")
         self.engine.attach(link, firm, hello.server, max_entries=hello.max_entries, audits=hello.audits)
         self.engine.limit(link, open_tokens)
         if open_tokens is not None:

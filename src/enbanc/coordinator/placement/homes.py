@@ -115,7 +115,10 @@ def _debts(trees: Trees, places: Records, servers: Records) -> tuple[F64, I64]:
                 if number != NONE:
                     oldest[firm, number] = min(oldest[firm, number], asked_at)
             home = servers[firm, place["home"]]
-            if home["present"] and asked_at < home["done_at"] and place["since"] <= home["done_serial"]:
+            done = asked_at < home["done_at"] and place["since"] <= home["done_serial"]
+            # The stand-in for such a home is the server that left this root out.
+            stranded = home["overdue"] and place["omitted_size"] == trees.slots[slot]["size"]
+            if home["present"] and (done or stranded):
                 omitted[count, 0], omitted[count, 1], count = slot, firm, count + 1
     return oldest, omitted[:count]
 
@@ -220,7 +223,8 @@ class Homes:
     def debts(self, servers: Records) -> tuple[F64, I64]:
         """For each server, when the oldest root that it owes was asked, or infinity.
 
-        And each slot and firm whose home has said that it has nothing left to do, yet owes the root.
+        And each slot and firm whose home has said that it has nothing left to do, yet owes the root, or
+        is overdue with a root that another has omitted.
         """
         return _debts(self._editor.trees(), self._places, servers)
 
