@@ -23,14 +23,14 @@ class Node:
         self.diagnosis, self.succession = Diagnosis(self.vitals), Succession(name)
         self.echoes = {"north": -math.inf, "south": -math.inf}
         self.deaf_to: set[str] = set()
-        self.starved = 0.0
+        self.starved = self.lag_s = 0.0
         self.draining = self.after_gap = False
         self.loaded = True
 
     def probe(self, now: float) -> None:
         self.echoes = self.echoes | dict.fromkeys(self.echoes.keys() - self.deaf_to, now)
         starved_s = self.vitals.starved_s + self.starved * (now - self.vitals.at)
-        self.vitals = Vitals(now, now, {"roster": self.echoes} if self.loaded else {}, starved_s, 0)
+        self.vitals = Vitals(now, now, {"roster": self.echoes} if self.loaded else {}, starved_s, self.lag_s)
 
 
 class Bench:
@@ -251,3 +251,32 @@ def test_nothing_moves_when_all_are_starved_alike_or_one_is_for_a_moment() -> No
         bench["a"].starved, bench["b"].starved, bench["c"].starved = starved, 0, 0
         bench.rounds("abc", 1)
     assert not bench.moved
+
+
+def overloaded() -> Bench:
+    bench = Bench()
+    for node in bench.nodes.values():
+        node.lag_s = 0.3
+    bench.rounds("abc", LONG)
+    return bench
+
+
+def test_echoes_that_overload_delays_move_nothing_but_a_real_cut_does() -> None:
+    bench = overloaded()
+    for _ in range(5):
+        bench.deafen("a", "north")
+        bench.rounds("abc", 8)
+        bench.deafen("a")
+        bench.rounds("abc", 1)
+    assert not bench.moved
+    bench.deafen("a", "north")
+    assert "a" not in bench.rounds("abc", 14)
+
+
+def test_heartbeats_that_overload_delays_move_nothing_but_a_death_does() -> None:
+    bench = overloaded()
+    for _ in range(5):
+        bench.rounds("bc", DEAD_ROUNDS + 2)
+        bench.rounds("abc", 1)
+    assert not bench.moved
+    assert "a" not in bench.rounds("bc", 2 * DEAD_ROUNDS)

@@ -8,7 +8,7 @@ import math
 import statistics
 from collections.abc import Collection
 
-from enbanc.coordinator.ownership.notes import Hearing, Note, Reach
+from enbanc.coordinator.ownership.notes import LAGS_ALLOWED, Hearing, Note, Reach
 from enbanc.coordinator.ownership.vitals import Vitals
 
 _FRESH_S = 0.4
@@ -85,11 +85,11 @@ class Diagnosis:
         return slower and self._lag_s >= max(_LAGGARD * usual_lag_s, _SLIGHT_LAG_S)
 
     def _tally_links(self, vitals: Vitals, others: Collection[Note]) -> None:
-        missed = {}
+        missed, lag_s = {}, max(vitals.lag_s, statistics.median_low([note.lag_s for note in others] or [0]))
         for roster, echoes in vitals.echoes.items():
             witnesses = [note.rosters[roster] for note in others if roster in note.rosters]
             for firm, echoed_at in echoes.items():
-                if vitals.polled_at - echoed_at >= _LATE_S:
+                if vitals.polled_at - echoed_at >= _LATE_S + LAGS_ALLOWED * lag_s:
                     heard = any(witness.hears(firm) for witness in witnesses)
                     missed[roster, firm] = _tally(self._missed.get((roster, firm), 0), heard)
         self._missed = missed

@@ -4,6 +4,9 @@ import enum
 
 import msgspec
 
+LAGS_ALLOWED = 4
+"""An echo or a heartbeat waits for several turns of an event loop, so it gets so many lags longer."""
+
 
 class Reach(enum.IntEnum):
     """How well a coordinator's links carry one roster, best first."""

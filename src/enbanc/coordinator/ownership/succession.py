@@ -9,7 +9,7 @@ import hashlib
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
-from enbanc.coordinator.ownership.notes import Note, Reach
+from enbanc.coordinator.ownership.notes import LAGS_ALLOWED, Note, Reach
 from enbanc.store import Coordinator, Lease
 from enbanc.wire.spans import Span, span_of
 
@@ -36,7 +36,7 @@ class _Peer(NamedTuple):
     silent: int
     """Rounds since `beats` changed."""
     allowed: int
-    """The silent rounds that mean death: none once a gateway finds it gone, and more after an outage."""
+    """The silent rounds that mean death: none if a gateway finds it gone, more with lag or an outage."""
     draining: bool
     note: Note
 
@@ -78,13 +78,15 @@ class Succession:
         outage = after_gap and theirs < DEAD_ROUNDS <= self._since_outrun
         self._peers, self._gone = {}, set()
         for row in listed:
-            peer = _Peer(row.beats, 0, DEAD_ROUNDS, row.draining, Note.decode(row.note))
+            note = Note.decode(row.note)
+            allowed = DEAD_ROUNDS + int(LAGS_ALLOWED * note.lag_s / ROUND_S)
+            peer = _Peer(row.beats, 0, allowed, row.draining, note)
             if gained.get(row.name) == 0:
                 peer = before[row.name]._replace(silent=before[row.name].silent + rounds)
             if row.name in gone:
                 peer = peer._replace(allowed=0)
             elif outage and not (row.name in before and before[row.name].dead):
-                peer = peer._replace(allowed=peer.silent + _GRACE_ROUNDS)
+                peer = peer._replace(allowed=max(peer.allowed, peer.silent + _GRACE_ROUNDS))
             self._peers[row.name] = peer
         others = (peer for name, peer in self._peers.items() if name != self._name)
         return [peer.note for peer in others if peer.silent <= 1 and not peer.dead]
