@@ -61,10 +61,12 @@ class Standings:
 
     async def dispute(self, server: ServerId, reason: str, rival: int | None = None) -> None:
         await self._store.registry.put(_charge(server, rival), reason.encode())
+        await self._store.registry.note_change()
 
     async def clear(self, server: ServerId, rival: int) -> None:
         """Settle one of a server's disputes."""
         await self._store.registry.delete(_charge(server, rival))
+        await self._store.registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
         for rival in (await self.read()).disputes.get(server, ()):
