@@ -10,6 +10,6 @@
 
 **Test.** The model test, `test_hide_wins_over_a_request_that_overlaps_it` and `test_an_old_release_does_not_return_in_a_second_continuation` in `tests/store/test_choices.py`. All failed without the fix.
 
-**Cost.** Choices from before 0.3.0 have no order, so an old session's Hide holds in its continuations until she releases the term once more. Two things cannot be seen: a Hide that another gateway has yet to save, and that a release which was never saved is [a retry from another gateway](bug-leak-new-repeated-release.md), from before a Hide.
+**Cost.** Choices from before 0.3.0 have no order, so an old session's Hide holds in its continuations until she releases the term once more. Two things cannot be seen: a Hide that another gateway has yet to save, and unless its client says so, that a release which was never saved is [a retry from another gateway](bug-leak-new-repeated-release.md), from before a Hide.
 
 **Tried and dropped.** Ordering by time alone was considered. Skew between gateways would let a release win, and a release in one matter would overrule a Hide in another.

@@ -10,6 +10,6 @@
 
 **Test.** Six more cases of `test_a_link_or_a_wrapped_email_is_hidden_whole` in `tests/gateway/masking/test_finding.py`, which failed without the fix.
 
-**Cost.** The part of a link after a line break is still sent, as is the start of an email that wraps onto a quoted line. Two cases of that test are marked as expected to fail for these. A link also ends after 2,000 characters.
+**Cost.** None. Links that wrap or are very long were [mended later](bug-leak-new-wrapped-links.md).
 
 **Tried and dropped.** Nothing else was tried.

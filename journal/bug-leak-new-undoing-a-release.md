@@ -12,4 +12,4 @@
 
 **Cost.** One more transaction in such a clean-up.
 
-**Left open.** If she repeats the release elsewhere before the clean-up, that undoes her confirmed release too, so the term is hidden again: `test_undoing_a_refused_release_spares_her_repeat_of_it` is an expected failure. Two equal releases are one row. Nothing was built for it. Sparing the release whenever the matter has a later session was considered, but that session may only have inherited it, and then the term would be sent.
+The clean-up has since become simpler: see [bug-other-new-release-rows.md](bug-other-new-release-rows.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tried and dropped.** Nothing else was tried.
+**Tried and dropped.** This fix was later replaced by [a simpler one](bug-other-new-release-rows.md), in which the Hide never leaves.

@@ -1,4 +1,4 @@
-# A release is undone after more than 32 Hides of one term (open)
+# A release is undone after more than 32 Hides of one term
 
 **Found by** a tester of 0.3.0's fixes, a model.
 
@@ -6,10 +6,12 @@
 
 **Cause.** A term keeps its last 32 stamps, so that its row stays small. The release has forgotten the first Hide.
 
-**Fix.** None yet. It errs towards hiding.
+**Fix.** A matter takes in its drafts' Hides in the write that makes them. Once a term's stamps there are full, the matter speaks for its drafts, and their own stamps are not read (`unforgotten` in `gateway/masking/choices.py`).
 
-**Test.** `test_a_release_holds_however_often_the_term_was_hidden` in `tests/store/test_choices.py` is marked as expected to fail at 33.
+**Test.** `test_a_release_holds_however_often_the_term_was_hidden` in `tests/store/test_choices.py`, which failed at 33 without the fix.
 
 **Cost.** None.
 
-**Tried and dropped.** No fix was tried, for lack of time. A higher limit would only move it.
+**Left open.** A draft with no matter, or another, that inherited the forgotten Hide still hides the term again, until she releases it once more: `test_a_release_holds_against_an_old_copy_of_a_hide_outside_its_matter` is an expected failure. A stamp does not say where it was made, so that Hide looks like one that the matter never saw. Stamps that name their matter would mend it, and were not built.
+
+**Tried and dropped.** Two ideas were weighed. With no limit, a program that sends its Hides with every request makes each slower than the last. A release of everything older than its stamps would free a Hide from another matter.

@@ -12,4 +12,4 @@
 
 **Cost.** They count towards the 10,000 inherited terms.
 
-**Tried and dropped.** Nothing else was tried.
+**Tried and dropped.** The tester noted that this field can also keep the Hide of a request that is under way and is then refused. That was left: when the session is written the outcome is unknown, and Hide wins.

@@ -5,6 +5,7 @@ import contextlib
 import random
 import time
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Any
 from unittest.mock import AsyncMock, Mock
 
@@ -287,6 +288,16 @@ async def test_a_release_holds_however_often_the_term_was_hidden(rig: Rig, hides
     first, *_ = [await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]}) for _ in range(hides)]
     await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})
     assert "elk" in await sent(rig, matter="Sale", parent=first)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a term keeps only 32 stamps")
+async def test_a_release_holds_against_an_old_copy_of_a_hide_outside_its_matter(rig: Rig) -> None:
+    hide = partial(rig.user.create, PROMPT, matter="Sale", mask={"hide": ["elk"]})
+    outside = await rig.user.create(PROMPT, parent=await hide())
+    for _ in range(32):
+        await hide()
+    await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})
+    assert "elk" in await sent(rig, matter="Sale", parent=outside)
 
 
 async def test_a_continuation_hides_what_was_found_elsewhere_in_its_parents_matter(

@@ -1,0 +1,15 @@
+# The end of a wrapped or very long link was sent
+
+**Found by** a tester of 0.3.0's fixes, a model.
+
+**How it showed.** The firms read a link's part after a line break or its 2,000th character, and the start of an email that wrapped onto a quoted line.
+
+**Cause.** A link ended at any blank, and was looked for in one passage at a time. An email's line break could not be followed by `>`.
+
+**Fix.** `gateway/masking/links.py` finds links in the whole text. It takes in the next line's first word if that has a link's signs, follows one such as `/` or `-`, or is no word. An email may wrap onto a quoted line.
+
+**Tests.** Nine cases of `test_a_link_or_a_wrapped_email_is_hidden_whole` in `tests/gateway/masking/test_finding.py` failed without the fix. `test_a_link_does_not_take_in_the_prose_below_it` shows what stays readable.
+
+**Cost.** After a line that ends in a link's `/`, the next word is usually hidden with it. A link that breaks with no sign before a plain word, and ends there, reads the same as a link followed by prose, so that word is sent.
+
+**Tried and dropped.** Nothing else was tried.
