@@ -24,7 +24,7 @@ whole cost to each failover.
 
 **A blank behind the cache.** The check read through PostgreSQL's cache, and itself keeps a small database there. So a page could be blank on the disk for
 any length of time, and be met only at an eviction or by a copy. The check now also reads each page's header from the file. A page whose last change is older than the last
-checkpoint must be there. `test_a_blank_page_is_found_while_the_primary_still_has_it_cached` shows it. It costs one more small read for each page.
+checkpoint must be there. `test_a_blank_page_is_found_while_the_primary_still_has_it_cached` failed without that. It costs one more small read for each page.
 
 **Tried and failed: keeping a running primary from passing a blank on.** On three real nodes, a table of 2,000 rows was pushed out of the primary's cache and one page was zeroed.
 

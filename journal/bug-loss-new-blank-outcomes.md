@@ -11,7 +11,7 @@ The next check reads the log from there with `pg_walinspect`. The record must ho
 That finds a blank of any length and a wrong bit in either direction, however the node had stopped. The seal is in the database's folder, so a copy or a rewind brings the seal of its own history.
 
 **Test.** `tests/replica/test_blank_outcomes.py`. A long blank, a short one whose row nobody has read, and a single bit each lose the election. A bit that is flipped during a clean stop is found, and the same stop without it condemns nobody.
-Commits, rollbacks and subtransactions are each found changed, both before and after they are sealed.
+Commits, rollbacks and subtransactions are each found changed, both before and after they are sealed. The single bit and the clean stop failed with the first fix, below, and the short blank was its expected failure.
 
 **Cost.** Each check reads `pg_xact`, at most about 50 MB, and the log since the checkpoint before the last check. On a loaded machine 5.1 MB of log, from 20 s of 20 sessions, took 0.06 s. A whole gigabyte was not timed.
 
