@@ -9,6 +9,6 @@
 **Fix.** The review looks at the live set, for evaluations too. `model_not_served` now needs each of a firm's known servers to have said that it lacks the model.
 An evaluation also asks again when a server is seated on a new lane.
 
-**Test.** `tests/coordinator/test_rosters_in_use.py`. The second asking of an evaluation has no test of its own.
+**Test.** `tests/coordinator/test_rosters_in_use.py`. Its first test failed when the set was copied again, and its second when a lack of seats was again taken for the firm's word. The second asking of an evaluation has no test of its own.
 
 **Cost.** Nothing.

@@ -12,6 +12,7 @@ A firm that the busy coordinators all miss now also refuses new sessions, which 
 
 The late `paused` of the outside check had been mended earlier; see [outside-check.md](outside-check.md).
 
-**Test.** Three tests at the end of `tests/wire/test_feeds.py`, and `test_after_a_cut_it_waits_a_while_to_learn_which_sessions_are_paused`.
+**Test.** Three tests at the end of `tests/wire/test_feeds.py`, and `test_after_a_cut_it_waits_a_while_to_learn_which_sessions_are_paused`. Each of the four changes was undone in turn, and its own test failed.
+Two later reads had [another cause](bug-wrong-new-silence-restarts-with-a-roster.md).
 
 **Cost.** Up to 2 s more of 503 at a gateway that had lost the store and every coordinator.

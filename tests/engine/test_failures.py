@@ -133,3 +133,24 @@ def test_it_fails_once_every_server_of_the_firm_has(servers, reason):
     rig.engine.count_on([(0, (1000, 1000))] * servers)
     rig.run()
     assert sorted(rig.halted) == [(str(seed), 0, reason) for seed in range(6)]
+
+
+@pytest.mark.parametrize("reconstruction", Reconstruction)
+@pytest.mark.parametrize("cap", [48, 24])
+@pytest.mark.parametrize("faulty", [(0,), (1,), (0, 1)], ids=["generous", "lesser", "both"])
+def test_a_twin_with_a_lower_cap_is_tried_before_a_session_fails(faulty, cap, reconstruction):
+    rig = Rig((1, 1), servers=2, drafter=MadeUp(9))
+    rig.restart(1, cap)
+    for link in faulty:
+        rig.engine.detach(link)
+        rig.connect(link, Faulty(0, starts_badly), max_entries=cap if link else None)
+    k = 2 if reconstruction is Reconstruction.EXACT else 30  # for follow-ups, or a refusal
+    requests = {str(n): Settings(seed=n, max_tokens=12, k=k, reconstruction=reconstruction) for n in range(3)}
+    for name, request in requests.items():
+        rig.engine.open(name, BAD, 0, request, 0)
+    rig.run(steps=2000)
+    if len(faulty) == 2:
+        assert sorted(rig.halted) == [(name, 0, "model_failed") for name in requests]
+    else:
+        assert not rig.halted
+        assert rig.written == {name: rig.expected(BAD, request) for name, request in requests.items()}

@@ -16,6 +16,7 @@ from enbanc.gateway.hub import Hub
 from enbanc.gateway.isolation import BEAT_S, Isolation
 from enbanc.gateway.replies import ApiError
 from enbanc.store import Store, StoreError
+from enbanc.store.standing import Cap, ServerId, Standings
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feeds import Feeds
 from enbanc.wire.spans import Affinity
@@ -35,6 +36,7 @@ class Coordinators:
         self._catalog = catalog
         self._hub = hub
         self._roster = ""
+        self._caps: dict[ServerId, Cap] = {}
         self._silent: dict[str, list[str]] = {}
         self._paused: dict[str, list[str]] = {}
         self._changed = asyncio.Event()
@@ -69,7 +71,7 @@ class Coordinators:
         return owner
 
     def require_disclosure(self, roster: Roster, settings: Settings) -> None:
-        """Refuse a plain `k` above a firm's cap. A firm's cap is that of its most generous server."""
+        """Refuse a plain `k` above a firm's cap. A firm's cap is its most generous server's, even if away."""
         if settings.reconstruction is Reconstruction.EXACT:
             return
         caps: dict[str, int] = {}
@@ -77,6 +79,10 @@ class Coordinators:
             for server in status.servers:
                 if server.state != "refused" and server.firm in roster.firms:
                     caps[server.firm] = max(caps.get(server.firm, 0), server.max_entries)
+        members = {(member.firm, member.model) for member in roster.members}
+        for (firm, _), known in self._caps.items():
+            if any((firm, model) in members for model in known.models):
+                caps[firm] = max(caps.get(firm, 0), known.max_entries)
         cap, firm = min(((cap, firm) for firm, cap in caps.items()), default=(settings.k, ""))
         if settings.k > cap:
             reason = f"{firm} discloses no more; `exact` gives the full blend at any k"
@@ -92,6 +98,7 @@ class Coordinators:
                     self.feeds.follow(found.address for found in await self._store.registry.coordinators())
                     self.isolation.heard()
                     self._roster = (await self._catalog.current()).id
+                    self._caps = (await Standings(self._store).read()).caps
                 await asyncio.sleep(_POLL_S)
         finally:
             await self.feeds.close()

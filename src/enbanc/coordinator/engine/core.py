@@ -274,14 +274,27 @@ class Engine:
         return Position(prefix, len(prefix) - entry.prompt, entry.settings, entry.audit)
 
     def _try_other_servers(self) -> None:
-        """A firm owes a root that a model has failed on until each of its best servers has failed too."""
+        """A firm owes a root that a model has failed on until each of its servers has failed too."""
         forest, cells = self._editor.forest, self._editor.cells
-        for slot, failures in self._failures.items():
+        for slot, failures in list(self._failures.items()):
             root = forest.slots[slot]["root"]
             for firm, failed in failures.get(int(forest.nodes[root]["digest"]), {}).items():
-                if cells[root, firm]["state"] < LISTED and not self._dispatch.avoid(slot, firm, failed):
+                if cells[root, firm]["state"] >= LISTED:
+                    continue
+                if (left := self._dispatch.avoid(slot, firm, failed)) == "none":
                     self._answers.fail(root, firm)
                     self._unverified = True
+                elif left == "lesser" and forest.slots[slot]["reach"]:
+                    self._unverified |= self._answers.make_do(root, firm)
+                elif left == "lesser":  # It may refuse a plain list.
+                    self._prove(slot)
+                    break
+
+    def _prove(self, slot: int) -> None:
+        """Open a plain session afresh, on terms that any cap allows."""
+        entry = self.states.entries[self._names[slot]]
+        entry.needs_proofs = True
+        self._move(entry, Event.GAVE_WAY)
 
     def _move(self, entry: Entry, event: Event) -> None:
         """Only sessions that run, or are asking to, count when the firms' time is shared out."""
@@ -349,12 +362,10 @@ class Engine:
         decided = self._advance(now)
         while self._verdicts.break_ties():
             decided += self._advance(now)
-        slots, entries = self._editor.forest.slots, self.states.entries
+        slots = self._editor.forest.slots
         for slot, firm, reason in self._verdicts.dead_ends():
             if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
-                entry = entries[self._names[slot]]
-                entry.needs_proofs = True
-                self._move(entry, Event.GAVE_WAY)
+                self._prove(slot)
             else:
                 self._halt(slot, *self._last_word(slot, firm, reason))
         return decided
@@ -366,7 +377,7 @@ class Engine:
         short = self._ceilings.short(self._editor.marks[root]["born"], audit, self._dispatch.connected)
         if reason == "model_failed":
             failed = self._failures[slot][int(forest.nodes[root]["digest"])][firm]
-            short += [firm] * (len(failed) < self._ceilings.equals(firm, audit))
+            short += [firm] * (len(failed) < self._ceilings.willing(firm, audit))
         if firm in short:
             return firm, "server_away"
         return (short[0], "server_away") if short and reason == "disclosure_cap" else (firm, reason)

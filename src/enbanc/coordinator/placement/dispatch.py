@@ -3,6 +3,7 @@
 import math
 from collections.abc import Container
 from dataclasses import dataclass, field
+from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
@@ -156,17 +157,17 @@ class Dispatch:
         for slot in taken.referred:
             self._homes.refer(slot, held.server.firm, held.at_hand)
 
-    def avoid(self, slot: int, firm: int, failed: Container[int]) -> bool:
-        """Keep a session at a server with the firm's highest cap that has not failed. False if all have."""
+    def avoid(self, slot: int, firm: int, failed: Container[int]) -> Literal["best", "lesser", "none"]:
+        """Keep a session at the most generous of the firm's servers that have not failed."""
         links = [held for held in self._links.values() if held.server.firm == firm]
         servers = [held.server for held in links if not held.hung] or [held.server for held in links]
         audit = self._editor.forest.slots[slot]["audit"]
-        most = max((server.caps[audit] for server in servers), default=0)
-        if left := [
-            each.server for each in servers if each.caps[audit] == most and each.server not in failed
-        ]:
-            self.pressing |= self._homes.confine(slot, firm, left)
-        return bool(left or not servers)
+        caps = {each.server: each.caps[audit] for each in servers}
+        if not (most := max((cap for number, cap in caps.items() if number not in failed), default=0)):
+            return "none" if servers else "best"
+        left = [number for number, cap in caps.items() if cap == most and number not in failed]
+        self.pressing |= self._homes.confine(slot, firm, left)
+        return "best" if most == max(caps.values()) else "lesser"
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm.

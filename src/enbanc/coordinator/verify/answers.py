@@ -17,7 +17,7 @@ from enbanc.domain.roster import Roster
 from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import asked
-from enbanc.wire.scores import CAPPED, DIGEST_MASK, SCORED, Columns, Head, decode, model_tag
+from enbanc.wire.scores import CAPPED, DIGEST_MASK, MODEL_FAILED, SCORED, Columns, Head, decode, model_tag
 from enbanc.wire.work import MAX_NAMED
 
 _INTERIM, _DECLINED, _STALE, _FAILED_HERE, _CONTRADICTS = range(-5, 0)
@@ -258,10 +258,22 @@ class Answers:
             return Taken(head, scores, first, decisive, _NO_NODES, _NO_NODES, [])
         slots = editor.forest.nodes["slot"][scores.nodes]
         referred = slots[(kinds == _INTERIM) | (kinds == _DECLINED)].tolist() if any(limits[1]) else []
-        contradicted, failed = (scores.nodes[kinds == kind] for kind in (_CONTRADICTS, _FAILED_HERE))
+        contradicted = scores.nodes[kinds == _CONTRADICTS]
+        failed = scores.nodes[(kinds != _STALE) & (scores.remarks["outcome"] == MODEL_FAILED)]
         return Taken(head, scores, first, decisive, contradicted, failed, list(set(referred)))
 
     def fail(self, node: int, firm: int) -> None:
         """None of the firm's servers can score a node."""
+        self._move(node, firm, FAIL)
+
+    def make_do(self, node: int, firm: int) -> bool:
+        """Take an interim list for the firm's answer, if there is one for the node's latest question."""
+        cell = self._editor.cells[node, firm]
+        if found := bool(cell["count"] >= 0 and cell["level"] == self._editor.forest.nodes[node]["level"]):
+            self._editor.marks[node]["news"] = 1
+            self._move(node, firm, LIST)
+        return found
+
+    def _move(self, node: int, firm: int, event: int) -> None:
         cell, mark = self._editor.cells[node, firm], self._editor.marks[node]
-        move.py_func(cell, mark, FAIL)  # type: ignore[attr-defined]  # too rare to load a kernel for
+        move.py_func(cell, mark, event)  # type: ignore[attr-defined]  # too rare to load a kernel for

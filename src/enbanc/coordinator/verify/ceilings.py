@@ -13,10 +13,9 @@ class Ceilings:
         self._answered: dict[tuple[int, int, int], int] = {}
         """For a firm and an audit or none, and the highest cap connected: the serial at the last answer."""
 
-    def equals(self, firm: int, audit: int) -> int:
-        """How many of a firm's servers, connected or not, have its highest cap."""
-        caps = [each[audit] for other, each in self.expected if other == firm]
-        return caps.count(max(caps, default=0))
+    def willing(self, firm: int, audit: int) -> int:
+        """How many of a firm's servers, connected or not, disclose anything."""
+        return sum(caps[audit] > 0 for other, caps in self.expected if other == firm)
 
     def note_answer(self, firm: int, twins: Sequence[Server], serial: int) -> None:
         for audit in 0, 1:
