@@ -14,5 +14,8 @@ Each test failed without its fix, and each of the tester's scripts now passes.
 **Cost.** A server that stalls for 4 s makes twins with lower caps take a snapshot. A session that needs the hung server's cap rests and names the firm,
 so `test_a_low_cap_fails_no_session_while_a_generous_twin_is_connected` now expects that rest, where it expected a silent wait.
 
-**Not traced.** Five sessions stood through a coordinator's network faults in an outside check whose logs were not kept.
-[The likely causes](ownership.md#faults-of-a-coordinators-network) both end in a text being read again, which [copies](bug-stop-5-copies.md) now spare. Those faults were not repeated for 0.3.0.
+**Not reproduced.** Five sessions stood through a coordinator's network faults in an outside check whose logs were not kept.
+[The likely causes](ownership.md#faults-of-a-coordinators-network) both end in a text being read again, which [copies](bug-stop-5-copies.md) now spare.
+The faults were repeated at `7958a06`, in network namespaces on one machine whose load average was 130 to 155. There were three firms with four, three and one servers, three coordinators, two gateways, the replicated store and 120 lanes.
+For 12 s, twice each, a coordinator lost a fifth of its packets, could not send to the firms, or could not hear them. Its sessions moved every time, and the longest pause of a stream was 2.6 s.
+The [last two outside runs](outside-check.md#the-other-faults), with 24 firms, had no session stand in those faults either.
