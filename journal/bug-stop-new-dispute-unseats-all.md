@@ -14,7 +14,9 @@ If they differ, that is a dispute like any other, and all three stay out. A is n
 Making B and C score everything together until the operator acts would have changed the table of answers, follow-ups and room.
 
 **Test.** `tests/coordinator/test_blame.py`, with real links, scorers and store. Its former test, a strict expected failure, wanted a twin left at the very moment of the dispute, which no safe rule gives.
-The new ones want both twins back after their hearings, nobody back while only one has answered, and nobody back when the twins differ.
+The new ones want both twins back after their hearings, nobody back while only one has answered, and nobody back when the twins differ. The first failed with hearings turned off.
+In the tester's script, on real processes, the consortium was ready 5 s after each of five faults. After two of them only the faulty server was out. After three, so was the one twin that it had been compared with, which needs the operator.
+No hearing has been tried at servers with limited room.
 
 **Cost.** Sessions pause for about a second, and the one that met the contradiction rests for 5 s. The operator is still needed if a second fault, such as the loss of that coordinator or of the store, lasts through the 30 s.
 Two servers that are wrong in the same way outvote a sound one, as in any vote. A hearing compares first lists only, of up to 32 entries.
