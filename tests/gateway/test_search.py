@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.search import Match, first_match, query_words
+from enbanc.domain.layouts import LAYOUTS, lay_out
+from enbanc.domain.search import Match, distinct_words, first_match, query_words
 from enbanc.domain.turn import Turn
 from enbanc.gateway.context import Gateway
 from enbanc.store.migrations import strokes
@@ -119,6 +120,19 @@ async def test_a_search_reads_the_messages_and_not_their_template(rig: Rig) -> N
     assert (await rig.user.get("/v1/sessions", q="assistant"))["data"] == []
     [found] = (await rig.user.get("/v1/sessions", q="lease"))["data"]
     assert (found["match"]["before"], found["match"]["after"].strip()) == ("Draft a ", "")
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("indexed_with_the_layout", [False, True])
+async def test_a_search_does_not_read_a_layout(rig: Rig, layout: str, indexed_with_the_layout: bool) -> None:
+    turns = tuple(lay_out(layout, "Rent is due", "Add interest"))
+    new = request(user=(await rig.user.get("/v1/me"))["id"], roster=rig.puppet.roster.id)
+    await rig.store.sessions.create(replace(new, messages=turns))
+    if indexed_with_the_layout:
+        words = distinct_words(" ".join(turn.content for turn in turns))
+        await rig.store.database.write("UPDATE search_words SET words = $1, block = 0", words)
+    for query, found in {"follow": 0, "give": 0, "revised": 0, "dueadd": 0, "rent interest": 1}.items():
+        assert len((await rig.user.get("/v1/sessions", q=query))["data"]) == found, query
 
 
 async def test_one_damaged_record_keeps_no_other_from_being_indexed_or_found(rig: Rig) -> None:

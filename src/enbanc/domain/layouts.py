@@ -36,6 +36,11 @@ def precedent_at(messages: Sequence[Turn]) -> int:
     return int(len(messages) > 1 and messages[0] == LAYOUTS["revise"][0])
 
 
+def without_layout(messages: Sequence[Turn]) -> list[str]:
+    """What each message holds of the user's."""
+    return ["\n\n".join(filter(None, parts(each.content))) for each in messages[precedent_at(messages) :]]
+
+
 def own_words(content: str) -> str:
     """A user's message without the precedent before it."""
     return content.rpartition(_AFTER_PRECEDENT)[2]

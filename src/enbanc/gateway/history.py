@@ -10,6 +10,7 @@ from typing import NoReturn
 import structlog
 
 from enbanc.chores import describe
+from enbanc.domain.layouts import without_layout
 from enbanc.domain.search import Match, distinct_words, first_match, fold, query_words
 from enbanc.domain.session import Session, Transcript
 from enbanc.gateway.limits.shares import visit
@@ -115,8 +116,8 @@ class History:
 
 
 def _asked(session: Session) -> str:
-    """The user's own words, with none of a chat template's. An assistant's last message runs on."""
+    """The user's own words, with none of a template's or layout's. An assistant's last message runs on."""
     if not session.messages:
         return session.prompt_text
-    text = "\n\n".join(message.content for message in session.messages)
+    text = "\n\n".join(without_layout(session.messages))
     return text if session.messages[-1].role == "assistant" else f"{text}\n\n"
