@@ -147,7 +147,8 @@ def test_markdown_says_what_is_left_out(tmp_path):
 @pytest.mark.parametrize(
     ("source", "remark"),
     [
-        ('<style>.x {text-decoration: line-through}</style>\n\nIt is <b class="x">not</b>', "STYLE_SHEET"),
+        ('<style>.x {text-decoration: line-through}</style>\n\nIt is <b class="x">not</b>', "STRUCK"),
+        ("<style>p > b {text-decoration: line-through}</style>\n\nIt is <b>not</b>", "STYLE_SHEET"),
         ("---\nThe Buyer shall pay.\n\n---\nLaw", "FRONT_MATTER"),
         ('Pay <span style="color: white">90</span>', "WHITE"),
     ],

@@ -8,6 +8,8 @@ from typing import NamedTuple
 
 from markdown_it import MarkdownIt
 
+from enbanc.documents.colours import BLACK, WHITE, colour, why_unseen
+from enbanc.documents.css import COLOURS, Sheet
 from enbanc.documents.document import Document, Remark, finished
 from enbanc.documents.numerals import numeral
 from enbanc.documents.scripts import subscript, superscript
@@ -25,20 +27,33 @@ _START_TAG = re.compile(r"(?<!\]\()<(?P<name>[A-Za-z][A-Za-z0-9-]*)(?P<rest>[\s/
 _END_TAG = re.compile(r"</([A-Za-z][A-Za-z0-9-]*)\s*>")
 _LITERAL_BRACKET = "\ufdd0"
 """A noncharacter that stands for the `<` of a placeholder while the text is parsed."""
-_HIDING_STYLE = re.compile(
-    r"display\s*:\s*none|visibility\s*:\s*hidden|mso-hide\s*:\s*all|(font-size|opacity)\s*:\s*0(?![.\d]*[1-9])",
-    re.IGNORECASE,
-)
-_STRIKING_STYLE = re.compile(r"text-decoration(-line)?\s*:[^;]*line-through", re.IGNORECASE)
+_ZERO = re.compile(r"0(?![.\d]*[1-9])")
+_RELATIVE_SIZE = re.compile(r"[\d.]+(?:em|%)|inherit|smaller|larger")
 _LIST_STYLE = re.compile(r"list-style(?:-type)?\s*:(?:\s*(?:in|out)side)?\s*([\w-]+)", re.IGNORECASE)
-_COLOUR = re.compile(r"(?<![\w-])color\s*:([^;!]+)", re.IGNORECASE)
-_BACKGROUND = re.compile(r"background(?:-color)?\s*:([^;!]+)", re.IGNORECASE)
-_WHITE = {"white", "#fff", "#ffffff", "rgb(255,255,255)"}
 
 _VOID = {"br", "hr", "wbr", "img", "input", "meta", "link", "col", "source"}
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _UNSEEN = {"script", "style", "template", "head", "title"}
 _STRUCK = {"del", "s", "strike"}
+_FORMATTING = {
+    "a",
+    "b",
+    "big",
+    "code",
+    "em",
+    "font",
+    "i",
+    "nobr",
+    "s",
+    "small",
+    "strike",
+    "strong",
+    "tt",
+    "u",
+}
+"""A browser carries these on past the end of a paragraph, though not of a cell. It does not carry `del`."""
+_CELLS = {"td", "th", "caption"}
+_AS_IT_IS = {"inherit", "unset", "revert", "none", "transparent"}
 _SCRIPTS = {"sup": superscript, "sub": subscript}
 _LIST_STYLES = {"a": "lowerLetter", "A": "upperLetter", "i": "lowerRoman", "I": "upperRoman", "1": "decimal"}
 _LIST_STYLES |= {
@@ -72,10 +87,12 @@ def read_markdown(source: str) -> Document:
     for block in blocks:
         if block.type == "list_item_open" and block.info:
             block.attrSet("data-number", f"{block.info}{block.markup} ")
-    page = _Page()
+    html, sheets = parser.renderer.render(blocks, parser.options, {}), _Sheets()
+    sheets.feed(html)
+    page = _Page(Sheet("".join(sheets.parts)))
     if _FRONT_MATTER.match(source):
         page.remarks.add(Remark.FRONT_MATTER)
-    page.feed(parser.renderer.render(blocks, parser.options, {}))
+    page.feed(html)
     page.close()
     return finished("".join(page.parts).replace(_LITERAL_BRACKET, "<"), page.remarks)
 
@@ -107,55 +124,91 @@ class _List:
     """The open item's, which waits for the item's first words."""
 
 
+class _Sheets(HTMLParser):
+    """Gathers a page's style sheets, which also apply to what comes before them."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.parts: list[str] = []
+        self._form = ""
+
+    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
+        if tag == "style":
+            self._form = "%s" if dict(attrs).get("media") in (None, "all") else "@media {%s}"
+
+    def handle_endtag(self, tag: str) -> None:
+        self._form = ""
+
+    def handle_data(self, data: str) -> None:
+        if self._form:
+            self.parts.append(self._form % data)
+
+
 class _Open(NamedTuple):
     """An element, with what it passes on to its content."""
 
-    tag: str = ""
+    tag: str
+    style: dict[str, str]
+    """Its own."""
+    ink: str
+    ground: str = WHITE
     lists: int = 0
     """How many are around it."""
     absent: bool = False
     struck: bool = False
-    white: bool = False
-    shaded: bool = False
+    invisible: bool = False
+    sizeless: bool = False
+
+    def child(self, tag: str, style: dict[str, str], lists: int) -> "_Open":
+        absent = style.get("display") == "none" or style.get("mso-hide") == "all" or tag in _UNSEEN
+        visibility, size = style.get("visibility", "inherit"), style.get("font-size", "inherit")
+        ground = "mixed" if _colour(style, "background-image") else _colour(style, "background")
+        return _Open(
+            *(tag, style, _colour(style, "color") or self.ink, ground or self.ground, lists),
+            absent=self.absent or absent or bool(_ZERO.match(style.get("opacity", ""))),
+            struck=self.struck or "line-through" in style.get("text-decoration", ""),
+            invisible=self.invisible if visibility == "inherit" else visibility == "hidden",
+            sizeless=bool(_ZERO.match(size) or (self.sizeless and _RELATIVE_SIZE.fullmatch(size))),
+        )
 
 
 class _Page(HTMLParser):
-    def __init__(self) -> None:
+    def __init__(self, sheet: Sheet) -> None:
         super().__init__()
         self.parts: list[str] = []
-        self.remarks: set[Remark] = set()
-        self._open = [_Open()]
+        self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubted else set()
+        self._sheet = sheet
+        self._open = [_Open("", {}, "" if "color" in sheet.doubted else BLACK)]
+        for tag in ("html", "body"):  # Their colours count, but a script may well unhide a whole page.
+            style = {name: value for name, value in sheet.style(tag, {}).items() if name in COLOURS}
+            self._open = [self._open[0].child("", style, 0)]
+        self._carried: list[_Open] = []
+        """Formatting elements that were cut short, and open again before the next text."""
         self._lists: list[_List] = []
         """The enclosing ones."""
 
-    @property
-    def _hidden(self) -> bool:
-        return self._open[-1].absent or self._open[-1].struck
-
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         self._end_implied(tag)
+        if tag not in _BLOCKS:
+            self._reopen()
         given, outer = dict(attrs), self._open[-1]
-        style = given.get("style") or ""
-        hidden = "hidden" in given or bool(_HIDING_STYLE.search(style))
-        struck = tag in _STRUCK or bool(_STRIKING_STYLE.search(style))
-        remark = Remark.HIDDEN if hidden else Remark.STRUCK if struck else _REMARKS.get(tag)
-        if not self._hidden and remark:
+        element = outer.child(tag, _presumed(tag, given) | self._sheet.style(tag, given), len(self._lists))
+        hidden = element.absent and tag not in _UNSEEN
+        remark = Remark.HIDDEN if hidden else Remark.STRUCK if element.struck else _REMARKS.get(tag)
+        if remark and not (outer.absent or outer.struck):
             self.remarks.add(remark)
-        colour, ground = (
-            _colour(_COLOUR, style, given.get("color")),
-            _colour(_BACKGROUND, style, given.get("bgcolor")),
-        )
-        element = _Open(
-            *(tag, len(self._lists), outer.absent or hidden or tag in _UNSEEN, outer.struck or struck),
-            white=colour in _WHITE if colour else outer.white,
-            shaded=ground not in _WHITE if ground else outer.shaded,
-        )
+        if tag == "link" and (given.get("rel") or "").lower() == "stylesheet":
+            self.remarks.add(Remark.STYLE_SHEET)
         if not element.absent:  # An item that is struck out still takes its number.
             self._count(tag, given)
+            self.parts.append("\n\n" if tag in _BLOCKS else " " if tag == "br" else "")
         if tag not in _VOID:
             self._open.append(element)
-        if not self._hidden:
-            self.parts.append("\n\n" if tag in _BLOCKS else " " if tag == "br" else "")
+
+    def _reopen(self) -> None:
+        for each in self._carried:
+            self._open.append(self._open[-1].child(each.tag, each.style, len(self._lists)))
+        self._carried = []
 
     def _end_implied(self, tag: str) -> None:
         for depth in reversed(range(len(self._open))) if tag in _BLOCKS else ():
@@ -165,7 +218,20 @@ class _Page(HTMLParser):
                 break
 
     def _end(self, depth: int) -> None:
+        for each in reversed(self._open[depth + 1 :]):
+            if each.tag in _FORMATTING:
+                self._carried.insert(0, each)
+        if any(each.tag in _CELLS for each in self._open[depth:]):
+            self._carried = []
         del self._lists[self._open[depth].lists :], self._open[depth:]
+
+    def _end_formatting(self, depth: int) -> None:
+        """The blocks that began inside it go on without it."""
+        inner = self._open[depth + 1 :]
+        del self._open[depth:]
+        for each in inner:
+            if each.tag in _BLOCKS or each.tag in _FORMATTING:
+                self._open.append(self._open[-1].child(each.tag, each.style, each.lists))
 
     def _count(self, tag: str, given: dict[str, str | None]) -> None:
         """Number the items of lists as a browser does."""
@@ -184,26 +250,26 @@ class _Page(HTMLParser):
             )
 
     def handle_endtag(self, tag: str) -> None:
-        if tag in _BLOCKS and not self._hidden:
+        if tag in _FORMATTING:
+            self._reopen()
+        depth = next((at for at in reversed(range(len(self._open))) if self._open[at].tag == tag), None)
+        if tag in _BLOCKS and not self._open[depth or -1].absent:
             self.parts.append("\n\n")
-        for depth in reversed(range(len(self._open))):
-            if self._open[depth].tag == tag:
-                self._end(depth)
-                break
+        if depth:
+            (self._end_formatting if tag in _FORMATTING else self._end)(depth)
 
     def handle_comment(self, data: str) -> None:
         self.remarks.add(Remark.COMMENT)
 
     def handle_data(self, data: str) -> None:
+        self._reopen()
         element = self._open[-1]
-        if element.tag == "style" and any(
-            each.search(data) for each in (_HIDING_STYLE, _STRIKING_STYLE, _COLOUR)
-        ):
-            self.remarks.add(Remark.STYLE_SHEET)
-        if self._hidden:
+        if element.absent or element.struck:
             return
-        if element.white and not element.shaded and data.strip():
-            self.remarks.add(Remark.WHITE)
+        hidden = element.invisible or element.sizeless
+        if data.strip() and (unseen := Remark.HIDDEN if hidden else why_unseen(element.ink, element.ground)):
+            self.remarks.add(unseen)
+            self.parts.append(" " * (unseen is Remark.BLACKED_OUT))
             return
         if script := next((_SCRIPTS[tag] for tag, *_ in self._open if tag in _SCRIPTS), None):
             data = script(data)
@@ -224,7 +290,23 @@ def _whole(text: str | None) -> int | None:
     return int(text[:9]) if text and text.isdecimal() else None
 
 
-def _colour(setting: re.Pattern[str], style: str, attribute: str | None) -> str:
+def _presumed(tag: str, given: dict[str, str | None]) -> dict[str, str]:
+    """The style that a tag and its attributes stand for, which any rule overrules."""
+    stated = {
+        "display": "none" * ("hidden" in given),
+        "text-decoration": "line-through" * (tag in _STRUCK),
+        "color": "#00e"
+        if tag == "a" and "href" in given
+        else "black"
+        if tag == "mark"
+        else given.get("color"),
+        "background": "yellow" if tag == "mark" else given.get("bgcolor"),
+    }
+    return {name: value.lower() for name, value in stated.items() if value}
+
+
+def _colour(style: dict[str, str], name: str) -> str:
     """Empty if it is left as it is."""
-    colour = "".join((found[1] if (found := setting.search(style)) else attribute or "").lower().split())
-    return "" if colour in ("inherit", "none", "transparent") else colour
+    if style.get(name) == "initial":
+        return BLACK if name == "color" else ""
+    return "" if style.get(name) in _AS_IT_IS else colour(style.get(name, ""))

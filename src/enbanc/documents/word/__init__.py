@@ -29,7 +29,7 @@ def read_word(file: Path | BinaryIO, name: str) -> Document:
 
 def _read(package: Package) -> Document:
     remarks: set[Remark] = set()
-    styles = Styles(package.related("styles"), package.main.find("background"))
+    styles = Styles(package.related("styles"), package.main.find("background"), package.related("theme"))
     lists, notes = Lists(package.related("numbering"), styles), Notes(package, remarks)
 
     def story() -> Story:

@@ -3,37 +3,71 @@
 from collections.abc import Iterator
 from xml.etree.ElementTree import Element
 
+from enbanc.documents.colours import colour
 from enbanc.documents.document import Remark
 from enbanc.documents.word.package import alternative, is_on
+from enbanc.documents.word.styles import LIGHT, MIXED
 
 _PICTURES = {"blip", "imagedata", "chart", "relIds", "OLEObject", "control", "contentPart"}
+_OLD_SHAPES = {"shape", "rect", "roundrect", "oval"}
+_IN_THEME = {"bg1": "lt1", "tx1": "dk1", "bg2": "lt2", "tx2": "dk2"}
 
 
-def contents(drawing: Element, remarks: set[Remark]) -> list[Element | str]:
-    """Its text boxes, and the text of its WordArt."""
+def contents(drawing: Element, theme: Element, remarks: set[Remark]) -> list[tuple[Element | str, str]]:
+    """Its text boxes, and the text of its WordArt, each with the colour behind it."""
     if any(shape.get("hr") for shape in drawing):  # a rule between paragraphs
         return []
-    found = list(_contents(drawing, remarks))
+    found = list(_contents(drawing, MIXED, theme, remarks))
     if not found and not any(map(_is_hidden, drawing)):
         remarks.add(Remark.PICTURE)
     return found
 
 
-def _contents(parent: Element, remarks: set[Remark]) -> Iterator[Element | str]:
+def _contents(
+    parent: Element, fill: str, theme: Element, remarks: set[Remark]
+) -> Iterator[tuple[Element | str, str]]:
     for element in parent:
         if _is_hidden(element):
             if element.find(".//t") is not None:
                 remarks.add(Remark.HIDDEN)
         elif element.tag == "txbxContent":
-            yield element
+            yield element, fill
         elif element.tag == "textpath" and (words := element.get("string")):
-            yield words
+            yield words, fill
         elif element.tag in _PICTURES:
             remarks.add(Remark.PICTURE)
         else:
-            yield from _contents(
-                alternative(element) if element.tag == "AlternateContent" else element, remarks
-            )
+            inner = alternative(element) if element.tag == "AlternateContent" else element
+            yield from _contents(inner, _fill(inner, theme) or fill, theme, remarks)
+
+
+def _fill(shape: Element, theme: Element) -> str | None:
+    """None if it is no shape. One with no fill may lie over anything, such as a cover's picture."""
+    if shape.tag in _OLD_SHAPES:
+        return _old_fill(shape)
+    if shape.tag != "wsp":
+        return None
+    if shape.find("spPr/noFill") is not None:
+        return LIGHT if shape.find("style/fontRef/schemeClr[@val='lt1']") is None else MIXED
+    paint = shape.find("spPr/solidFill/*")
+    if paint is not None and paint.tag == "schemeClr" and not len(paint):
+        name = _IN_THEME.get(paint.get("val", ""), paint.get("val"))
+        paints = (
+            each for slot in theme.iterfind("themeElements/clrScheme/*") if slot.tag == name for each in slot
+        )
+        paint = next(paints, None)
+    if paint is None or len(paint):  # tinted, or partly transparent
+        return MIXED
+    return colour(paint.get("lastClr") or paint.get("val", MIXED))
+
+
+def _old_fill(shape: Element) -> str:
+    settings = shape.attrib | next((each.attrib for each in shape.iterfind("fill")), {})
+    if {settings.get("filled"), settings.get("on")} & {"f", "false"}:
+        return LIGHT
+    if "opacity" in settings or any(each.get("type", "solid") != "solid" for each in shape.iterfind("fill")):
+        return MIXED
+    return colour(settings.get("color", settings.get("fillcolor", "white")).partition("[")[0])
 
 
 def _is_hidden(shape: Element) -> bool:

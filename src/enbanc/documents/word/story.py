@@ -5,6 +5,7 @@ import re
 from dataclasses import dataclass, field
 from xml.etree.ElementTree import Element
 
+from enbanc.documents.colours import why_unseen
 from enbanc.documents.document import UNKNOWN, Remark
 from enbanc.documents.scripts import subscript, superscript
 from enbanc.documents.word.drawings import contents
@@ -13,12 +14,14 @@ from enbanc.documents.word.fields import BLANK, Field
 from enbanc.documents.word.notes import Notes
 from enbanc.documents.word.numbering import Counters, Item, Lists, format_of
 from enbanc.documents.word.package import alternative, is_on, number, value
-from enbanc.documents.word.styles import Look, Styles, first, ground, nearest
+from enbanc.documents.word.styles import Look, Styles, first, ground
 from enbanc.documents.word.symbols import in_font, symbol
 from enbanc.documents.word.tables import Cell, cells
 
 PARAGRAPH = "\n\n"
 _CHARACTERS = {"ptab": "\t", "cr": "\n", "br": "\n", "noBreakHyphen": "-"}
+_DRAWINGS = {"drawing", "pict"}
+"""They do not take the colour of the run that holds them."""
 _UNSAVED = {"pgNum", "dayShort", "dayLong", "monthShort", "monthLong", "yearShort", "yearLong"}
 _DIRECTIONS = {
     ("dir", "ltr"): "\u202a",
@@ -37,10 +40,11 @@ _RAISED = 4
 class _Place:
     """The table cell and the paragraph that are being read."""
 
+    behind: str
+    """The colour of the cell, or else of the text box or the page."""
     formats: tuple[Element, ...] = ()
-    shaded_cell: bool = False
     style: str = ""
-    shaded: bool | None = None
+    ground: str | None = None
     leaders: list[str] = field(default_factory=list)
     """What fills the way to each tab stop that no tab has reached yet."""
     rise: int | None = None
@@ -49,11 +53,11 @@ class _Place:
 
 class Story:
     def __init__(
-        self, styles: Styles, lists: Lists, notes: Notes, remarks: set[Remark], *, shaded: bool = False
+        self, styles: Styles, lists: Lists, notes: Notes, remarks: set[Remark], *, behind: str = ""
     ) -> None:
         self._styles, self._lists, self._notes, self._remarks = styles, lists, notes, remarks
         self._counters = Counters(remarks)
-        self._place = _Place(shaded_cell=shaded or styles.dark_page)
+        self._place = _Place(behind or styles.page)
         self._cells: dict[Element, Cell] = {}
         self._paragraphs: list[str] = []
         self._line: list[tuple[str, str]] = []
@@ -115,7 +119,7 @@ class Story:
             if len(element.findall("tc") + element.findall("sdt/sdtContent/tc")) > 1:
                 self._remarks.add(Remark.TABLE)
             outer, cell = self._place, self._cells.pop(element, Cell())
-            self._place = _Place(cell.formats, bool(nearest(cell.ground, outer.shaded_cell)))
+            self._place = _Place(cell.ground or outer.behind, cell.formats)
             self._end_paragraph()
             self._children(element)
             self._end_paragraph()
@@ -127,7 +131,7 @@ class Story:
         style = value(properties, "pStyle")
         place.style, place.rise = style if self._styles.lineage(style) else self._styles.usual, None
         layers = self._styles.layers("pPr", properties, place.style)
-        place.shaded, place.leaders = ground(first(layers, "shd")), _leaders(layers)
+        place.ground, place.leaders = ground(first(layers, "shd")), _leaders(layers)
         mark, section = paragraph.findall("pPr/rPr"), paragraph.find("pPr/sectPr")
         frame = paragraph.find("pPr/framePr")
         runs_on = any(first(mark, change) is not None for change in ("del", "moveFrom"))
@@ -171,8 +175,7 @@ class Story:
     def _why_unseen(self, look: Look) -> Remark | None:
         if look.hidden or look.struck:
             return Remark.HIDDEN if look.hidden else Remark.STRUCK
-        shows = nearest(look.ground, self._place.shaded, self._place.shaded_cell)
-        return Remark.WHITE if look.white and not shows else None
+        return why_unseen(*look.colours(self._place.ground or self._place.behind))
 
     def _run(self, run: Element) -> None:
         look = self._look(run.findall("rPr"))
@@ -187,13 +190,17 @@ class Story:
             elif self._in_instruction or element.tag == "instrText":
                 if self._fields and not self._fields[-1].separated:
                     self._fields[-1].code.append(element.text or "")
-            elif not unseen:
+            elif not unseen or (element.tag in _DRAWINGS and not (look.hidden or look.struck)):
                 self._content(element, look)
             else:
                 if element.tag in ("footnoteReference", "endnoteReference"):
                     self._notes.cite(element, look.language, seen=False)
                 if (element.text or "").strip() or element.tag in ("sym", "drawing", "pict", "object"):
                     self._remarks.add(unseen)
+                if (
+                    unseen is Remark.BLACKED_OUT and element.tag != "rPr"
+                ):  # The bar keeps its neighbours apart.
+                    self._write(" ")
 
     def _content(self, element: Element, look: Look) -> None:
         match element.tag:
@@ -238,9 +245,9 @@ class Story:
         self._write(" " * (script == "superscript" and text[-1:].isalnum()) + mark, "superscript")
 
     def _drawing(self, drawing: Element) -> None:
-        for content in contents(drawing, self._remarks):
+        for content, fill in contents(drawing, self._styles.theme, self._remarks):
             self._remarks.add(Remark.TEXT_BOX)
-            box = Story(self._styles, self._lists, self._notes, self._remarks, shaded=True)
+            box = Story(self._styles, self._lists, self._notes, self._remarks, behind=fill)
             self._boxes.append(content if isinstance(content, str) else box.read(content))
 
     def _equation_run(self, run: Element) -> str:

@@ -4,9 +4,17 @@ from collections.abc import Iterable
 from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
+from enbanc.documents.colours import BLACK, WHITE, brightness, colour
 from enbanc.documents.word.package import find, is_on, number, value
 
-_WHITE = "FFFFFF"
+MIXED, LIGHT = "mixed", "light"
+"""Grounds on which every colour may show. On the second, the automatic colour is black."""
+_AUTO = "AUTO"
+_HIGHLIGHTS = {"yellow": "FFFF00", "green": "00FF00", "cyan": "00FFFF", "magenta": "FF00FF", "blue": "0000FF"}
+_HIGHLIGHTS |= {"red": "FF0000", "darkBlue": "000080", "darkCyan": "008080", "darkGreen": "008000"}
+_HIGHLIGHTS |= {"darkMagenta": "800080", "darkRed": "800000", "darkYellow": "808000", "darkGray": "808080"}
+_HIGHLIGHTS |= {"lightGray": "C0C0C0", "black": BLACK, "white": WHITE}
+_THIN_PATTERNS = {f"pct{share}" for share in (5, 10, 12, 15, 20, 25, 30)}
 
 
 class Look(NamedTuple):
@@ -14,8 +22,9 @@ class Look(NamedTuple):
 
     hidden: bool
     struck: bool
-    white: bool
-    ground: bool | None
+    ink: str
+    highlight: str | None
+    ground: str | None
     """The run's own."""
     capitals: bool
     underlined: bool
@@ -26,9 +35,15 @@ class Look(NamedTuple):
     font: str
     language: str
 
+    def colours(self, behind: str) -> tuple[str, str]:
+        """Of its letters and their ground. The automatic colour adapts to shading, but not to a highlight."""
+        shading = self.ground or behind
+        ink = self.ink if self.ink != _AUTO else BLACK if _is_light(shading) else ""
+        return ink, self.highlight or shading
+
 
 class Styles:
-    def __init__(self, part: Element, background: Element | None) -> None:
+    def __init__(self, part: Element, background: Element | None, theme: Element) -> None:
         self._styles = {style.get("styleId", ""): style for style in part.iterfind("style")}
         self._defaults = part.findall("docDefaults/rPrDefault/rPr")
         self._lineages: dict[str, list[Element]] = {}
@@ -36,7 +51,10 @@ class Styles:
         usual = (name for name, style in self._styles.items() if _is_default_for_paragraphs(style))
         self.usual = next(usual, "")
         """The style of a paragraph that names none."""
-        self.dark_page = background is not None and background.get("color", _WHITE).upper() != _WHITE
+        self.theme = theme
+        paper = WHITE if background is None else colour(background.get("color", WHITE))
+        self.page = WHITE if paper == WHITE else LIGHT if _is_light(paper) else MIXED
+        """A page's colour is not printed, so text of the same colour may be seen."""
 
     def lineage(self, name: str) -> list[Element]:
         """The style, and then each on which it is based. They may form a ring."""
@@ -75,7 +93,6 @@ class Styles:
         def setting(name: str) -> str:
             return settings[name].get("val", "") if name in settings else ""
 
-        highlight = None if setting("highlight") in ("", "none") else setting("highlight") != "white"
         fonts = (each for layer in layers if (each := layer.find("rFonts")) is not None)
         font = next(
             (each for each in fonts if each.get("ascii") or each.get("asciiTheme")), Element("rFonts")
@@ -83,8 +100,9 @@ class Styles:
         return Look(
             hidden=in_any_style("vanish"),
             struck=in_any_style("strike") or in_any_style("dstrike"),
-            white=setting("color").upper() == _WHITE,
-            ground=nearest(highlight, ground(settings.get("shd"))),
+            ink=_ink(settings.get("color", Element("color"))),
+            highlight=_HIGHLIGHTS.get(setting("highlight")),
+            ground=ground(settings.get("shd")),
             capitals=is_on(settings.get("caps")),
             underlined=setting("u") not in ("", "none", "words"),
             script=setting("vertAlign"),
@@ -102,18 +120,31 @@ def value_in(layers: Iterable[Element | None], path: str, default: str = "") -> 
     return value(first(layers, path), ".", default)
 
 
-def ground(shading: Element | None) -> bool | None:
-    """Whether white text shows on it, or None if what lies behind it shows through."""
+def ground(shading: Element | None) -> str | None:
+    """Its colour, or None if what lies behind it shows through."""
     if shading is None:
         return None
-    pattern, fill = shading.get("val", "nil"), shading.get("fill", "auto").upper()
-    patterned = pattern not in ("clear", "nil")
-    if patterned and shading.get("color", "auto").upper() != _WHITE:
-        return True
-    return False if pattern == "solid" else None if fill == "AUTO" else fill != _WHITE
+    pattern = shading.get("val", "nil")
+    fill, lines = (colour(shading.get(name, _AUTO)) for name in ("fill", "color"))
+    if pattern == "solid":
+        return BLACK if lines == _AUTO else lines
+    if pattern in ("clear", "nil") or (lines == WHITE and fill in (WHITE, _AUTO)):
+        return fill if fill != _AUTO else MIXED if shading.get("themeFill") else None
+    return LIGHT if pattern in _THIN_PATTERNS and (fill == _AUTO or _is_light(fill)) else MIXED
 
 
-def nearest(*grounds: bool | None) -> bool | None:
+def _ink(setting: Element) -> str:
+    """Some programs write black beside any colour of the theme, which is the one that Word shows."""
+    ink = colour(setting.get("val", _AUTO))
+    themed = setting.get("themeColor", "none") not in ("none", "text1", "dark1")
+    return "" if themed and ink in (BLACK, _AUTO) else ink
+
+
+def _is_light(shade: str) -> bool:
+    return shade == LIGHT or (brightness(shade) or 0) > 0.3
+
+
+def nearest(*grounds: str | None) -> str | None:
     return next((each for each in grounds if each is not None), None)
 
 

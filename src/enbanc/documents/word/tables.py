@@ -15,7 +15,7 @@ _USUAL_LOOK = "04A0"
 class Cell(NamedTuple):
     formats: tuple[Element, ...] = ()
     """The `rPr` that the table's style gives its text, the strongest first."""
-    ground: bool | None = None
+    ground: str | None = None
 
 
 def cells(table: Element, styles: list[Element]) -> dict[Element, Cell]:

@@ -1,0 +1,40 @@
+"""When text cannot be told from what lies behind it. A colour is six hex digits, or else a word."""
+
+import re
+
+from enbanc.documents.document import Remark
+
+WHITE, BLACK = "FFFFFF", "000000"
+_HEX = re.compile("#?([0-9A-F]{6}|[0-9A-F]{3})")
+_RGB = re.compile(r"RGB\((\d{1,3}),(\d{1,3}),(\d{1,3})\)")
+_NAMED = {"WHITE": WHITE, "BLACK": BLACK}
+_NEARLY_BLACK, _NEARLY_WHITE = 0x28, 0xFC
+"""Text that was pasted from a PDF or an email is often 231F20 or 222222."""
+
+
+def colour(written: str) -> str:
+    """One spelling for each colour. What is not understood stays as it is, in capitals."""
+    written = "".join(written.upper().split())
+    if found := _HEX.fullmatch(written):
+        channels = list(bytes.fromhex("".join(digit * (6 // len(found[1])) for digit in found[1])))
+    elif found := _RGB.fullmatch(written):
+        channels = [min(int(each), 255) for each in found.groups()]
+    else:
+        return _NAMED.get(written, written)
+    if max(channels) <= _NEARLY_BLACK:
+        return BLACK
+    return WHITE if min(channels) >= _NEARLY_WHITE else bytes(channels).hex().upper()
+
+
+def brightness(shade: str) -> float | None:
+    """From 0 to 1, if the colour is known."""
+    if not _HEX.fullmatch(shade):
+        return None
+    red, green, blue = bytes.fromhex(shade)
+    return (0.299 * red + 0.587 * green + 0.114 * blue) / 255
+
+
+def why_unseen(ink: str, ground: str) -> Remark | None:
+    if not ink or ink != ground:
+        return None
+    return Remark.WHITE if ink == WHITE else Remark.BLACKED_OUT
