@@ -3,6 +3,7 @@
 Nothing here is cached between calls: a quick answer would show what another user had written.
 """
 
+import bisect
 import re
 import unicodedata
 from collections.abc import Callable, Sequence
@@ -25,6 +26,8 @@ _OPTIONAL_MARK = re.compile(
 """Accents, Hebrew and Arabic vowel points, and variation selectors. An Indic vowel sign is a letter."""
 _LOOKALIKES = str.maketrans("авекмнорстухіјѕαβεζηικμνορτυχ", "abekmhopctyxijsabezhikmnoptyx")
 """Cyrillic and Greek letters that pass for Latin ones, in one case or the other."""
+_UMLAUT = re.compile("[äöüø]|[aou]\u0308|(?P<ring>å|a\u030a)", re.IGNORECASE)
+_OFF_THE_LINE = "<super>", "<sub>"
 _BLANKS = re.compile(r"(?:\s|%20){2,}|%20")
 _BETWEEN_DIGITS = re.compile(r"(?<=\d)(\W)(?=\d)")
 
@@ -44,6 +47,10 @@ class View:
             end += 1
         return self._origins[start], end
 
+    def place(self, offset: int) -> int:
+        """Where the character at that offset of the original went, or else the next that was kept."""
+        return bisect.bisect_left(self._origins, offset)
+
 
 def plain(text: str) -> View:
     """Without accents, ligatures or invisible characters, and with one kind of dash and quote. Case stays.
@@ -62,6 +69,21 @@ def plain(text: str) -> View:
 def letters(plain_text: str) -> View:
     """Only its letters, digits and currency signs, in no case. Project Heron and project_heron agree."""
     return View(plain_text, _each(plain_text, _letter))
+
+
+def letters_spelled_out(text: str, view: View) -> View | None:
+    """The `letters` of `view`, which is `plain(text)`, with ö as oe and so on. None if there is no such."""
+    added = {view.place(found.start()): "a" if found["ring"] else "e" for found in _UMLAUT.finditer(text)}
+    if not added:
+        return None
+    return View(view.text, [each + added.get(at, "") for at, each in enumerate(_each(view.text, _letter))])
+
+
+def edges_of_marks(text: str, view: View) -> set[int]:
+    """Where raised or lowered letters, such as an endnote's mark, start and end in `plain(text)`."""
+    small = {each for each in set(text) if unicodedata.decomposition(each).startswith(_OFF_THE_LINE)}
+    edges = range(1, len(text)) if small else ()
+    return {view.place(at) for at in edges if (text[at - 1] in small) != (text[at] in small)}
 
 
 def signs(plain_text: str) -> View:

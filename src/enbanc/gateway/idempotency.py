@@ -62,13 +62,14 @@ def _wordings(request: SessionRequest, earlier: NewSession) -> Iterator[SessionR
     """The request with each default left out or spelt out, since stored digests tell those apart."""
     defaults, used = Settings(seed=0), earlier.settings
     masked = earlier.masking is not None
+    unmasked: list[object] = [None] if request.mask is None and request.parent else [None, False]
     alike: dict[str, list[object]] = {
         "max_tokens": [None, defaults.max_tokens],
         "k": [None, defaults.k],
         "roster": [None, earlier.roster],
         "stop": [used.stop, *used.stop[: len(used.stop) == 1]],
         # A session can be masked unasked, by its parent. But to drop `mask` may ask for another thing.
-        "mask": [True, AskedTerms(), *[None] * bool(request.mask)] if masked else [None, False],
+        "mask": [True, AskedTerms(), *[None] * bool(request.mask)] if masked else unmasked,
         "date": [used.date, None] if request.date or used.date == today() else [],
     }
     alike = {

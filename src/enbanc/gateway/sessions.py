@@ -42,6 +42,11 @@ class Sessions:
             raise no_such_session()
         return transcript
 
+    async def is_masked(self, user: User, session_id: str) -> bool:
+        """False too if it is missing or is someone else's."""
+        session = await self._store.sessions.get(session_id)
+        return session is not None and session.user == user.id and session.masking is not None
+
     async def text(self, transcript: Transcript) -> str:
         """What a stream has said by the end of the transcript."""
         stream = await self._catalog.text_stream(transcript.session)

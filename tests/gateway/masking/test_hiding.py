@@ -43,6 +43,28 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
     assert hide([text], FOUND, terms, (), ordinary).texts == [expected]
 
 
+@pytest.mark.parametrize(
+    ("term", "text", "expected"),
+    [
+        (
+            "kqv",
+            "kqvⁱⁱ, ᵃkqv, kqvsᵢ, kqvco, xkqvx",
+            "[Name 1]ⁱⁱ, ᵃ[Name 1], [Name 1]sᵢ, [Name 1]co, x[Name 1]x",
+        ),
+        ("Grant", "Grantᵉᵈ granted", "[Name 1]ᵉᵈ granted"),
+        ("bp", "bpproject, subpoena, bpⁱ", "[Name 1]project, subpoena, [Name 1]ⁱ"),
+        ("one", "onestreet, exonerate", "[Name 1]street, exonerate"),
+        ("Mme Roe", "Mᵐᵉ Roe", "[Name 1]"),
+        ("Goetz", "götz, go\u0308tz, gotz", "[Name 1], [Name 1-2], gotz"),
+        ("Baer", "Bär at the bar", "[Name 1] at the bar"),
+        ("Goetz Müller", "Götz Mueller", "[Name 1]"),
+        ("Haakon", "Håkon", "[Name 1]"),
+    ],
+)
+def test_short_terms_marks_and_umlauts(term: str, text: str, expected: str) -> None:
+    assert hide([text], {}, Terms((term,)), (), ordinary).texts == [expected]
+
+
 @given(
     st.lists(st.sampled_from([*FOUND, "ACME", " ", "\n", "[", "]", "[Party 1]", "Party 2", "-", "1", "x"]))
 )

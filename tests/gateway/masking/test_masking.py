@@ -2,16 +2,19 @@
 
 import asyncio
 import io
+import os
 import re
+import shutil
 import threading
 import time
+from pathlib import Path
 from typing import Any
 
 import docx
 import pytest
 
 from enbanc.client import Client as Program
-from enbanc.gateway.masking import recogniser
+from enbanc.gateway.masking import detector, recogniser
 from enbanc.gateway.masking.matching import Abandoned, Effort
 from tests.gateway.rig import Client, Rig, joined, until
 
@@ -39,6 +42,62 @@ async def test_each_kind_is_found_and_the_words_of_the_trade_are_left(rig: Rig) 
         "Warranties. You and Licensor obey the GDPR and the laws of the State of New York.": None,
     }.items():
         assert await preview(rig.user, text) == (expected or text)
+
+
+@pytest.mark.parametrize("rest", [":8443/deals/teal", "?deal=teal", "#teal", ":8443"])
+async def test_a_link_is_hidden_whatever_follows_its_host(rig: Rig, rest: str) -> None:
+    assert await preview(rig.user, f"See zentara.com{rest} now.") == "See [Website 1] now."
+
+
+async def test_an_endnotes_mark_is_no_part_of_a_found_name(rig: Rig) -> None:
+    sent = await preview(rig.user, "Ask Ms Priya Raghunathanⁱⁱ for the folder raghunathan_files.")
+    assert sent.startswith("Ask Ms [Person 1]ⁱⁱ for")
+    assert "raghunathan" not in sent
+
+
+@pytest.mark.parametrize(
+    "name", ["model.bin", "tokenizer.json", "head.npz", "vocabulary.json", "config.json"]
+)
+@pytest.mark.parametrize("begun", [False, True])
+async def test_masking_starts_once_the_model_has_been_copied(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str, begun: bool
+) -> None:
+    await asyncio.to_thread(recogniser.load)
+    model = recogniser.cache_home() / f"names-{recogniser.REVISION[:8]}"
+    late = shutil.copytree(model, tmp_path / model.name, copy_function=os.symlink) / name
+    late.unlink()
+    if begun:
+        late.write_bytes((model / name).read_bytes()[:20])
+    monkeypatch.setattr(recogniser, "cache_home", lambda: tmp_path)
+    monkeypatch.setattr(recogniser, "load", recogniser.load.__wrapped__)
+    monkeypatch.setattr(detector, "_RETRY_S", 0)
+    monkeypatch.setattr(detector, "_LOADING_S", 600)
+    refusal = await rig.user.call("POST", "/v1/masks", 503, json={"prompt": PROMPT})
+    assert refusal["error"]["code"] == "masking_unavailable"
+    shutil.copy(model / name, late)
+    assert await preview(rig.user, PROMPT) == MASKED
+
+
+async def test_a_retry_that_drops_mask_false_under_a_masked_parent_is_another_body(rig: Rig) -> None:
+    asked, key = (
+        {"prompt": PROMPT, "parent": await rig.user.create(PROMPT, mask=True)},
+        {"Idempotency-Key": "a"},
+    )
+    for body, status in (asked | {"mask": False}, 201), (asked, 422), (asked | {"mask": False}, 201):
+        await rig.user.call("POST", "/v1/sessions", status, json=body, headers=key)
+
+
+async def test_output_that_is_passed_back_keeps_what_its_response_hid(rig: Rig) -> None:
+    body = {"model": "enbanc", "max_output_tokens": 2, "background": True}
+    first = await rig.user.create(PROMPT, mask={"hide": ["heron"]})
+    await rig.user.call("POST", f"/v1/sessions/{first}/cancel")
+    [item] = (await rig.user.get(f"/v1/responses/{first}"))["output"]
+    item["content"][0]["text"] = "the heron"
+    for name, hidden in (item["id"], True), ("msg_0123abcd", False), ("their-own", False):
+        second = await rig.user.call("POST", "/v1/responses", json=body | {"input": [item | {"id": name}]})
+        sent = rig.puppet.tokenizer.decode((await rig.store.sessions.get(second["id"])).prompt)
+        assert ("heron" not in sent) == hidden
+        await rig.user.call("POST", f"/v1/sessions/{second['id']}/cancel")
 
 
 async def test_everything_that_she_reads_has_the_real_words(rig: Rig) -> None:

@@ -1,5 +1,7 @@
 """Finds the parties, people, addresses, numbers, emails and amounts in a passage."""
 
+import re
+
 from enbanc.domain.spelling import plain
 from enbanc.gateway.masking.addresses import addresses
 from enbanc.gateway.masking.names import names
@@ -8,6 +10,8 @@ from enbanc.gateway.masking.patterns import DETAILS, EMAIL
 from enbanc.gateway.masking.reading import Found, Reading
 from enbanc.gateway.masking.recogniser import Recogniser
 
+_ENDNOTE_MARK = re.compile(r"[ⁱᵛˣ]{1,8}(?!\w)")
+"""As Word numbers them. It is no part of the name before it."""
 _MOST_GROWTH = 4
 """A few ligatures are whole phrases. They are no names, and would make a passage 18 times as long."""
 
@@ -18,7 +22,7 @@ def find(passage: str, model: Recogniser) -> list[Found]:
     What has the surest shape goes first, and later kinds do not grow over it.
     """
     swelling = {ord(each): "\ufffd" for each in set(passage) if len(plain(each).text) > _MOST_GROWTH}
-    view = plain(passage.translate(swelling))
+    view = plain(_ENDNOTE_MARK.sub(lambda mark: "^" * len(mark[0]), passage.translate(swelling)))
     reading = Reading(view.text, model)
     found = reading.take((*each.span(), "Email") for each in EMAIL.finditer(reading.text))
     found += reading.take(

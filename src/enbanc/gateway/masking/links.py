@@ -14,7 +14,7 @@ _NEXT_LINE = re.compile(
 )
 _INNER_SIGN = re.compile(r"[/=&%_#?]|\.[a-z]{2,5}\Z")
 _NUMBERING = re.compile(r"\d{1,2}(?:\.\d{1,2})*|\(\w{1,4}")
-_HAS_PATH = re.compile(r"[^/]/(?!/)(?<!:/)")
+_HAS_PATH = re.compile(r"[^/]/(?!/)(?<!:/)|[?#]")
 
 
 def links(text: str, ordinary: Ordinary) -> Iterator[tuple[int, int]]:

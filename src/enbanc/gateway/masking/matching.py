@@ -11,18 +11,19 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from enbanc.domain.request import RequestError
-from enbanc.domain.spelling import View, letters, plain, signs
+from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs
 from enbanc.gateway.masking.words import CALENDAR, GRAMMAR, Ordinary
 
 MOST_MATCHES = 200_000
 """Places where a term may be, in one request. Looking at so many takes about a second."""
 _TELLING = 4
-"""The letters from which a term is recognised inside a longer word."""
+"""The letters from which a term is recognised inside a longer word. A shorter one may be there by chance."""
 _LONGEST_WORD = 30
 _WORD = re.compile(r"[^\W_]+")
 _PLURAL = re.compile("(?i:e?s)")
 _UMLAUTS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa"})
 _SPELLED_OUT = re.compile("(?<=[aou])e")
+_DIGRAPH = re.compile("[aou]e|aa")
 _IN_A_PATH = frozenset("_@/\\")
 _BETWEEN_TEXTS = "\n¤¤\n"
 
@@ -59,7 +60,9 @@ class Haystack:
         self.texts = texts
         self._ordinary, self._effort = ordinary, effort
         self._starts = [0, *itertools.accumulate(len(text) + len(_BETWEEN_TEXTS) for text in texts)]
-        self._plain = plain(_BETWEEN_TEXTS.join(texts))
+        self._plain = plain(joined := _BETWEEN_TEXTS.join(texts))
+        self._spelled_out = letters_spelled_out(joined, self._plain)
+        self._mark_edges = edges_of_marks(joined, self._plain)
         self._letters, self._signs = letters(self._plain.text), signs(self._plain.text)
 
     def find(self, term: Term, *, whole: bool = False) -> Iterator[tuple[int, int, int]]:
@@ -74,8 +77,15 @@ class Haystack:
             view, needles = self._letters, _needles(term.text, inflected=unmistakable)
         else:
             view, needles = self._signs, [signs(shown).text]
-        for needle in filter(None, needles):
-            inside = unmistakable and not whole and len(needle) >= _TELLING and not needle.isdigit()
+        searches = [(view, needle) for needle in needles if needle]
+        if self._spelled_out and view is self._letters:
+            searches += [(self._spelled_out, needle) for needle in needles if _DIGRAPH.search(needle)]
+        for view, needle in searches:
+            inside = (
+                unmistakable and not whole and len(needle) >= (2 if term.own else 3) and not needle.isdigit()
+            )
+            coined = term.own and len(needle) == _TELLING - 1 and not self._ordinary(needle)
+            telling = len(needle) >= _TELLING or coined
             for start, end in self._places(view, needle):
                 if not (any_case or not text[start:end].islower() or _is_in_a_path(text, start, end)):
                     continue
@@ -83,7 +93,7 @@ class Haystack:
                     continue
                 if self._is_other_words(text[start:end], len(words)):
                     continue
-                if _is_whole(text, start, end) or (inside and self._is_inside_odd_word(start, end)):
+                if self._is_whole(start, end) or (inside and self._is_inside_odd_word(start, end, telling)):
                     yield from self._located(*self._plain.original(*_with_edges(text, start, end, shown)))
 
     def _places(self, view: View, needle: str) -> Iterator[tuple[int, int]]:
@@ -103,17 +113,29 @@ class Haystack:
             and all(part.isalpha() and self._ordinary(part) for part in parts)
         )
 
-    def _is_inside_odd_word(self, start: int, end: int) -> bool:
-        """Heron shows in heronry and myheron. Grant does not in granted, nor Heron in "her onboarding"."""
+    def _is_edge(self, at: int) -> bool:
+        return at in self._mark_edges or _is_break(self._plain.text, at)
+
+    def _is_whole(self, start: int, end: int) -> bool:
+        plural = _PLURAL.match(self._plain.text, end)
+        return self._is_edge(start) and (self._is_edge(end) or bool(plural and self._is_edge(plural.end())))
+
+    def _is_inside_odd_word(self, start: int, end: int, telling: bool) -> bool:
+        """Heron shows in heronry and myheron. Grant does not in granted, nor Heron in "her onboarding".
+
+        A term that is not `telling` shows only beside a word: BP does in bpbid, and not in subpoena.
+        """
         text = self._plain.text
         if " " in text[start:end] and end - start <= 2 * _TELLING:
             return False
         first, last = start, end
-        while start - first < _LONGEST_WORD and not _is_break(text, first):
+        while start - first < _LONGEST_WORD and not self._is_edge(first):
             first -= 1
-        while last - end < _LONGEST_WORD and not _is_break(text, last):
+        while last - end < _LONGEST_WORD and not self._is_edge(last):
             last += 1
-        return not all(map(self._ordinary, _WORD.findall(text[first:last])))
+        rest = text[first:start] + text[end:last]
+        compound = (first == start or last == end) and len(rest) > 2 and self._ordinary(rest)
+        return (telling or compound) and not all(map(self._ordinary, _WORD.findall(text[first:last])))
 
     def _located(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:
         number = bisect.bisect(self._starts, start) - 1
@@ -130,11 +152,6 @@ def _needles(term: str, *, inflected: bool) -> list[str]:
         needles.append(_SPELLED_OUT.sub("", first) if len(first) > _TELLING + 1 else first)
         needles.append(first[:-1] + "ies" if first.endswith("y") else first.removesuffix("s"))
     return list(dict.fromkeys(needles))
-
-
-def _is_whole(text: str, start: int, end: int) -> bool:
-    plural = _PLURAL.match(text, end)
-    return _is_break(text, start) and (_is_break(text, end) or bool(plural and _is_break(text, plural.end())))
 
 
 def _is_break(text: str, at: int) -> bool:

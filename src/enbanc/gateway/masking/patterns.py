@@ -24,7 +24,7 @@ EMAIL = re.compile(
 _ENDINGS = r"com|net|org|io|ai|eu|de|co\.uk|org\.uk|com\.au"
 _SITE = rf"(?:[\w-]{{1,63}}\.){{1,3}}(?:{_ENDINGS}|{_ENDINGS.upper()})\b"
 LINK_PIECE = r"[^\s<>\"”]*[\w/]"
-LINK = re.compile(rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}/){LINK_PIECE}")
+LINK = re.compile(rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}(?:[/?#]|:(?=\d))){LINK_PIECE}")
 DETAILS = {
     "Website": re.compile(rf"{LINK.pattern}|\b{_SITE}"),
     "Amount": re.compile(

@@ -3,6 +3,7 @@
 import functools
 import importlib
 import itertools
+import json
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -45,6 +46,7 @@ class Recogniser:
         self._tokenizer = tokenizers.Tokenizer.from_file(str(folder / TOKENIZER))
         self._tokenizer.no_truncation()
         self._ends = [self._tokenizer.token_to_id(token) for token in ("[CLS]", "[SEP]")]
+        json.loads((folder / "config.json").read_bytes())  # Without it, CTranslate2 would take defaults.
         self._encoder = ctranslate2.Encoder(str(folder), inter_threads=2, intra_threads=1)
         with np.load(folder / HEAD) as head:
             self._weight, self._bias = head["weight"], head["bias"]
@@ -76,14 +78,15 @@ class Recogniser:
 @functools.cache
 def load() -> Recogniser:
     """The first call on a machine downloads 430 MB."""
+    folder = cache_home() / f"names-{REVISION[:8]}"
     try:
         for module in _EXTRA:
             importlib.import_module(module)
-        return Recogniser(build_once(cache_home() / f"names-{REVISION[:8]}", _fetch))
+        return Recogniser(build_once(folder, _fetch))
     except ImportError as error:
         raise RecogniserError(f"{error}: install enbanc with its `masking` extra") from None
-    except (OSError, subprocess.TimeoutExpired) as error:
-        raise RecogniserError(str(error)) from None
+    except Exception as error:  # For a file that is missing or cut short, tokenizers raises no narrower kind.
+        raise RecogniserError(f"{folder} cannot be loaded: {error}") from None
 
 
 def _fetch(folder: Path) -> None:

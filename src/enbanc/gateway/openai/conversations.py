@@ -7,6 +7,7 @@ from enbanc.gateway.context import Gateway
 from enbanc.gateway.openai.messages import so_far
 from enbanc.gateway.openai.responses import session_of_item
 from enbanc.gateway.openai.shapes import Item, Message, ResponseRequest
+from enbanc.gateway.replies import no_such_session
 from enbanc.store import User
 
 _MOST_REFERRED = 1 << 20
@@ -28,15 +29,22 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
         messages = so_far(previous.session, await sessions.text(previous))
         parent = previous.session.id if previous.session.masking else None
     items = [Item("user", request.input)] if isinstance(request.input, str) else request.input
-    if sum(item.type == "item_reference" for item in items) > MAX_MESSAGES:
+    if sum(item.type == "item_reference" or bool(session_of_item(item.id)) for item in items) > MAX_MESSAGES:
         raise RequestError(f"input can refer to at most {MAX_MESSAGES:,} items", "input")
     tokens, characters, masked = gateway.intake.limits.prompt_tokens, _MOST_REFERRED, None
     said: dict[str, tuple[str, int]] = {}
+    quoted: list[str] = []
     for item in items:
+        name = session_of_item(item.id)
         if item.type != "item_reference":
             messages.append(item)
+            if name and await sessions.is_masked(user, name):  # A response's `output` that was passed back.
+                masked = name
+                quoted.append(name)
             continue
-        if (name := session_of_item(item.id)) not in said:  # Its prompt is not kept.
+        if name is None:
+            raise no_such_session()
+        if name not in said:  # Its prompt is not kept.
             earlier = await sessions.read(user, name)
             said[name] = await sessions.text(earlier), len(earlier.tokens)
             masked = name if earlier.session.masking else masked
@@ -46,5 +54,5 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
             message = "the items that input refers to are over the limit"
             raise RequestError(message, "input", "context_length_exceeded")
         messages.append(Message("assistant", text))
-    named = tuple(filter(None, (request.previous_response_id, *said)))
+    named = tuple(filter(None, (request.previous_response_id, *said, *quoted)))
     return Conversation(messages, parent or masked or request.previous_response_id, named)

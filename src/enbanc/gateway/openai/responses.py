@@ -15,7 +15,7 @@ from enbanc.domain.text import TextStream
 from enbanc.gateway import sse
 from enbanc.gateway.openai.running import Indexed, Running
 from enbanc.gateway.openai.shapes import MODEL
-from enbanc.gateway.replies import ApiError, no_such_session
+from enbanc.gateway.replies import ApiError
 
 Status = Literal["in_progress", "completed", "incomplete", "cancelled", "failed"]
 
@@ -191,10 +191,10 @@ class ResponseStream:
         return b"event: response.%b\ndata: %b\n\n" % (kind.encode(), _encode(fields))
 
 
-def session_of_item(item_id: str) -> str:
-    if not (found := re.fullmatch("msg_([0-9a-f]{1,64})", item_id)):
-        raise no_such_session()
-    return found[1]
+def session_of_item(item_id: str) -> str | None:
+    """None if it cannot be the id of a response's output."""
+    found = re.fullmatch("msg_([0-9a-f]{1,64})", item_id)
+    return found[1] if found else None
 
 
 def _item_id(session: Session) -> str:

@@ -1,0 +1,15 @@
+# New: a short hidden term, or the rest of a link, stayed readable
+
+**Found by** a clients tester of 0.3.0's fixes, a model.
+
+**How it showed.** With "zyx" hidden, `zyxⁱ` and `zyxbid` were sent. `quillon.com:8443/deals` and `quillon.com?deal=x` lost only the host. "Goetz" did not hide "götz".
+
+**Cause.** A raised letter was folded into the word before it, terms of under four letters were never sought inside a word, and a link without a scheme needed a `/` after its host. An umlaut was found by dropping the term's e, which is too loose for short terms and so was not done for them.
+
+**Fix.** A change to or from raised or lowered letters ends a word, and detection reads a name without its endnote's mark. A short term is hidden where it is joined to an ordinary word, and three letters of her own that spell no word are hidden like a longer term. A port, `?` or `#` continues a link. The text is also searched with its umlauts spelt out. Terms' keys, which are stored, are unchanged.
+
+**Test.** `test_short_terms_marks_and_umlauts` in `tests/gateway/masking/test_hiding.py`, and the tests on links and an endnote's mark in `test_masking.py`. All but the case of Mᵐᵉ failed without the fix.
+
+**Cost.** A hidden "Ian" may now take a placeholder inside a rare word, as a longer term could. Two letters in the middle of a word stay: the BP of `xbpx` looks the same as that of "subpoena".
+
+**Tried and dropped.** Considered and not built: treating raised letters as punctuation, like raised digits, which would change stored keys and stop Mme from hiding Mᵐᵉ.
