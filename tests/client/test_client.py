@@ -168,6 +168,23 @@ def test_an_idempotency_key_that_no_header_can_hold_is_named() -> None:
         Client("http://127.0.0.1:1", "key", patience_s=0).start("The", idempotency_key="契約")
 
 
+async def test_a_caller_who_gives_up_on_a_retry_still_hears_of_the_lost_answer() -> None:
+    statuses = iter([504, 503])
+
+    async def answer(_: web.BaseRequest) -> web.Response:
+        return web.Response(status=next(statuses))
+
+    def give_up(error: ClientError) -> None:
+        if isinstance(error, ApiError) and error.status == 503:
+            raise error
+
+    async with RawTestServer(answer) as gateway:
+        client = Client(str(gateway.make_url("")), "key", on_retry=give_up)
+        with pytest.raises(ApiError) as caught:
+            await to_thread(client.start, "The", idempotency_key="once")
+    assert (caught.value.outcome_unknown, caught.value.idempotency_key) == (True, "once")
+
+
 async def test_a_refusal_after_a_lost_answer_still_says_that_the_outcome_is_unknown() -> None:
     statuses = iter([504, 401])
 

@@ -131,8 +131,8 @@ class Patience:
 
         `unsettled` is an attempt that may have taken effect. A later refusal does not undo that.
         """
+        error.follows_lost_answer = unsettled is not None
         if not _passes(error):
-            error.follows_lost_answer = unsettled is not None
             raise error
         wait_s = max(self._delay_s, error.retry_after_s if isinstance(error, ApiError) else 0)
         now = time.monotonic()

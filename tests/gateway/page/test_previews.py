@@ -78,6 +78,21 @@ async def test_another_seed_shows_what_has_changed_before_it_is_sent(page: Page,
     assert await sent(rig, await press(page, "Try another seed")) == f"{NAME} shall"
 
 
+@pytest.mark.parametrize("releaser", ["parent", "continuation"])
+async def test_another_seed_does_not_repeat_a_release_over_a_later_hide(
+    page: Page, rig: Rig, releaser: str
+) -> None:
+    masks = {"parent": True, "continuation": True, releaser: {"release": [NAME]}}
+    parent = await rig.user.create(f"{NAME} shall", matter="Sale", mask=masks["parent"])
+    draft = await rig.user.create(f"{NAME} shall pay", parent=parent, mask=masks["continuation"])
+    await sign_in(page, f"{rig.url}/#/draft/{draft}", rig.user.key)
+    assert await sent(rig, await press(page, "Try another seed")) == f"{NAME} shall pay"
+    await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
+    await button(page, "Try another seed").click()
+    await expect(page.locator("#would-get")).to_have_text("[Party 1] shall pay", timeout=30_000)
+    assert await sent(rig, await press(page, "Try another seed")) == "[Party 1] shall pay"
+
+
 async def test_a_release_goes_with_its_words(page: Page, rig: Rig) -> None:
     await rig.user.create(NAME, matter="Secret", mask={"hide": [NAME]})
     await sign_in(page, rig.url, rig.user.key)

@@ -75,6 +75,26 @@ async def test_a_hide_that_came_too_late_is_named_and_doubles_nothing(page: Page
     assert await sent(rig, await press(page, "Start drafting")) == "The [Name 1]"
 
 
+@pytest.mark.parametrize("change", ["hide", "type"])
+async def test_text_that_has_started_is_not_called_unsent(page: Page, rig: Rig, change: str) -> None:
+    held = await start_slowly(page, rig)
+    if change == "hide":
+        await hide(page, "Licensee")
+        held.arrive()
+        await expect(page.locator("#composer-problem")).to_contain_text("may have started")
+        await previewed(page)
+        await button(page, "Start drafting").click()
+        await expect(page.locator("#composer-problem")).to_contain_text("did start")
+    else:
+        await page.get_by_label("Opening words").fill("The Licensee shall")
+        held.arrive()
+        await expect(page.locator("#draft")).to_be_visible()
+        await page.get_by_role("link", name="New clause").click()
+    await page.reload()
+    await expect(page.get_by_label("Opening words")).not_to_be_empty()
+    assert not await page.locator("#unsent").is_visible()
+
+
 async def test_no_more_alternatives_are_sent_of_erased_text(page: Page, rig: Rig) -> None:
     await type_opening(page, rig, "The Licensee")
     held = await hold(page, "POST", "**/v1/sessions")

@@ -1,6 +1,8 @@
 """Once a lawyer has left a browser, the next person there does not get her drafts."""
 
+import re
 import time
+from urllib.parse import urljoin
 
 import pytest
 from playwright.async_api import Page, expect
@@ -112,6 +114,55 @@ async def test_a_refused_try_does_not_admit_a_login_for_ever(page: Page, careles
     async with page.expect_response("**/finish") as answer:
         await button(page, "Continue with your firm").click()
     assert (await answer.value).status == 401
+
+
+async def depart_and_stay(page: Page, careless: Careless) -> str:
+    """Leaves the tab at the provider, which answers later requests. Returns that address."""
+    await page.goto(careless.site)
+    await page.route(
+        re.compile("/authorization_endpoint"), lambda route: route.fulfill(body="Log in"), times=1
+    )
+    await button(page, "Continue with your firm").click()
+    await expect(page.locator("body")).to_have_text("Log in")
+    careless.claims["auth_time"] = int(time.time())
+    return page.url
+
+
+async def is_kept_out(page: Page) -> None:
+    await expect(page.locator("#sign-in:visible, #app:visible")).to_have_attribute("id", "sign-in")
+
+
+async def test_a_sign_out_ends_a_sign_in_that_another_tab_began(page: Page, careless: Careless) -> None:
+    provider = await depart_and_stay(page, careless)
+    other = await page.context.new_page()
+    await other.goto(careless.site)
+    careless.claims["auth_time"] = int(time.time()) + 60
+    await button(other, "Continue with your firm").click()
+    await button(other, "Sign out").click()
+    await is_kept_out(other)
+    await page.evaluate("(url) => location.assign(url + '&again')", provider)
+    await is_kept_out(page)
+
+
+@pytest.mark.parametrize("way", ["reload", "back"])
+async def test_whoever_finds_an_unfinished_sign_in_cannot_finish_it(
+    page: Page, careless: Careless, way: str
+) -> None:
+    provider = await depart_and_stay(page, careless)
+    if way == "back":
+        await page.route("**/elsewhere", lambda route: route.fulfill(body="Another site"))
+        await page.goto(urljoin(provider, "/elsewhere"))
+    await page.route("**/nothing", lambda route: route.abort())  # Any route turns the browser's cache off.
+    await (page.go_back() if way == "back" else page.reload())
+    await is_kept_out(page)
+
+
+async def test_a_tab_left_at_the_provider_admits_no_login_of_long_ago(page: Page, careless: Careless) -> None:
+    provider = await depart_and_stay(page, careless)
+    await page.context.clock.set_system_time(time.time() + 3600)
+    careless.claims["auth_time"] = int(time.time()) - 1800
+    await page.evaluate("(url) => location.assign(url + '&again')", provider)
+    await is_kept_out(page)
 
 
 async def test_a_provider_that_reports_no_login_admits_nobody_on_any_try(

@@ -8,7 +8,7 @@ import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
 import { countWords, hasWords, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
-import { STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
+import { REUSED, STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
 
 const LENGTHS = [["Short", 100], ["Standard", 300], ["Long", 800], ["Very long", 2000]];
 const TOKENS_A_WORD = 1.6;
@@ -23,6 +23,9 @@ const TYPED_SINCE = "What you typed after starting is not in this draft. It is s
 const STARTED_SINCE = "The text that you sent earlier has started as a draft, which is in your list.";
 const UNREAD = "Nothing was sent yet. Read what the firms will get, and then start again.";
 const UNREAD_AGAIN = "Read what the firms will get before you start again.";
+
+/** The slot that is set while a form keeps text of which an earlier version has started as a draft. */
+const partlySent = (slot) => `sent-${slot}`;
 
 export class Composer {
   #api;
@@ -90,7 +93,8 @@ export class Composer {
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
     const outcome = awaited(this.#slot)?.outcome;
-    byId("unsent").hidden = Boolean(outcome) || inDoubt(this.#slot) || JSON.stringify(this.#values) === fresh;
+    const maybeSent = outcome || inDoubt(this.#slot) || recall(partlySent(this.#slot));
+    byId("unsent").hidden = Boolean(maybeSent) || JSON.stringify(this.#values) === fresh;
     byId("starters").ariaBusy = false;
     byId("complete").hidden = view !== "edit" || earlier.finish_reason !== "stop";
     byId("modes").hidden = view !== "new" || !this.#chat;
@@ -267,6 +271,7 @@ export class Composer {
       else if (!signal.aborted) this.#pointAtPreview(UNREAD);
     } catch (error) {
       if ("inDoubt" in error) this.#onStarted([], signal);
+      if (error.code === REUSED) keep(partlySent(slot), true);
       if (error.param === "parent") return announceDeleted(source);
       if (!signal.aborted) this.#explain(error, words);
     } finally {
@@ -279,7 +284,8 @@ export class Composer {
     const onlyOnScreen = !signal.aborted && this.#earlier?.deleted;
     const typed = onlyOnScreen ? this.#values : recall(slot);
     const typedSince = Object.entries(typed ?? {}).some(([name, value]) => value !== sent[name]);
-    if (!typedSince) drop(slot);
+    if (typedSince && !onlyOnScreen) keep(partlySent(slot), true);
+    if (!typedSince) [slot, partlySent(slot)].forEach(drop);
     const remarks = [remark, hidNothing(sessions[0].masking)];
     if (typedSince && (resumed || onlyOnScreen)) {
       if (!signal.aborted) say(this.#problem, [STARTED_SINCE, ...remarks].filter(Boolean).join(" "), "plain");

@@ -155,11 +155,10 @@ export class Draft {
   async #reseed(session, count, parent = session.parent) {
     const { id, prompt, clause_start, messages, masking } = session;
     const text = messages.length ? { messages } : { prompt, clause_start };
-    // A matter has her latest choices, which this draft's own would overrule if they were sent again.
-    const mask = masking ? Boolean(session.matter) || masking.terms : false;
-    const body = { ...inherited(session), ...text, parent, mask };
+    const body = { ...inherited(session), ...text, parent, mask: Boolean(masking) };
     const [signal, read] = [this.#signal, this.#read];
     try {
+      if (masking && !session.matter) body.mask = await this.#choicesAgain(body, masking.terms);
       const now = masking && (await preview(this.#api, body));
       if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
       await stop(this.#api, session, signal, this.#problem);
@@ -171,6 +170,13 @@ export class Draft {
       if (error.param === "parent" && parent !== id) return this.#reseed(session, count, id); // It has been deleted.
       throw error;
     }
+  }
+
+  /** Only a matter keeps choices, so those of a draft without one are sent again. Its releases may overrule no Hide. */
+  async #choicesAgain(body, { hide, release }) {
+    if (!body.parent || !release.length) return { hide, release };
+    const { terms } = await preview(this.#api, { ...body, mask: { hide } });
+    return terms.hide.every((term) => hide.includes(term)) ? { hide, release } : { hide };
   }
 
   #showChange(masking) {

@@ -9,7 +9,9 @@ const LAST_FIRM = "enbanc.firm";
 const ISSUED = "enbanc.sign-in/";
 /** In a tab, when the try began that a provider answered with an old login. She is told to log in there first. */
 const REFUSED_AT = "enbanc.refused-at";
-/** After this long, a login made since that try is no longer taken for hers. */
+/** A sign-in under way is good only while the browser has the mark that it began with. Signing out removes that. */
+const MARK = "enbanc.signing-in-mark";
+/** After this long, a login is no longer taken for hers. */
 const LOGGING_IN_MS = 5 * 60_000;
 const RETURN = "#sign-in?";
 const STILL_SIGNED_IN =
@@ -42,7 +44,9 @@ async function depart(firm, remember) {
   const { url, state, verifier } = await post(encodeURIComponent(firm));
   sessionStorage.removeItem(REFUSED_AT);
   localStorage.setItem(LAST_FIRM, firm);
-  sessionStorage.setItem(PENDING, JSON.stringify({ firm, state, verifier, remember, since, hash: location.hash }));
+  const mark = localStorage.getItem(MARK) ?? `${crypto.getRandomValues(new Uint32Array(2))}`;
+  localStorage.setItem(MARK, mark);
+  sessionStorage.setItem(PENDING, JSON.stringify({ firm, state, verifier, remember, since, mark, hash: location.hash }));
   location.assign(`${url}&prompt=login&max_age=0`);
 }
 
@@ -59,7 +63,13 @@ export async function finishSso() {
   }
   if (answer.error || !answer.code) throw new Error("Your firm did not sign you in. Try again, or ask its help desk.");
   const { firm, verifier, remember, since } = pending;
-  const body = { code: answer.code, verifier, max_age: Math.max(0, Date.now() - since) / 1000 };
+  // A reload or Back repeats what somebody left unfinished, with no login.
+  const repeated = performance.getEntriesByType("navigation")[0].type !== "navigate";
+  if (repeated || pending.mark !== localStorage.getItem(MARK)) {
+    throw new Error("That sign-in was interrupted. Please start again.");
+  }
+  const age = Math.min(Math.max(0, Date.now() - since), LOGGING_IN_MS);
+  const body = { code: answer.code, verifier, max_age: age / 1000 };
   const user = await post(`${encodeURIComponent(firm)}/finish`, body).catch((error) => {
     if (error.code === "still_signed_in") sessionStorage.setItem(REFUSED_AT, since);
     throw error;
@@ -70,6 +80,7 @@ export async function finishSso() {
 
 /** End the sign-ins of all tabs, even closed ones. `revokeEnded` tells the gateway. */
 export function endSso() {
+  localStorage.removeItem(MARK);
   for (const name of issued()) localStorage.setItem(name, 0);
 }
 

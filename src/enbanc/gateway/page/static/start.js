@@ -13,7 +13,7 @@ const HAD_STARTED =
   "What you sent earlier did start, without your later changes or Hides, and is in your list. " +
   "Nothing more was sent. Press the button again if you want another draft.";
 const NEXT_HAD_STARTED = "The next had started earlier, without your later changes or Hides, and is in your list.";
-const REUSED = "idempotency_key_reused";
+export const REUSED = "idempotency_key_reused";
 const MOST_SEED = Number.MAX_SAFE_INTEGER;
 const INHERITED = [
   "max_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty", "k", "reconstruction",
