@@ -120,5 +120,6 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [simulator](simulator.md) | The real code runs on simulated time, beside a roofline | Yes; the coarse model is only in history |
 | [checking](checking.md) | How faults are injected, and how a lost token is made to show | Yes |
 | [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs | Yes |
+| [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before | A record |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
 | [deployment](deployment.md) | What went wrong in following the deployment guide | A record |
