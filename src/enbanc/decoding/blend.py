@@ -4,11 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import ASK, F32, F64, I32, I64, Lists, Records
-from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
+from enbanc.decoding.arrays import F64, I32, I64, Records
+from enbanc.decoding.codes import WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import mix
-from enbanc.decoding.penalties import Penalty, add_times, penalised_boost
-from enbanc.decoding.select import Scratch, new_lists, new_scratch, select_row
+from enbanc.decoding.penalties import Penalty, penalised_boost
+from enbanc.decoding.unlisted import Sweep, luckiest_unlisted, new_sweep
 from enbanc.domain.roster import Roster
 from enbanc.jit import lean_kernel
 
@@ -32,24 +32,12 @@ class Blend(NamedTuple):
     scores: F64
 
 
-class Sweep(NamedTuple):
-    """What `uniform` needs to search the tokens that no firm listed."""
-
-    row: F32
-    asks: Records
-    lists: Lists
-    scratch: Scratch
-
-
 def new_blend(roster: Roster) -> tuple[Blend, Sweep]:
     size = roster.vocabulary.size
     units, banned = np.array(roster.units(), np.int64), np.array(roster.vocabulary.banned, np.int32)
     seat, tokens = np.full(size, -1, np.int32), np.empty(size + 1, np.int32)
-    asks = np.zeros(1, ASK)
-    asks["k"], asks["top_p"] = 1, UNIT
-    sweep = Sweep(np.empty(size, np.float32), asks, new_lists(asks, size), new_scratch(size))
     sums, loudest = np.zeros((2, size + 1), np.int64)
-    return Blend(units, banned, seat, tokens, sums, loudest, np.empty(size)), sweep
+    return Blend(units, banned, seat, tokens, sums, loudest, np.empty(size)), new_sweep(size)
 
 
 @lean_kernel
@@ -150,18 +138,8 @@ def decide(
     count, shared, dropped = tally(blend, entries, spans, mode, position_key, heat, penalty)
     if shared:
         # Unlisted tokens all have the same sum, so only the luckiest of them can win.
-        sweep.row[:] = 1
-        for at in range(count):
-            sweep.row[blend.tokens[at]] = 0
-        ask = sweep.asks[0]
-        ask["key"], ask["heat"], ask["trunk_size"] = key, heat, position
-        ask["frequency"], ask["presence"] = penalty.frequency, penalty.presence
-        counted = penalty.output[: len(penalty.output) if penalty.frequency | penalty.presence else 0]
-        add_times(sweep.scratch.times, counted, 1)
-        select_row(sweep.row, ask, blend.banned, sweep.scratch, sweep.lists, 0)
-        add_times(sweep.scratch.times, counted, -1)
-        if sweep.lists.ends[1]:
-            token = entry_token(sweep.lists.entries[0])
+        token = luckiest_unlisted(sweep, blend.tokens[:count], blend.banned, position_key, heat, penalty)
+        if token >= 0:
             blend.tokens[count] = token
             blend.scores[count] = shared * penalised_boost(position_key, token, heat, penalty)
             count += 1

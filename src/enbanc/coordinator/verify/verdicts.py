@@ -9,11 +9,12 @@ from enbanc.coordinator.verify.follow_ups import INCONCLUSIVE, follow_up
 from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.states import FAILED, LISTED
 from enbanc.decoding.arrays import I64, U8, Flags, Records
-from enbanc.decoding.blend import EXACT, Blend, Sweep, decide, new_blend
+from enbanc.decoding.blend import EXACT, Blend, decide, new_blend
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.penalties import Penalty
 from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.decoding.ties import prove_tie
+from enbanc.decoding.unlisted import Sweep
 from enbanc.domain.roster import Roster
 from enbanc.jit import kernel, lean_kernel
 from enbanc.pinning import pinned
