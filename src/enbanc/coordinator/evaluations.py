@@ -21,6 +21,8 @@ from enbanc.wire.feed import SILENCE_S
 _POLL_S = 0.1
 _PATIENCE_S = 5.0
 """For a roster's panel, and for a firm that has no server."""
+_TWIN_S = 5.0
+"""Then another server of the firm is asked as well, since one whose model hangs still heartbeats."""
 _LONGEST_S = 300.0
 _KEEP_PANEL_S = 5.0
 """So that an earlier roster's servers stay seated from one passage to the next."""
@@ -33,7 +35,11 @@ class _Poll:
     """Each server that was asked, and its firm."""
     lanes: set[tuple[Line, int]] = field(default_factory=set)
     """On which they were asked. A server drops the question with its lane."""
+    asked_at: dict[int, float] = field(default_factory=dict)
+    """When each firm was last asked."""
+    refusals: dict[Line, Evaluated] = field(default_factory=dict)
     answers: dict[int, Evaluated] = field(default_factory=dict)
+    """By firm. A refusal becomes its answer only when it has no other server to ask."""
     news: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -70,24 +76,31 @@ class Evaluations:
                     all_there_at = now
             poll.news.clear()
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(poll.news.wait(), _POLL_S)
+                async with asyncio.timeout(_POLL_S):
+                    await poll.news.wait()
         return PassageLoss(passage.number, refusal="firm_unavailable", firms=lacking)
 
     def _ask(self, number: int, poll: _Poll, panel: Panel, now: float) -> list[str]:
         """See that each firm which owes an answer has a live server at it. Returns those that have none."""
         passage, absent = poll.passage, []
         for firm, name in enumerate(panel.firms):
-            seats = [
-                seat
-                for seat in panel.seats.values()
+            seats = {
+                link: seat
+                for link, seat in panel.seats.items()
                 if seat.firm == firm and now - seat.line.heard_at < SILENCE_S
-            ]
-            if firm in poll.answers or any((seat.line, seat.lane) in poll.lanes for seat in seats):
+            }
+            willing = {link: seat for link, seat in seats.items() if seat.line not in poll.refusals}
+            unasked = [link for link, seat in willing.items() if (seat.line, seat.lane) not in poll.lanes]
+            if firm in poll.answers or (len(unasked) < len(willing) and now - poll.asked_at[firm] < _TWIN_S):
                 continue
             if not seats:
                 absent.append(name)
+            elif not willing:
+                poll.answers[firm] = poll.refusals[next(iter(seats.values())).line]
+            if not unasked:
                 continue
-            seat = random.choice(seats)
+            well = [link for link in unasked if now - panel.well_at(link) < SILENCE_S]
+            seat, poll.asked_at[firm] = seats[random.choice(well or unasked)], now
             poll.asked[seat.line] = firm
             poll.lanes.add((seat.line, seat.lane))
             seat.line.write(encode(Evaluate(number, seat.lane, passage.tokens)))
@@ -97,7 +110,10 @@ class Evaluations:
         if (poll := self._polls.get(answer.number)) and line in poll.asked:
             if not answer.refusal and len(answer.codes) + 1 != len(poll.passage.tokens):
                 raise ProtocolError("an evaluation's answer is not one code for each token")
-            poll.answers.setdefault(poll.asked[line], answer)
+            if answer.refusal:
+                poll.refusals[line] = answer
+            else:
+                poll.answers.setdefault(poll.asked[line], answer)
             poll.news.set()
 
 
