@@ -57,7 +57,8 @@ async def test_one_that_leaves_a_brief_unanswered_for_30_beats_is_started_again(
             await asyncio.sleep(1.5)
             assert process.is_running() and not logged, "it was asked nothing, so it owes nothing"
             first.forget(1)
-            second = await asyncio.wait_for(drafters.get(), 300)
+            async with asyncio.timeout(300):
+                second = await drafters.get()
         finally:
             watching.cancel()
     assert second is not first and not process.is_running()

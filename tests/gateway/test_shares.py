@@ -222,7 +222,8 @@ async def test_a_users_waiting_jobs_hold_no_thread_and_go_with_their_requests() 
             await until(lambda: begun)
             for abandoned in hers:
                 abandoned.cancel()
-            assert await asyncio.wait_for(request("Grace", lambda: 7), DEADLINE_S) == 7
+            async with asyncio.timeout(DEADLINE_S):
+                assert await request("Grace", lambda: 7) == 7
         finally:
             free.set()
         assert await request("Ada", lambda: len(begun)) == 1

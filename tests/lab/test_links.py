@@ -166,7 +166,8 @@ async def test_a_cut_link_is_silent_and_loses_nothing(tmp_path: Path, direction:
         other_writer.write(b"free")
         assert await other_reader.readexactly(4) == b"free"
         with pytest.raises(TimeoutError):
-            await asyncio.wait_for(reader.read(1), 0.2)
+            async with asyncio.timeout(0.2):
+                await reader.read(1)
         await rig.controls.post("/firms/0/heal")
         assert await reader.readexactly(4) == b"held"
 
@@ -180,7 +181,8 @@ async def test_a_receiver_that_does_not_read_stops_the_sender(tmp_path: Path) ->
         with pytest.raises(TimeoutError):
             for _ in range(400):
                 writer.write(BLOCK)
-                await asyncio.wait_for(writer.drain(), 1)
+                async with asyncio.timeout(1):
+                    await writer.drain()
 
 
 async def test_a_hang_up_follows_the_last_bytes(tmp_path: Path) -> None:

@@ -62,7 +62,8 @@ async def test_a_frozen_writer_holds_nobody_up(tmp_path: Path) -> None:
             for at in range(30):
                 await writer.stdout.readline()
                 writer.send_signal(signal.SIGSTOP)
-                assert await asyncio.wait_for(accepts(store, append(ours, at, [at])), 20)
+                async with asyncio.timeout(20):
+                    assert await accepts(store, append(ours, at, [at]))
                 writer.send_signal(signal.SIGCONT)
         finally:
             writer.kill()

@@ -3,18 +3,23 @@
 import asyncio
 import functools
 import inspect
+import os
 import signal
+import threading
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
 import msgspec
+import structlog
 import typer
 import uvloop
 
 from enbanc import config
 
 _Config = TypeVar("_Config", bound=config.Config)
+_LAST_S = 5.0
+"""How long a process that has wound down waits for its threads."""
 
 
 def configured(kind: type[_Config]) -> Callable[[Callable[[_Config], None]], Callable[..., None]]:
@@ -62,6 +67,22 @@ def serve(node: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
         stop = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        await node(stop)
+        status = 1
+        try:
+            await node(stop)
+            status = 0
+        finally:
+            if stop.is_set():
+                deadline = threading.Timer(_LAST_S, _abandon_threads, [status])
+                deadline.daemon = True
+                deadline.start()
 
     uvloop.run(main())
+
+
+def _abandon_threads(status: int) -> None:
+    """Python would wait for ever for one that hangs, and nothing restarts a process that is still there."""
+    try:
+        structlog.get_logger().warning("exiting without the work that is still running")
+    finally:
+        os._exit(status)

@@ -134,7 +134,8 @@ class Audits:
         try:
             while True:
                 with contextlib.suppress(TimeoutError):
-                    return await asyncio.wait_for(asyncio.shield(replay.finding), _POLL_S)
+                    async with asyncio.timeout(_POLL_S):
+                        return await asyncio.shield(replay.finding)
                 now = time.monotonic()
                 if not (absent := panel.roll_call(now)[0]):
                     all_there_at = now

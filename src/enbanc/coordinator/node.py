@@ -105,7 +105,8 @@ class Coordinator:
             for task in self._tasks:
                 task.cancel()
         with contextlib.suppress(Unavailable, TimeoutError):
-            await asyncio.wait_for(self._store.registry.remove(self._name), 1.0)
+            async with asyncio.timeout(1.0):
+                await self._store.registry.remove(self._name)
 
     def _start(self, job: Coroutine[Any, Any, None]) -> None:
         task = self._group.create_task(job)

@@ -99,10 +99,12 @@ class Worker:
     async def run(self, stop: asyncio.Event) -> None:
         gc.freeze()
         sys.setswitchinterval(0.0005)  # a pass must not wait long for the interpreter lock
-        # A busy server sees no short pass. If it reported a long one as its shortest, drafts would look free.
-        least_pass = partial(score_one_token, next(iter(self.holdings.models.values())))
-        for _ in range(_LEAST_PASSES):
-            await self._pacer.run(least_pass, 1, self._pacer.now())
+        timing, stopped = asyncio.create_task(self._time_least_pass()), asyncio.create_task(stop.wait())
+        await asyncio.wait([timing, stopped], return_when=asyncio.FIRST_COMPLETED)
+        stopped.cancel()
+        if timing.cancel():  # The model may hang in its very first pass.
+            return
+        await timing
         _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
@@ -114,6 +116,12 @@ class Worker:
             await self._drain()
             for task in tasks:
                 task.cancel()
+
+    async def _time_least_pass(self) -> None:
+        """A busy server sees no short pass. With a long one as its shortest, drafts would look free."""
+        least_pass = partial(score_one_token, next(iter(self.holdings.models.values())))
+        for _ in range(_LEAST_PASSES):
+            await self._pacer.run(least_pass, 1, self._pacer.now())
 
     async def _drain(self) -> None:
         """Go on answering for as long as sessions are leaving for the firm's other servers."""
@@ -168,7 +176,8 @@ class Worker:
             while wait_s := self.scorer.linger(time.monotonic()):
                 self.asked.clear()
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self.asked.wait(), wait_s)
+                    async with asyncio.timeout(wait_s):
+                        await self.asked.wait()
             started = self._pacer.now()
             work = self.scorer.next_pass(time.monotonic())
             self._report_reuse()

@@ -158,7 +158,8 @@ async def test_abandoned_detections_hold_only_one_thread(monkeypatch: pytest.Mon
         first.cancel()
         second = asyncio.create_task(preview("Ada", "slower"))
         for _ in range(3):
-            await asyncio.wait_for(preview("Grace", secrets.token_hex()), 60)
+            async with asyncio.timeout(60):
+                await preview("Grace", secrets.token_hex())
         second.cancel()
     finally:
         finish.set()

@@ -82,7 +82,8 @@ class Admission:
                 continue
             self._queued.clear()
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._queued.wait(), _RECOUNT_S)
+                async with asyncio.timeout(_RECOUNT_S):
+                    await self._queued.wait()
 
     def _may_start(self, user: str) -> bool:
         config = self._config

@@ -87,7 +87,8 @@ class Detector:
             self._loading = self._failed_at = None
         loading = self._loading = self._loading or asyncio.ensure_future(asyncio.to_thread(recogniser.load))
         try:
-            return await asyncio.wait_for(asyncio.shield(loading), _LOADING_S)
+            async with asyncio.timeout(_LOADING_S):
+                return await asyncio.shield(loading)
         except TimeoutError:
             message = "the gateway is fetching the model that finds names"
             raise ApiError(503, "masking_not_ready", message, "mask", retry_after=10) from None

@@ -48,7 +48,8 @@ async def _text(content: bytes) -> DocumentText:
     said = b""
     try:
         with contextlib.suppress(TimeoutError):
-            said, _ = await asyncio.wait_for(reader.communicate(content), _READING_S)
+            async with asyncio.timeout(_READING_S):
+                said, _ = await reader.communicate(content)
     finally:
         with contextlib.suppress(ProcessLookupError):
             reader.kill()
