@@ -1,7 +1,9 @@
 """Two servers of a firm that have disagreed, on real processes."""
 
 import asyncio
+import contextlib
 import shutil
+import sqlite3
 from pathlib import Path
 
 import pytest
@@ -22,7 +24,7 @@ sound = containment.score
 
 
 def score(model, batch):
-    while os.environ["FAULT"] == "hang" and os.path.exists("hang"):
+    while os.path.exists(os.environ["FAULT"]):
         time.sleep(0.01)
     lists, failed = sound(model, batch)
     if os.environ["FAULT"] == "skew":
@@ -40,6 +42,16 @@ async def start_faulty(consortium: Consortium, name: str, number: int, fault: st
     await consortium.start(name, "worker", *flags, PYTHONPATH=str(consortium.folder), FAULT=fault)
 
 
+async def seat_faulty_twin(consortium: Consortium) -> None:
+    (consortium.folder / "sitecustomize.py").write_text(FAULTS)
+    shutil.copytree(consortium.folder / MULLER, consortium.folder / "twin")
+    await start_faulty(consortium, "twin", 1, "skew")
+    await consortium.stop(ABEL)
+    await start_faulty(consortium, ABEL, 0, "hang")
+    await consortium.logged("twin", "event=attached", len(COORDINATORS))
+    await consortium.logged(ABEL, "event=attached", 2 * len(COORDINATORS))
+
+
 async def assert_paused(consortium: Consortium, ada: Witness, session: Transcript, refusals: int) -> None:
     for name in COORDINATORS:
         await consortium.logged(name, f'event="server refused" server={MULLER}/0', refusals)
@@ -55,13 +67,7 @@ async def assert_paused(consortium: Consortium, ada: Witness, session: Transcrip
 
 async def test_neither_decides_a_token_anywhere_until_the_operator_trusts_one(tmp_path: Path) -> None:
     async with installed(tmp_path) as consortium, Witness(consortium) as ada:
-        (tmp_path / "sitecustomize.py").write_text(FAULTS)
-        shutil.copytree(tmp_path / MULLER, tmp_path / "twin")
-        await start_faulty(consortium, "twin", 1, "skew")
-        await consortium.stop(ABEL)
-        await start_faulty(consortium, ABEL, 0, "hang")
-        await consortium.logged("twin", "event=attached", len(COORDINATORS))
-        await consortium.logged(ABEL, "event=attached", 2 * len(COORDINATORS))
+        await seat_faulty_twin(consortium)
 
         (tmp_path / "hang").touch()  # so that no token is decided before both twins have answered
         [session] = await ada.begin([request(1)])
@@ -80,3 +86,26 @@ async def test_neither_decides_a_token_anywhere_until_the_operator_trusts_one(tm
         await ada.finish()
         consortium.assert_right(session)
         assert f"{MULLER}/1 is refused" in await consortium.run("status", expect=1)
+
+
+async def test_every_coordinator_unseats_them_while_the_store_takes_no_write(tmp_path: Path) -> None:
+    async with installed(tmp_path) as consortium, Witness(consortium) as ada:
+        await seat_faulty_twin(consortium)
+        (tmp_path / "hang").touch()
+        (tmp_path / "skew").touch()  # so that the twin answers only in the outage
+        [session] = await ada.begin([request(1)])
+        with contextlib.closing(sqlite3.connect(tmp_path / "store.db", timeout=PATIENCE_S)) as store:
+            store.execute("BEGIN IMMEDIATE")
+            (tmp_path / "skew").unlink()
+            await consortium.logged(MULLER, 'event="not in use"')
+            for name in COORDINATORS:
+                for number in 0, 1:
+                    await consortium.logged(name, f'event="server refused" server={MULLER}/{number}')
+        (tmp_path / "hang").unlink()
+        for name in COORDINATORS:
+            await consortium.logged(name, "gave two different answers")
+        await assert_paused(consortium, ada, session, refusals=1)
+
+        await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
+        await ada.finish()
+        consortium.assert_right(session)

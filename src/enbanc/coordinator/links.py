@@ -28,6 +28,7 @@ from enbanc.wire.feed import SILENCE_S, Delays, ServerStatus
 from enbanc.wire.frames import LANES
 from enbanc.wire.leases import Lease
 from enbanc.wire.link import (
+    Accused,
     Certificate,
     Describe,
     Description,
@@ -66,6 +67,7 @@ class Links:
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
         self.on_dispute: Callable[[ServerId, int, str, Evidence], None] = lambda *_: None
         """Told of a server, its rival's number, the story, and where they differed."""
+        self.on_accused: Callable[[ServerId], None] = lambda _server: None
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
@@ -142,7 +144,7 @@ class Links:
     def suspend(self, disputed: dict[ServerId, str]) -> None:
         """Unseat exactly these servers, and discard all that they have answered."""
         before, self.disputed = self.disputed, disputed
-        for server in before.keys() ^ disputed.keys():
+        for server in dict(before.items() ^ disputed.items()):
             for panel in self.panels.values():
                 if server in disputed and server.firm in panel.firms:
                     panel.engine.distrust(panel.firms.index(server.firm), server.number)
@@ -199,6 +201,8 @@ class Downlink(Channel[FromWorker]):
                 self._links.on_reuse(self.hello.firm, message)
             case Evaluated() if self.hello:
                 self._links.on_evaluated(self, message)
+            case Accused() if self.hello:
+                self._links.on_accused(ServerId(self.hello.firm, self.hello.server))
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)
             case Offers(offers) if self.hello:

@@ -1,4 +1,7 @@
-"""Shares, through the store, which servers are in dispute and how much each one discloses."""
+"""Shares, through the store, which servers are in dispute and how much each one discloses.
+
+Until the store has a dispute, word of it goes through the server, which reaches all who could use it.
+"""
 
 import asyncio
 import time
@@ -9,8 +12,12 @@ from enbanc.coordinator.hearings import KEEP_S, Evidence, Hearing, witness_for
 from enbanc.coordinator.links import Links
 from enbanc.store import Store
 from enbanc.store.standing import Cap, Charges, ServerId, Standings
+from enbanc.wire.link import Accused
 
 PERIOD_S = 0.25
+_HEARSAY_S = 2.0
+"""Word of a dispute stands until the store has been read this long after the last repeat of it."""
+_HEARSAY = "another coordinator has found this server in dispute, and has yet to tell the store"
 _log = structlog.get_logger()
 
 
@@ -24,17 +31,26 @@ class Vetting:
         self._unsaved: dict[tuple[ServerId, int], str] = {}
         self._evidence: dict[tuple[ServerId, int], Evidence] = {}
         """Both are by a server and its rival's number."""
-        links.on_dispute = self._dispute
+        self._accused_at: dict[ServerId, float] = {}
+        links.on_dispute, links.on_accused = self._dispute, self._accuse
+
+    async def announce(self) -> None:
+        """Apart from `review`, which waits for the store."""
+        for server in {server for server, _ in self._unsaved} & self._links.servers.keys():
+            self._links.servers[server].send(Accused())
 
     async def review(self) -> None:
         links = self._links
         for (server, rival), story in list(self._unsaved.items()):
             await self._standings.dispute(server, story, rival)
             del self._unsaved[server, rival]
+        since = time.monotonic() - _HEARSAY_S
         stored = await self._standings.read()
+        self._accused_at = {server: at for server, at in self._accused_at.items() if at > since}
         for (server, rival), story in self._unsaved.items():
             stored.disputes.setdefault(server, {})[rival] = story
-        links.suspend({server: "; ".join(sorted(each.values())) for server, each in stored.disputes.items()})
+        stories = {server: "; ".join(sorted(each.values())) for server, each in stored.disputes.items()}
+        links.suspend(dict.fromkeys(self._accused_at, _HEARSAY) | stories)
         present = {
             ServerId(*server): Cap(hello.max_entries, hello.audits, frozenset(x.model for x in hello.offers))
             for server, link in links.servers.items()
@@ -68,3 +84,7 @@ class Vetting:
     def _dispute(self, server: ServerId, rival: int, story: str, evidence: Evidence) -> None:
         self._unsaved[server, rival], self._evidence[server, rival] = story, evidence
         self.hurry.set()
+
+    def _accuse(self, server: ServerId) -> None:
+        self._accused_at[server] = time.monotonic()
+        self._links.suspend({server: _HEARSAY} | self._links.disputed)

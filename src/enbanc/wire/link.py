@@ -146,7 +146,11 @@ class Needed(msgspec.Struct, tag=19):
     models: frozenset[str]
 
 
-FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease
+class Accused(msgspec.Struct, tag=42):
+    """This server is in a dispute that the store does not yet have. It tells its other coordinators."""
+
+
+FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused
 ToWorker = (
     Description
     | Serve
@@ -159,4 +163,5 @@ ToWorker = (
     | CacheNews
     | Evaluate
     | Claim
+    | Accused
 )

@@ -28,6 +28,7 @@ from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import frame
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import (
+    Accused,
     Certificate,
     Echo,
     Hello,
@@ -301,6 +302,9 @@ class Uplink(Channel[ToWorker]):
                 if worker.notices.get(self.identity.name) != reason:
                     _log.error("not in use", by=self.identity.name, reason=reason)
                 worker.notices[self.identity.name] = reason
+            case Accused():
+                for uplink in worker.connections - {self}:
+                    uplink.send(message)
             case Revocations(pem):
                 worker.credentials.learn(pem)
             case Certificate(pem):
