@@ -10,10 +10,10 @@
 
 **Test.** `tests/documents/test_unseen.py`, in which the cases of unseen text failed without the fix. One case of `test_markdown_says_where_it_may_differ_from_what_is_shown` now expects the remark on struck-out text, and a new one the remark on style sheets.
 
-**Cost.** Markdown is parsed twice. Word was not at hand: that its automatic colour turns white on dark shading, but not on a highlight, is from our knowledge of it.
+**Cost.** Word was not at hand: that its automatic colour turns white on dark shading, but not on a highlight, is from our knowledge of it.
 
 **Still read.** Text under a shape, and white text in a box with no fill: without laying out the page, that looks the same as a title over a cover's picture. A property that a more complex selector or an `@media` rule sets is taken from no rule, with a remark, since the rule might unhide the text.
 
-**Checked.** Of 1,200 random mixtures of tags, mostly badly nested, 1,195 were read as Chromium shows them. Three lost a visible word and two kept an unseen one. In those five, tags overlap or close across blocks, and a browser mends them in ways that this reader does not follow.
+**Checked.** Of 1,200 random mixtures of tags, mostly badly nested, 1,195 were read as Chromium shows them. Three lost a visible word and two kept an unseen one. In those five, tags overlap or close across blocks, and a browser mends them in ways that this reader did not follow. [It now does](bug-wrong-new-badly-nested-html.md).
 
 **Tried and dropped.** Nothing else was tried.

@@ -95,6 +95,8 @@ MARKDOWN = {
     "Rent <s>is\n\n1. not</s> due\n2. Tax": "Rent\n\n1. due\n\n2. Tax",
     "<b>Rent <s>is</b> not</s> due": "Rent due",
     "<table><tr><td><s>Rent<td>Tax</table>\n\nFees</s>": "Tax\n\nFees",
+    "<td>Rent <div hidden></td>not\n\n</div>due": "Rent due",
+    "<s>Not <td></td>now </s>Rent <table><tr><td>is</td></tr>due</table>": "Rent\n\ndue\n\nis",
     "Rent <span style='background: #000'>90 <a href='x'>days</a></span>": "Rent days",
     "<div style='font-size: 0'>90 <b style='font-size: 9pt'>Rent</b></div>": "Rent",
     "<div style='visibility: hidden'>90 <b style='visibility: visible'>Rent</b></div>": "Rent",

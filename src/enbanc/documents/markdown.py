@@ -1,12 +1,12 @@
 """The visible text of Markdown. It is rendered first, so that Markdown and embedded HTML read alike."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Iterator
 from dataclasses import dataclass
-from html.parser import HTMLParser
 from typing import NamedTuple
 
 from markdown_it import MarkdownIt
+from selectolax.lexbor import LexborHTMLParser, LexborNode
 
 from enbanc.documents.colours import BLACK, WHITE, colour, why_unseen
 from enbanc.documents.css import COLOURS, Sheet
@@ -31,28 +31,9 @@ _ZERO = re.compile(r"0(?![.\d]*[1-9])")
 _RELATIVE_SIZE = re.compile(r"[\d.]+(?:em|%)|inherit|smaller|larger")
 _LIST_STYLE = re.compile(r"list-style(?:-type)?\s*:(?:\s*(?:in|out)side)?\s*([\w-]+)", re.IGNORECASE)
 
-_VOID = {"br", "hr", "wbr", "img", "input", "meta", "link", "col", "source"}
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _UNSEEN = {"script", "style", "template", "head", "title"}
 _STRUCK = {"del", "s", "strike"}
-_FORMATTING = {
-    "a",
-    "b",
-    "big",
-    "code",
-    "em",
-    "font",
-    "i",
-    "nobr",
-    "s",
-    "small",
-    "strike",
-    "strong",
-    "tt",
-    "u",
-}
-"""A browser carries these on past the end of a paragraph, though not of a cell. It does not carry `del`."""
-_CELLS = {"td", "th", "caption"}
 _AS_IT_IS = {"inherit", "unset", "revert", "none", "transparent"}
 _SCRIPTS = {"sup": superscript, "sub": subscript}
 _LIST_STYLES = {"a": "lowerLetter", "A": "upperLetter", "i": "lowerRoman", "I": "upperRoman", "1": "decimal"}
@@ -71,13 +52,6 @@ _BLOCKS = {
     *("figcaption", "figure", "footer", "h1", "h2", "h3", "h4", "h5", "h6", "header", "hr", "li", "main"),
     *("nav", "ol", "p", "pre", "section", "summary", "table", "td", "th", "tr", "ul"),
 }
-_ENDED_BY: dict[str, Collection[str]] = {"p": _BLOCKS, "li": {"li"}, "tr": {"tr"}}
-_ENDED_BY |= dict.fromkeys(("td", "th"), frozenset(("td", "th", "tr"))) | {
-    "dd": {"dd", "dt"},
-    "dt": {"dd", "dt"},
-}
-"""The elements whose end tag may be left out, and the start tags that then end each."""
-_CONTAINERS = {"ol", "ul", "table", "dl"}
 
 
 def read_markdown(source: str) -> Document:
@@ -87,13 +61,11 @@ def read_markdown(source: str) -> Document:
     for block in blocks:
         if block.type == "list_item_open" and block.info:
             block.attrSet("data-number", f"{block.info}{block.markup} ")
-    html, sheets = parser.renderer.render(blocks, parser.options, {}), _Sheets()
-    sheets.feed(html)
-    page = _Page(Sheet("".join(sheets.parts)))
+    tree = LexborHTMLParser("<!doctype html>" + parser.renderer.render(blocks, parser.options, {}))
+    page = _Page(Sheet("".join(map(_rules, tree.css("style")))))
     if _FRONT_MATTER.match(source):
         page.remarks.add(Remark.FRONT_MATTER)
-    page.feed(html)
-    page.close()
+    page.read(tree.css("html"))
     return finished("".join(page.parts).replace(_LITERAL_BRACKET, "<"), page.remarks)
 
 
@@ -124,32 +96,14 @@ class _List:
     """The open item's, which waits for the item's first words."""
 
 
-class _Sheets(HTMLParser):
-    """Gathers a page's style sheets, which also apply to what comes before them."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.parts: list[str] = []
-        self._form = ""
-
-    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        if tag == "style":
-            self._form = "%s" if dict(attrs).get("media") in (None, "all") else "@media {%s}"
-
-    def handle_endtag(self, tag: str) -> None:
-        self._form = ""
-
-    def handle_data(self, data: str) -> None:
-        if self._form:
-            self.parts.append(self._form % data)
+def _rules(style: LexborNode) -> str:
+    return style.text() if style.attributes.get("media") in (None, "all") else f"@media {{{style.text()}}}"
 
 
 class _Open(NamedTuple):
     """An element, with what it passes on to its content."""
 
     tag: str
-    style: dict[str, str]
-    """Its own."""
     ink: str
     ground: str = WHITE
     lists: int = 0
@@ -158,13 +112,15 @@ class _Open(NamedTuple):
     struck: bool = False
     invisible: bool = False
     sizeless: bool = False
+    script: str = ""
 
     def child(self, tag: str, style: dict[str, str], lists: int) -> "_Open":
         absent = style.get("display") == "none" or style.get("mso-hide") == "all" or tag in _UNSEEN
         visibility, size = style.get("visibility", "inherit"), style.get("font-size", "inherit")
         ground = "mixed" if _colour(style, "background-image") else _colour(style, "background")
         return _Open(
-            *(tag, style, _colour(style, "color") or self.ink, ground or self.ground, lists),
+            *(tag, _colour(style, "color") or self.ink, ground or self.ground, lists),
+            script=self.script or (tag if tag in _SCRIPTS else ""),
             absent=self.absent or absent or bool(_ZERO.match(style.get("opacity", ""))),
             struck=self.struck or "line-through" in style.get("text-decoration", ""),
             invisible=self.invisible if visibility == "inherit" else visibility == "hidden",
@@ -172,27 +128,36 @@ class _Open(NamedTuple):
         )
 
 
-class _Page(HTMLParser):
+class _Page:
     def __init__(self, sheet: Sheet) -> None:
-        super().__init__()
         self.parts: list[str] = []
         self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubted else set()
         self._sheet = sheet
-        self._open = [_Open("", {}, "" if "color" in sheet.doubted else BLACK)]
-        for tag in ("html", "body"):  # Their colours count, but a script may well unhide a whole page.
-            style = {name: value for name, value in sheet.style(tag, {}).items() if name in COLOURS}
-            self._open = [self._open[0].child("", style, 0)]
-        self._carried: list[_Open] = []
-        """Formatting elements that were cut short, and open again before the next text."""
+        self._open = [_Open("", "" if "color" in sheet.doubted else BLACK)]
         self._lists: list[_List] = []
         """The enclosing ones."""
 
-    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        self._end_implied(tag)
-        if tag not in _BLOCKS:
-            self._reopen()
-        given, outer = dict(attrs), self._open[-1]
-        element = outer.child(tag, _presumed(tag, given) | self._sheet.style(tag, given), len(self._lists))
+    def read(self, nodes: list[LexborNode]) -> None:
+        """Without recursion, since tags that are never closed nest as deep as there are many."""
+        unread: list[Iterator[LexborNode]] = [iter(nodes)]
+        while unread:
+            node = next(unread[-1], None)
+            if node is None:
+                unread.pop()
+                self._end()
+            elif node.is_text_node:
+                self._text(node.text_content or "")
+            elif node.is_comment_node:
+                self.remarks.add(Remark.COMMENT)
+            else:
+                self._begin(node.tag or "", node.attributes)
+                unread.append(node.iter(include_text=True))
+
+    def _begin(self, tag: str, given: dict[str, str | None]) -> None:
+        outer, style = self._open[-1], _presumed(tag, given) | self._sheet.style(tag, given)
+        if tag in ("html", "body"):  # Their colours count, but a script may well unhide a whole page.
+            style = {name: value for name, value in style.items() if name in COLOURS}
+        element = outer.child(tag, style, len(self._lists))
         hidden = element.absent and tag not in _UNSEEN
         remark = Remark.HIDDEN if hidden else Remark.STRUCK if element.struck else _REMARKS.get(tag)
         if remark and not (outer.absent or outer.struck):
@@ -202,36 +167,13 @@ class _Page(HTMLParser):
         if not element.absent:  # An item that is struck out still takes its number.
             self._count(tag, given)
             self.parts.append("\n\n" if tag in _BLOCKS else " " if tag == "br" else "")
-        if tag not in _VOID:
-            self._open.append(element)
+        self._open.append(element)
 
-    def _reopen(self) -> None:
-        for each in self._carried:
-            self._open.append(self._open[-1].child(each.tag, each.style, len(self._lists)))
-        self._carried = []
-
-    def _end_implied(self, tag: str) -> None:
-        for depth in reversed(range(len(self._open))) if tag in _BLOCKS else ():
-            if tag in _ENDED_BY.get(self._open[depth].tag, ()):
-                self._end(depth)
-            elif self._open[depth].tag in _CONTAINERS:
-                break
-
-    def _end(self, depth: int) -> None:
-        for each in reversed(self._open[depth + 1 :]):
-            if each.tag in _FORMATTING:
-                self._carried.insert(0, each)
-        if any(each.tag in _CELLS for each in self._open[depth:]):
-            self._carried = []
-        del self._lists[self._open[depth].lists :], self._open[depth:]
-
-    def _end_formatting(self, depth: int) -> None:
-        """The blocks that began inside it go on without it."""
-        inner = self._open[depth + 1 :]
-        del self._open[depth:]
-        for each in inner:
-            if each.tag in _BLOCKS or each.tag in _FORMATTING:
-                self._open.append(self._open[-1].child(each.tag, each.style, each.lists))
+    def _end(self) -> None:
+        element = self._open.pop()
+        del self._lists[element.lists :]
+        if element.tag in _BLOCKS and not element.absent:
+            self.parts.append("\n\n")
 
     def _count(self, tag: str, given: dict[str, str | None]) -> None:
         """Number the items of lists as a browser does."""
@@ -249,20 +191,7 @@ class _Page(HTMLParser):
                 style and f"{numeral(count, style, 'en', self.remarks)}. "
             )
 
-    def handle_endtag(self, tag: str) -> None:
-        if tag in _FORMATTING:
-            self._reopen()
-        depth = next((at for at in reversed(range(len(self._open))) if self._open[at].tag == tag), None)
-        if tag in _BLOCKS and not self._open[depth or -1].absent:
-            self.parts.append("\n\n")
-        if depth:
-            (self._end_formatting if tag in _FORMATTING else self._end)(depth)
-
-    def handle_comment(self, data: str) -> None:
-        self.remarks.add(Remark.COMMENT)
-
-    def handle_data(self, data: str) -> None:
-        self._reopen()
+    def _text(self, data: str) -> None:
         element = self._open[-1]
         if element.absent or element.struck:
             return
@@ -271,8 +200,8 @@ class _Page(HTMLParser):
             self.remarks.add(unseen)
             self.parts.append(" " * (unseen is Remark.BLACKED_OUT))
             return
-        if script := next((_SCRIPTS[tag] for tag, *_ in self._open if tag in _SCRIPTS), None):
-            data = script(data)
+        if element.script:
+            data = _SCRIPTS[element.script](data)
         for open_list in reversed(self._lists) if data.strip() else ():
             if open_list.label:
                 data, open_list.label = open_list.label + data.lstrip(), ""
