@@ -18,6 +18,7 @@ import pytest
 from enbanc.files import locked
 from enbanc.gateway import retention
 from enbanc.gateway.masking import choices
+from enbanc.gateway.status import servers
 from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
 from enbanc.store.database import Trigger
 from enbanc.store.filling import Filling
@@ -198,6 +199,27 @@ async def test_a_stale_store_replaces_no_backup_for_the_sake_of_one_setting_or_p
     if change != "used kit":
         with pytest.raises(StoreError, match="no newer"):
             await backups.restore(Path("full"), "last.db", removals=stale)
+
+
+@pytest.mark.parametrize("change", ["return", "forget"])
+async def test_a_stale_store_replaces_no_backup_after_a_change_that_added_no_row(
+    old: Store, change: str
+) -> None:
+    await old.rosters.add(roster("b"))
+    await Standings(old).note_cap(ServerId("firm-00", 1), Cap(8, True, frozenset()))
+    image("old.db", "image.db")
+    await (old.rosters.add(ROSTER) if change == "return" else servers.forget(old, "firm-00", 1))
+    async with await open_store("image.db") as stale:
+        await stale.rosters.add(roster("c"))  # It has made as many changes.
+    for name in "full", "record":
+        await backups.back_up("old.db", Path(name), removals_only=name == "record")
+        with pytest.raises(StoreError, match="has lost a change"):
+            await backups.back_up("image.db", Path(name), removals_only=name == "record")
+    with pytest.raises(StoreError, match="no newer"):
+        await backups.restore(Path("full"), "last.db", removals="image.db")
+    await old.rosters.add(roster("b"))
+    await old.rosters.add(ROSTER)
+    await backups.back_up("old.db", Path("full"))
 
 
 async def test_a_restored_store_replaces_no_backup_with_a_term_that_it_lacks(

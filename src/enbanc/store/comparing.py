@@ -18,6 +18,8 @@ from enbanc.wire.certificates import revoked_grants
 from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 
 _AT_ONCE = 2000
+_ADOPTED = "SELECT id, adopted FROM rosters"
+"""A return to an earlier roster adds no row. It only raises this number, which never falls."""
 
 
 class Kind(NamedTuple):
@@ -61,6 +63,9 @@ async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
             if not await _has_all(later, kind, ids):
                 return kind.name
             after = rows[-1][0]
+    adopted = {row[0]: row[1] for row in await later.read(_ADOPTED)}
+    if any(turn > adopted[roster] for roster, turn in await backup.read(_ADOPTED)):
+        return "a change of roster"
     inherited = set(await lost_endings(backup)) - remembered
     if ENDINGS in also and not await _has_all(later, _INHERITED, list(inherited)):
         return ENDINGS.name

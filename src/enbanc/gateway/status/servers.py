@@ -37,6 +37,8 @@ async def forget(store: Store, firm: str, number: int) -> bool:
         if server in (known := await _load(store, document)):
             await _save(store, document, known - {server})
             found = True
+    if found:
+        await store.registry.note_change()
     return found
 
 
