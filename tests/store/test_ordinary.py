@@ -133,7 +133,8 @@ async def test_a_server_that_may_be_elsewhere_must_prove_who_it_is(
     )
     server.crash()
     server.start()
-    assert "sslrootcert=" in await refusal(afar())
+    for asking_for_tls in "", "ssl=true", "requiressl=1":
+        assert "sslrootcert=" in await refusal(afar(asking_for_tls))
     (authority := tmp_path / "ca.pem").write_bytes(root.pem())
     await (await open_store(afar(f"sslrootcert={authority}"))).close()
     with monkeypatch.context() as patch:
@@ -147,6 +148,7 @@ async def test_a_server_that_may_be_elsewhere_must_prove_who_it_is(
     server.crash()
     server.start(ssl="off")
     assert "sslmode=disable" in await refusal(afar())
+    assert "SSL" in await refusal(server.address(query="ssl=true"))
     (services := tmp_path / "services").write_text("[db]\nsslmode=disable\n")
     monkeypatch.setenv("PGSERVICEFILE", str(services))
     for address in server.address(), afar("sslmode=disable"), afar("service=db"):

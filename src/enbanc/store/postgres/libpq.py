@@ -71,6 +71,8 @@ class Settings(NamedTuple):
     for_driver: dict[str, str]
     promotes: str
     """Which standbys the operator may promote. This one is ours, not libpq's."""
+    asks_for_tls: bool
+    """By one of the spellings that name no mode. They can only make the default stricter."""
 
     def insists_on_tls(self, host: Host) -> bool:
         """libpq's default would let anybody on the way to another machine read every prompt."""
@@ -79,7 +81,7 @@ class Settings(NamedTuple):
 
     def for_host(self, host: Host) -> dict[str, str]:
         if not self.insists_on_tls(host):
-            return self.for_driver
+            return ({"sslmode": "require"} if self.asks_for_tls else {}) | self.for_driver
         own = os.path.expanduser("~/.postgresql/root.crt")
         trusted = own if os.path.exists(own) else _system_authorities()
         return {"sslmode": "verify-full", "sslrootcert": trusted} | self.for_driver
@@ -102,8 +104,6 @@ def read(address: str) -> Settings:
                 f"{name}{where} is not supported: leave it out{harmless}. "
                 "To check the server, use sslmode=verify-full"
             )
-    if settings.get("requiressl") == "1" or settings.get("ssl") == "true":
-        settings.setdefault("sslmode", "require")
     if settings.get("sslrootcert") == "system":
         settings |= {"sslrootcert": _system_authorities(), "sslmode": "verify-full"}
     if not (seconds := settings.get("connect_timeout", "0")).isdecimal():
@@ -112,7 +112,8 @@ def read(address: str) -> Settings:
     if (promotes := settings.get("promotes", "any")) not in ("any", "synchronous", "none"):
         raise Unfit("promotes must be any, synchronous or none")
     hosts = _hosts(settings.get("host", ""), settings.get("port", ""))
-    return Settings(hosts, int(seconds), handed_on, promotes)
+    asks_for_tls = settings.get("requiressl") == "1" or settings.get("ssl") == "true"
+    return Settings(hosts, int(seconds), handed_on, promotes, asks_for_tls)
 
 
 def _system_authorities() -> str:
