@@ -83,7 +83,7 @@ def revoke(
     """Revoke certificates for good. Their connections end within seconds."""
 
     async def publish() -> bytes:
-        async with await open_store(store) as opened:
+        async with await open_store(store, upgrading=False) as opened:
             trusted = await opened.registry.get(AUTHORITY_DOCUMENT)
             if trusted is None:
                 raise StoreError("no coordinator of this release has used it; check it, or start one")

@@ -120,7 +120,7 @@ def admin(
     """Print a new admin key. It goes straight to the store, so it needs no gateway and no earlier key."""
 
     async def issue() -> str:
-        async with await open_store(store) as opened:
+        async with await open_store(store, upgrading=False) as opened:
             if not await opened.accounts.users():
                 remote.note("this store has no users yet; if you expected some, check --store")
             user = await opened.accounts.add_user(name, "consortium", admin=True)

@@ -15,6 +15,9 @@ from enbanc.lab.home import Home
 from enbanc.store import RosterRetired, Store, Unavailable, open_store
 from enbanc.store.accounts import key_id
 from enbanc.store.address import shown
+from enbanc.store.database import closing
+from enbanc.store.opening import connect
+from enbanc.store.stamps import table_names
 
 _POLL_S = 0.25
 
@@ -23,8 +26,11 @@ def check_database(home: Home, address: str) -> None:
     """Raises unless it answers, and holds this directory's data, or none for a new directory."""
 
     async def keys() -> set[str]:
-        async with await open_store(address) as store:
-            return {key.id for key in await store.accounts.keys()}
+        """A database that is refused must not have been migrated."""
+        async with closing(connect(address)) as database:
+            if "keys" not in await table_names(database):
+                return set()
+            return {key for (key,) in await database.read("SELECT id FROM keys")}
 
     identity, held = home.identity(), asyncio.run(keys())
     if key_id(identity.admin_key) in held:

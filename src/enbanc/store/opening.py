@@ -12,7 +12,7 @@ from enbanc.store.base import Store
 from enbanc.store.database import Database, Reader, closing
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.fence import reason_not_to_open, reason_not_to_serve
-from enbanc.store.schema import migrate
+from enbanc.store.schema import is_of_earlier_release, migrate
 from enbanc.store.sqlite.database import SqliteDatabase
 from enbanc.store.sqlite.database import snapshot as sqlite_snapshot
 
@@ -21,12 +21,18 @@ if TYPE_CHECKING:
 
 
 async def open_store(
-    address: str | Path, *, patience_s: float = 0, few: bool = False, yielding: bool = False
+    address: str | Path,
+    *,
+    patience_s: float = 0,
+    few: bool = False,
+    yielding: bool = False,
+    upgrading: bool = True,
 ) -> Store:
     """Opens a store, creating and migrating its tables as needed. It waits `patience_s` for it to come up.
 
     With `few` it makes only a few connections, so that a database can serve more such nodes.
     With `yielding` it leaves the database's last connections to others.
+    Without `upgrading` it refuses an earlier release's store, on which that release's nodes may be serving.
     """
     database, deadline = connect(address, few=few, yielding=yielding), time.monotonic() + patience_s
     try:
@@ -35,6 +41,11 @@ async def open_store(
                 # A backup, or the file that a move left, is refused before it is migrated.
                 path = sqlite_path(address)
                 if not (reason := await reason_not_to_open(path) if path and path.is_file() else None):
+                    if not upgrading and await is_of_earlier_release(database):
+                        raise StoreError(
+                            f"{shown(address)} is still in an earlier release's format, and was left so. Use "
+                            "that release's command, or finish the upgrade by starting the new nodes"
+                        )
                     await migrate(database)
                 if reason := reason or await reason_not_to_serve(database):
                     raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from enbanc.store.database import Database, Migration, Reader
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.stamps import table_names
 
 _STEP_PATIENCE_S = 3600.0
 """A migration may rewrite every session."""
@@ -20,6 +21,15 @@ async def migrate(database: Database, migrations: Sequence[Migration] = MIGRATIO
         except StoreError as error:
             if isinstance(error, Unavailable) or await version(database, migrations) == found:
                 raise
+
+
+async def is_of_earlier_release(database: Reader) -> bool:
+    """A new store passes through the earlier versions too, but has no user until it is complete."""
+    if "users" not in await table_names(database):
+        return False
+    return bool(await database.read("SELECT 1 FROM users LIMIT 1")) and await version(database) < len(
+        MIGRATIONS
+    )
 
 
 async def version(database: Reader, migrations: Sequence[Migration] = MIGRATIONS) -> int:
