@@ -275,3 +275,20 @@ async def test_a_gateways_certificate_is_reported_by_its_name_though_gateways_sh
         return any("certificate of gateway (east) expires" in each for each in problems)
 
     await until(named)
+
+
+async def test_a_gateway_lists_each_grant_that_it_uses_for_a_restored_authority(
+    rig: Rig, tmp_path: Path
+) -> None:
+    authority = Authority.create(tmp_path / "ca")
+    identity = authority.issue(Role.GATEWAY, "east", tmp_path / "east")
+    config = GatewayConfig(store="given", identity=str(identity), listen="127.0.0.1:0")
+    await rig.stack.enter_async_context(serving(config, rig.store))
+
+    async def all_listed() -> bool:
+        listed = await rig.store.registry.get("grants/east") or b""
+        return {int(grant, 16) for grant in listed.split()} == set(authority.find("east"))
+
+    await until(all_listed)
+    authority.issue(Role.GATEWAY, "east", identity)
+    await until(all_listed)

@@ -24,6 +24,7 @@ from enbanc.replica.scratch import scratch
 from enbanc.replica.status import POLL_S, Peers, Status, https, publishing
 from enbanc.store import StoreError
 from enbanc.wire import address
+from enbanc.wire.certificates import Identity
 from enbanc.wire.credentials import Credentials, Role
 
 log = structlog.get_logger()
@@ -34,16 +35,18 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
     host, port = address.split(config.node)
     async with contextlib.AsyncExitStack() as stack:
         credentials = Credentials(identity, Role.STORE)
+        shown = credentials.identity
+        revocations.require_unrevoked(credentials, shown)
         client = await stack.enter_async_context(https(identity, 2 * config.failover_after_s))
         try:
             bind = config.bind or str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0])
             folder.mkdir(parents=True, exist_ok=True)
             fcntl.flock(stack.enter_context((folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
             others = {index: node for index, node in enumerate(config.nodes) if index != config.index}
-            peers = Peers(client, others, config.failover_after_s)
+            peers = Peers(client, identity, others, config.failover_after_s)
             disk = Disk(folder, stack.enter_context(scratch(folder / "run" / "scratch")))
             node = Node(config, bind, disk, Etcd(config, bind, client), peers)
-            status = functools.partial(node.status, credentials.identity.expires_at)
+            status = functools.partial(node.status, shown)
             await stack.enter_async_context(publishing(status, bind, port + Port.STATUS, credentials))
         except BlockingIOError:
             raise StoreError(f"another store node is using {folder}") from None
@@ -51,7 +54,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
             raise StoreError(f"cannot start as {config.node} in {folder}: {error}") from None
         try:
             async with asyncio.TaskGroup() as tasks:
-                jobs = peers.poll(), node.run(credentials), node.tend()
+                jobs = peers.poll(), node.run(credentials), node.tend(credentials, shown)
                 running = [tasks.create_task(job) for job in jobs]
                 await stop.wait()
                 for task in running:
@@ -70,10 +73,11 @@ class Node:
         self._seat = Status(name=config.name)
         self._serving: Callable[[], Status] | None = None
 
-    def status(self, expires_at: float) -> Status:
+    def status(self, shown: Identity) -> Status:
         status = self._serving() if self._serving else self._seat
         promised = self._disk.timelines.promise.number
-        return replace(status, founders=self._seat.founders, promised=promised, expires_at=expires_at)
+        status = replace(status, expires_at=shown.expires_at, grant=(shown.name, f"{shown.grant:x}"))
+        return replace(status, founders=self._seat.founders, promised=promised)
 
     async def run(self, credentials: Credentials) -> None:
         """Whatever goes wrong with etcd, the cure is to start afresh."""
@@ -89,9 +93,10 @@ class Node:
                 await self._disk.shut_down()
             await asyncio.sleep(began + 1 - time.monotonic())
 
-    async def tend(self) -> None:
-        """Ends the node if it loses its hold on its programs or its folder. A new start trusts neither."""
+    async def tend(self, credentials: Credentials, shown: Identity) -> None:
+        """Ends the node if it is revoked, or loses its hold on its programs or its folder."""
         while not self._disk.swapped:
+            revocations.require_unrevoked(credentials, shown)
             self._disk.programs.reap()
             await asyncio.sleep(POLL_S / 2)
         raise StoreError(f"{self._disk.data.parent} was emptied or mounted over; start the node again")

@@ -7,12 +7,22 @@ from pathlib import Path
 from cryptography import x509
 
 from enbanc.replica.disk import Disk
+from enbanc.store import StoreError
 from enbanc.store.postgres.servers import LOST, dial, glance
+from enbanc.wire.certificates import Identity
 from enbanc.wire.credentials import REVOCATIONS_DOCUMENT, Credentials
 
 _CHECK_S = 2.0
 _PUBLISHED = f"SELECT (SELECT content FROM documents WHERE name = '{REVOCATIONS_DOCUMENT}')"
 _EJECT = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_ssl WHERE client_serial IN ({})"
+
+
+def require_unrevoked(credentials: Credentials, shown: Identity) -> None:
+    """`shown` is the certificate that the node started with, and still serves under."""
+    if credentials.is_revoked(shown) or credentials.is_revoked(credentials.identity):
+        raise StoreError(
+            f"the certificate of {shown.name} is revoked; get a new one with `enbanc ca issue store`"
+        )
 
 
 async def enforce(node: str, credentials: Credentials, disk: Disk) -> None:

@@ -16,11 +16,13 @@ from cryptography import x509
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.election import EMPTY, Position, Vote
 from enbanc.replica.pulse import DiskState
+from enbanc.store import StoreError
 from enbanc.store.postgres.servers import tls
 from enbanc.wire.certificates import Identity
-from enbanc.wire.credentials import Credentials
+from enbanc.wire.credentials import Credentials, folder_stamp
 
 POLL_S = 0.1
+_IDENTITY_S = 0.5
 
 Role = Literal["starting", "waiting", "copying", "catching up", "standby", "voting", "promoting", "primary"]
 
@@ -62,6 +64,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The highest timeline that its disk knows of."""
     expires_at: float = 0.0
     """When the certificate that it started with runs out."""
+    grant: tuple[str, str] | None = None
+    """That certificate's name, and its grant in hexadecimal."""
 
 
 def https(identity: Path, timeout_s: float) -> aiohttp.ClientSession:
@@ -76,12 +80,16 @@ async def survey(nodes: Sequence[str], identity: Path) -> list[Status | None]:
 
 
 class Peers:
-    """The latest word from each of some nodes."""
+    """The latest word from each of some nodes. One whose certificate is revoked is not heard."""
 
-    def __init__(self, client: aiohttp.ClientSession, nodes: dict[int, str], stale_after_s: float) -> None:
+    def __init__(
+        self, client: aiohttp.ClientSession, identity: Path, nodes: dict[int, str], stale_after_s: float
+    ) -> None:
         self.nodes = nodes
         self.every_s = POLL_S
         self._client = client
+        self._identity = identity
+        self._stamp, self._tls = folder_stamp(identity), tls(identity)
         self._stale_after_s = stale_after_s
         self._heard: dict[int, tuple[float, Status]] = {}
 
@@ -95,11 +103,19 @@ class Peers:
         return at if status and status.leads == term else 0.0
 
     async def poll(self) -> None:
-        await asyncio.gather(*map(self._poll, self.nodes))
+        await asyncio.gather(self._follow_identity(), *map(self._poll, self.nodes))
+
+    async def _follow_identity(self) -> None:
+        """A new context means new connections, which show our renewal and check theirs against the list."""
+        while True:
+            await asyncio.sleep(_IDENTITY_S)
+            with contextlib.suppress(OSError, StoreError):  # Its files may be half copied.
+                if (stamp := folder_stamp(self._identity)) != self._stamp:
+                    self._stamp, self._tls = stamp, tls(self._identity)
 
     async def _poll(self, index: int) -> None:
         while True:
-            if status := await _ask(self._client, self.nodes[index]):
+            if status := await _ask(self._client, self.nodes[index], self._tls):
                 self._heard[index] = time.monotonic(), status
             else:
                 self._heard.pop(index, None)
@@ -127,9 +143,11 @@ async def publishing(
         await runner.cleanup()
 
 
-async def _ask(client: aiohttp.ClientSession, node: str) -> Status | None:
+async def _ask(
+    client: aiohttp.ClientSession, node: str, context: ssl.SSLContext | bool = True
+) -> Status | None:
     try:
-        async with client.get(f"https://{endpoint(node, Port.STATUS)}/") as response:
+        async with client.get(f"https://{endpoint(node, Port.STATUS)}/", ssl=context) as response:
             return msgspec.json.decode(await response.read(), type=Status)
     except (aiohttp.ClientError, OSError, msgspec.DecodeError):
         return None

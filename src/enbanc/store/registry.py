@@ -5,6 +5,7 @@ import secrets
 import msgspec
 
 from enbanc.store.database import Database
+from enbanc.wire.credentials import grants_document
 
 CHANGE = "change/"
 
@@ -71,6 +72,12 @@ class Registry:
             return await self.put_once(name, new) == new
         sql = "UPDATE documents SET content = $3 WHERE name = $1 AND content IN ($2, $3) RETURNING 1"
         return bool(await self._database.write(sql, name, old, new))
+
+    async def note_grant(self, holder: str, grant: int) -> None:
+        """So that it can be revoked by name, even from a copy of the authority that is older than it."""
+        name, line = grants_document(holder), b"%040x\n" % grant
+        while line not in ((listed := await self.get(name)) or b""):
+            await self.replace(name, listed, (listed or b"") + line)
 
     async def note_change(self) -> None:
         """Leaves a mark for good, by which a backup tells a store that lost a change from one that undid it.

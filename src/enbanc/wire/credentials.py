@@ -31,9 +31,9 @@ class Role(enum.StrEnum):
     """The holder of a firm's kit. All it can do is to obtain that firm's certificate, once."""
 
 
-def grants_document(firm: str) -> str:
-    """The name under which the store lists, in hexadecimal, every grant that a firm has used."""
-    return f"grants/{firm}"
+def grants_document(holder: str) -> str:
+    """The name under which the store lists, in hexadecimal, every grant that a firm or node has used."""
+    return f"grants/{holder}"
 
 
 def require_begun(certificate: x509.Certificate) -> None:
@@ -69,10 +69,13 @@ class Credentials:
 
     def objection(self, peer: Identity) -> str | None:
         """Why a peer whose certificate was verified may no longer be trusted."""
-        self.refresh()
-        if peer.grant in self._revoked:
+        if self.is_revoked(peer):
             return f"the certificate of {peer.name} is revoked"
         return f"the certificate of {peer.name} has expired" if peer.expires_at < time.time() else None
+
+    def is_revoked(self, holder: Identity) -> bool:
+        self.refresh()
+        return holder.grant in self._revoked
 
     def learn(self, revocations: bytes) -> bool:
         """Take in a signed revocation list from anywhere, and keep it. True if it held news."""
@@ -104,13 +107,13 @@ class Credentials:
             return
         self._checked_at = time.monotonic()
         try:
-            if self._stamp() != self._loaded:
+            if folder_stamp(self.folder) != self._loaded:
                 self._load()
         except (OSError, ValueError) as error:
             _log.error("the identity folder changed but cannot be used", reason=str(error))
 
     def _load(self) -> None:
-        self._loaded = self._stamp()
+        self._loaded = folder_stamp(self.folder)
         certificate, key = self.folder / CERTIFICATE, self.folder / KEY
         identity = Identity.of(x509.load_pem_x509_certificate(certificate.read_bytes()))
         if identity.role != self._role:
@@ -132,9 +135,11 @@ class Credentials:
             self.revocations = revocations
         return news
 
-    def _stamp(self) -> list[int]:
-        files = [self.folder / name for name in (KEY, CERTIFICATE, REVOCATIONS)]
-        return [file.stat().st_ctime_ns for file in files if file.exists()]
+
+def folder_stamp(identity: Path) -> list[int]:
+    """It changes with a renewal or a revocation."""
+    files = [identity / name for name in (KEY, CERTIFICATE, REVOCATIONS)]
+    return [file.stat().st_ctime_ns for file in files if file.exists()]
 
 
 def _context(side: ssl._SSLMethod, trust: bytes) -> ssl.SSLContext:

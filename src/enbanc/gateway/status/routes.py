@@ -106,7 +106,21 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
             with contextlib.suppress(StoreError):
                 await _noted(app[GATEWAY], app[GATEWAY].coordinators.feeds.statuses)
 
-    tasks = [asyncio.create_task(persist(job)) for job in (record, note_servers, watch.run)]
+    async def note_grants() -> NoReturn:
+        """Ours, and those of the store's nodes, which cannot write for themselves."""
+        gateway, noted = app[GATEWAY], set[tuple[str, int]]()
+        while True:
+            grants = watch.grants()
+            if credentials := gateway.coordinators.feeds.credentials:
+                credentials.refresh()
+                grants.add((credentials.identity.name, credentials.identity.grant))
+            with contextlib.suppress(StoreError):
+                for grant in grants - noted:
+                    await gateway.store.registry.note_grant(*grant)
+                    noted.add(grant)
+            await asyncio.sleep(_NOTE_SERVERS_S)
+
+    tasks = [asyncio.create_task(persist(job)) for job in (record, note_servers, note_grants, watch.run)]
     yield
     for task in tasks:
         task.cancel()

@@ -23,12 +23,16 @@ class StoreWatch:
         """Sentences that name nodes by index and never by address, since a caller's key may be unchecked."""
         return problems(self._nodes.current()) if self._nodes else []
 
+    def grants(self) -> set[tuple[str, int]]:
+        heard = self._nodes.current().values() if self._nodes else ()
+        return {(each.grant[0], int(each.grant[1], 16)) for each in heard if each.grant}
+
     async def run(self) -> None:
         if not is_replicated(self._address):
             return
         addresses, identity = parse_address(self._address)
         async with https(identity, _STALE_S) as client:
-            nodes = Peers(client, dict(enumerate(addresses)), _STALE_S)
+            nodes = Peers(client, identity, dict(enumerate(addresses)), _STALE_S)
             nodes.every_s = _POLL_S
             await asyncio.gather(nodes.poll(), self._log_changes(nodes))
 

@@ -66,10 +66,13 @@ def parse_address(text: str) -> tuple[list[str], Path]:
 
 
 def tls(identity: Path, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
-    """Both ends must hold a certificate from the consortium's authority."""
+    """Both ends must hold a certificate from the consortium's authority. Clients refuse revoked servers."""
     try:
         context = ssl.create_default_context(purpose, cafile=identity / "ca.pem")
         context.load_cert_chain(identity / "cert.pem", identity / "key.pem")
+        if purpose == ssl.Purpose.SERVER_AUTH and (identity / "crl.pem").exists():
+            context.load_verify_locations(identity / "crl.pem")
+            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     except OSError as error:
         raise StoreError(f"{identity} must hold key.pem, cert.pem and ca.pem: {error}") from None
     context.verify_mode = ssl.CERT_REQUIRED
