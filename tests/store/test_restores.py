@@ -875,6 +875,39 @@ async def test_history_keeps_its_order_around_deleted_sessions(old: Store, addre
         assert await ids(new, before=sessions[7]) == [sessions[6], sessions[4], sessions[3]]
 
 
+async def test_no_page_of_history_is_wrong_around_a_deletion_in_a_store_that_gave_numbers_again(
+    old: Store, address: str
+) -> None:
+    first, second = [(await create(old)).id for _ in range(2)]
+    await old.sessions.delete(second)
+    await backups.back_up("old.db", Path("monday"))
+    later = [(await create(old)).id for _ in range(3)]
+    await backups.back_up("old.db", Path("tuesday"))
+    await backups.restore(Path("monday"), "between.db", removals="old.db")
+    async with await open_store("between.db") as between:
+        await between.sessions.delete(newest := (await create(between)).id)
+    await backups.back_up("between.db", Path("record"), removals_only=True)
+    await backups.restore(Path("tuesday"), address, removals="record")
+    async with await open_store(address) as new:
+        assert await ids(new) == [*reversed(later), first]
+        assert await ids(new, before=second) == [first]
+        assert not await new.sessions.has_place("ann", newest)
+
+
+async def test_a_restored_store_replaces_no_backup_with_more_of_a_cancelled_text(
+    old: Store, address: str
+) -> None:
+    session = await create(old)
+    await backups.back_up("old.db", Path("monday"))
+    await old.ledger.append([append(session, 0, [7, 8])])
+    await old.sessions.cancel(session.id)
+    await backups.back_up("old.db", Path("tuesday"))
+    await backups.restore(Path("monday"), address, removals="tuesday")
+    with pytest.raises(StoreError, match="lost the end of a cancelled"):
+        await backups.back_up(address, Path("tuesday"))
+    await backups.back_up(address, Path("monday"))
+
+
 async def test_writers_take_turns_whatever_name_they_reach_the_file_by(old: Store, tmp_path: Path) -> None:
     await asyncio.to_thread(Path("alias.db").symlink_to, "old.db")
     alias = SqliteDatabase(Path("alias.db"))

@@ -18,7 +18,7 @@ import msgspec
 from enbanc.files import sync_folder
 from enbanc.store import copying, fence, seal
 from enbanc.store.address import shown, sqlite_path
-from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term
+from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term, lost_text
 from enbanc.store.copying import Progress
 from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.drafts import draft_beside, sole_replacer
@@ -169,8 +169,8 @@ async def restore(
             await copying.repeat_removals(later.database, target, tables)
         else:
             await target.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
-        if not backup.stamp.counts:
-            await copying.place_deletions(backup.database, target, tables)
+        if not (backup.stamp.counts and later.stamp.inherits_all_of(backup.stamp)):
+            await copying.place_deletions(backup.database, target, tables, is_early=not backup.stamp.counts)
         if knows_all:
             await copying.update_documents(later.database, target)
             has_texts = not (is_record and later.sealed)
@@ -286,6 +286,8 @@ async def _require_superseded(file: Path, old: Stamp, draft: Path, new: Stamp) -
             missing = await lost(later, earlier, *kinds, PRECEDENTS) or await lost_term(later, earlier)
         else:
             missing = await lost(later, earlier, *kinds)
+        if not missing and old.closed == FULL:
+            missing = await lost_text(later, earlier)
         if missing:
             raise StoreError(f"{file} is newer than this store, which has lost {missing}; {advice}")
 

@@ -90,6 +90,20 @@ async def lost_term(restored: Reader, backup: Reader) -> str | None:
     return None
 
 
+async def lost_text(later: Reader, backup: Reader) -> str | None:
+    """A restore ends a session that was cut short with the tokens that it has, and none writes the rest."""
+    ended = f"""SELECT id, count FROM sessions WHERE finish_reason IN {CUT_SHORT} AND id > $1
+                ORDER BY id LIMIT {_AT_ONCE}"""
+    longer = """SELECT 1 FROM {batch} CROSS JOIN sessions AS s LEFT JOIN live ON live.id = s.id
+                WHERE s.id = batch.id AND coalesce(live.count, s.count) > batch.count LIMIT 1"""
+    after = ""
+    while rows := await later.read(ended, after):
+        if await backup.read(longer, batch=Batch("id TEXT, count INTEGER", rows)):
+            return "the end of a cancelled or failed session's text"
+        after = rows[-1][0]
+    return None
+
+
 async def _terms(database: Reader, user: str) -> set[tuple[str, str, str]]:
     """Releases before 0.3.0 stored them under a matter's label."""
     rows = await database.read("SELECT matter, term, kind FROM terms WHERE user_id = $1", user)

@@ -162,17 +162,18 @@ async def update_private(later: Reader, target: Database, tables: Layout, *, rep
             await _copy(later, target, table, overrule=table.columns)
 
 
-async def place_deletions(backup: Reader, target: Database, tables: Layout) -> None:
-    """Releases before 0.3.0 numbered a backup's sessions anew, while every tombstone kept its old number.
+async def place_deletions(backup: Reader, target: Database, tables: Layout, *, is_early: bool) -> None:
+    """For tombstones that were numbered otherwise than the backup's sessions. 0 is no place.
 
-    A session that was deleted since takes its place in the backup. Where the others stood cannot be known.
+    A store that was restored from an earlier state gives numbers again. And releases before 0.3.0 numbered
+    a backup's sessions anew, but not its tombstones. Only the places that the backup knows can be trusted.
     """
-    await target.write("UPDATE tombstones SET number = 0")
-    async for rows in _read(backup, tables["sessions"], ["number", "id"]):
-        await target.write(
-            "UPDATE tombstones SET number = batch.number FROM {batch} WHERE tombstones.id {is_batch_id}",
-            batch=Batch("number BIGINT, id TEXT", rows),
-        )
+    place = "UPDATE tombstones SET number = batch.number FROM {batch} WHERE tombstones.id {is_batch_id}"
+    async for rows in _read(target, tables["tombstones"], ["id"]):
+        await target.write(place, batch=Batch("number BIGINT, id TEXT", [(0, name) for (name,) in rows]))
+    for table in ["sessions"] if is_early else ["sessions", "tombstones"]:
+        async for rows in _read(backup, tables[table], ["number", "id"]):
+            await target.write(place, batch=Batch("number BIGINT, id TEXT", rows))
 
 
 async def clear(database: Database, tables: Layout) -> None:
