@@ -36,7 +36,7 @@ def test_errors_name_the_file_the_key_and_the_fix(tmp_path: Path, content: bytes
     assert all(word in str(error.value) for word in [str(file), *words])
 
 
-@pytest.mark.parametrize("scheme", ["", "sqlite://"])
+@pytest.mark.parametrize("scheme", ["", "sqlite://", "postgres://a:1,b:1,c:1?identity="])
 def test_a_relative_store_is_relative_to_the_file(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, scheme: str
 ) -> None:

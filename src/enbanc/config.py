@@ -3,10 +3,12 @@
 import difflib
 import json
 import os
+import re
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, get_args, get_type_hints
+from urllib.parse import quote, unquote
 
 import msgspec
 from msgspec import Meta
@@ -28,6 +30,7 @@ _ADDRESS = {"kind": "address"}
 _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
 _STORE = {"kind": "store"}
+_IDENTITY = re.compile(r"(?<=[?&]identity=)[^&]+")
 
 _Store = Annotated[
     str, _help("The store's URL, such as sqlite:///var/lib/enbanc/store.db.", min_length=1, extra=_STORE)
@@ -183,9 +186,14 @@ def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
 
 def _settle_store(store: str, base: Path) -> str:
     scheme, separator, path = store.partition("://") if "://" in store else ("", "", store)
-    if scheme not in ("", "sqlite"):
-        return store
+    if scheme in ("", "sqlite"):
+        return f"{scheme}{separator}{_settle_path(path, base)}"
+    return _IDENTITY.sub(lambda found: quote(_settle_path(unquote(found[0]), base)), store)
+
+
+def _settle_path(path: str, base: Path) -> str:
+    """Earlier releases took it from the working folder."""
     settled = base / os.path.expanduser(path)
     if os.path.exists(path) and not (os.path.exists(settled) and os.path.samefile(path, settled)):
         raise ValueError(f"this means {settled}, but there is a {os.path.abspath(path)}; give the whole path")
-    return f"{scheme}{separator}{settled}"
+    return str(settled)

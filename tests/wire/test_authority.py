@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from cryptography import x509
@@ -96,6 +97,17 @@ async def test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since(cour
     assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
     assert await published(court) == {firm.identity.grant}
     assert "nothing was issued" in await revoke("b", court.authority, court.folder / "store.db")
+
+
+def test_a_former_authoritys_list_is_complained_of_once(tmp_path: Path):
+    former, present = Authority.create(tmp_path / "former"), Authority.create(tmp_path / "present")
+    node, listing = (
+        Credentials(present.issue(Role.GATEWAY, "a", tmp_path / "a"), Role.GATEWAY),
+        former.listing([1]),
+    )
+    with mock.patch.object(credentials, "_log") as log:
+        assert not (node.learn(listing) or node.learn(listing))
+    log.warning.assert_called_once()
 
 
 async def test_a_live_coordinator_takes_the_store_back_from_one_with_a_replaced_authority(court: Court):

@@ -49,6 +49,7 @@ class Credentials:
         self.folder = Path(folder)
         self.revocations = b""
         """The longest signed list seen. Grants are never taken off, so the longest is the newest."""
+        self._ignored = b""
         self._role = role
         self._revoked: set[int] = set()
         self._checked_at = time.monotonic()
@@ -80,9 +81,10 @@ class Credentials:
     def learn(self, revocations: bytes) -> bool:
         """Take in a signed revocation list from anywhere, and keep it. True if it held news."""
         try:
-            if revocations == self.revocations or not self._take(revocations):
+            if revocations in (self.revocations, self._ignored) or not self._take(revocations):
                 return False
         except ValueError as error:
+            self._ignored = revocations
             _log.warning("a revocation list is ignored", reason=str(error))
             return False
         try:
