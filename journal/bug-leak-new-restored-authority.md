@@ -6,7 +6,7 @@
 
 **Cause.** It knew only the grants in its own folder.
 
-**Fix.** Coordinators list in the store each grant with which a firm connects, and `ca revoke` adds those. A later tester showed the same fault for a renewed gateway, so gateways list their own grants and the store nodes'.
+**Fix.** Coordinators list in the store each grant with which a firm connects, and `ca revoke` adds those. A later tester showed the same fault for a renewed gateway, so gateways and coordinators list their own grants, and gateways the store nodes' too.
 
 **Test.** `test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since` in `tests/wire/test_authority.py`, which failed without the fix, and `test_a_gateway_lists_each_grant_that_it_uses_for_a_restored_authority` in `tests/gateway/test_status.py`.
 

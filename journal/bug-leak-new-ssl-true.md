@@ -8,7 +8,7 @@
 
 **Fix.** They mean `require` only where the default is `prefer`: on loopback.
 
-**Test.** `test_a_server_that_may_be_elsewhere_must_prove_who_it_is` in `tests/store/test_ordinary.py`.
+**Test.** `test_a_server_that_may_be_elsewhere_must_prove_who_it_is` in `tests/store/test_ordinary.py`, which failed without the fix.
 
 **Cost.** An address that used them must name its authority, or say `sslmode=require`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `store/comparing.py` also requires each roster's `adopted` to be at least the backup's. Every other statement that updates or deletes was then read. `status --forget` had the same fault, and now leaves a mark. The rest are seen already, or are written again by running nodes: heartbeats, caps, lists of servers, the authority's root, and a user's description at her next sign-in.
 
-**Test.** `test_a_stale_store_replaces_no_backup_after_a_change_that_added_no_row` in `tests/store/test_restores.py`.
+**Test.** `test_a_stale_store_replaces_no_backup_after_a_change_that_added_no_row` in `tests/store/test_restores.py`, which failed without the fix.
 
 **Cost.** Two small queries for each backup.
 

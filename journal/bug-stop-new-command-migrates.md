@@ -8,7 +8,7 @@
 
 **Fix.** The two commands refuse a store that has users and an earlier schema. `up` reads the keys without opening the store. Backup, restore and move already left their sources alone.
 
-**Test.** `test_a_refused_command_leaves_a_store_to_the_release_that_serves_it` in `tests/upgrade/test_stores.py`. `test_a_release_refuses_a_store_that_today_has_opened` used `users admin` to migrate, and now opens the store as a node does.
+**Test.** `test_a_refused_command_leaves_a_store_to_the_release_that_serves_it` in `tests/upgrade/test_stores.py`, which failed without the fix. `test_a_release_refuses_a_store_that_today_has_opened` used `users admin` to migrate, and now opens the store as a node does.
 
 **Cost.** Until the first new node has started, these commands must be the old release's. An old store with no user is still migrated, since a new one looks the same while another process creates it.
 

@@ -850,6 +850,10 @@ async def test_no_page_of_history_is_wrong_around_deleted_sessions_in_an_early_b
         assert await ids(restored, before=deleted_since) == [second]
         assert await restored.sessions.has_place("ann", deleted_since)
         assert not await restored.sessions.has_place("ann", deleted)
+    await backups.restore(Path("backup"), "revived.db", removals=None)
+    async with await open_store("revived.db") as revived:
+        assert await ids(revived, before=deleted_since) == [second]
+        assert not await revived.sessions.has_place("ann", deleted)
 
 
 async def test_a_backup_that_is_stopped_leaves_no_copy(old: Store, tmp_path: Path) -> None:

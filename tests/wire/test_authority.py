@@ -99,6 +99,14 @@ async def test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since(cour
     assert "nothing was issued" in await revoke("b", court.authority, court.folder / "store.db")
 
 
+async def test_a_folder_from_an_old_backup_revokes_a_coordinator_that_was_issued_since(court: Court):
+    await court.links.notary.review_revocations()
+    own = court.credentials.identity
+    (court.authority.folder / "issued" / f"{own.grant:040x}.pem").unlink()
+    assert "Revoked" in await revoke(own.name, court.authority, court.folder / "store.db")
+    assert await published(court) == {own.grant}
+
+
 def test_a_former_authoritys_list_is_complained_of_once(tmp_path: Path):
     former, present = Authority.create(tmp_path / "former"), Authority.create(tmp_path / "present")
     node, listing = (

@@ -12,7 +12,6 @@ from enbanc.wire.credentials import (
     REVOCATIONS_DOCUMENT,
     Credentials,
     Role,
-    grants_document,
 )
 
 _RENEW_BELOW_S = 60 * 86400
@@ -29,6 +28,7 @@ class Notary:
         self._store = store
         self.credentials = credentials
         self._unlisted: set[tuple[str, int]] = set()
+        self._listed_as: Identity | None = None
 
     async def pin(self, firm: str, server: int, model: str, probe: str, successor: str = "") -> bool:
         """Whether these are what was first seen for a firm's model, by any coordinator at any time.
@@ -63,15 +63,15 @@ class Notary:
             await self._store.registry.put(AUTHORITY_DOCUMENT, self.credentials.trust)
         if published := await self._store.registry.get(REVOCATIONS_DOCUMENT):
             self.credentials.learn(published)
+        if (own := self.credentials.identity) != self._listed_as:
+            await self._store.registry.note_grant(own.name, own.grant)
+            self._listed_as = own
         for firm, grant in list(self._unlisted):
             await self._list(firm, grant)
 
     async def _list(self, firm: str, grant: int) -> None:
-        """So that it can be revoked by name, even from a copy of the authority that is older than it."""
-        registry, name, line = self._store.registry, grants_document(firm), b"%040x\n" % grant
-        listed = await registry.get(name)
-        if line in (listed or b"") or await registry.replace(name, listed, (listed or b"") + line):
-            self._unlisted.discard((firm, grant))
+        await self._store.registry.note_grant(firm, grant)
+        self._unlisted.discard((firm, grant))
 
     def _certify(self, holder: Identity, public_key: bytes) -> bytes:
         root = self.credentials.firms_root
