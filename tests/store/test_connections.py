@@ -2,13 +2,19 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 
+import asyncpg
 import pytest
+from asyncpg import connect_utils
 
 from enbanc.store import Store, Unavailable, backups, open_store
 from enbanc.store.database import Database, Statement, closing
 from enbanc.store.opening import connect
+from enbanc.store.postgres.database import PostgresDatabase
+from enbanc.store.postgres.ordinary import OrdinaryServers
+from enbanc.store.postgres.servers import Connection
 from tests.store.server import Server
 
 ROOM = 20
@@ -21,6 +27,18 @@ LIMITS = {
 
 async def burst(gateway: Database) -> None:
     await asyncio.gather(*(gateway.transact(Statement("SELECT pg_sleep(0.05)")) for _ in range(ROOM)))
+
+
+async def keep_busy(gateway: Database) -> None:
+    while True:
+        with contextlib.suppress(Unavailable):
+            await burst(gateway)
+
+
+def meanwhile(stack: contextlib.AsyncExitStack, gateway: Database) -> None:
+    task = asyncio.create_task(keep_busy(gateway))
+    stack.push_async_callback(asyncio.wait, [task])
+    stack.callback(task.cancel)
 
 
 @pytest.mark.heavy
@@ -40,9 +58,9 @@ async def test_a_coordinator_can_beat_however_many_gateways_want_connections(lim
                     gateway = await stack.enter_async_context(closing(connect(address, yielding=True)))
                     await burst(gateway)
                     served.append(gateway)
-            await gateway.close()
+            meanwhile(stack, gateway)
 
-            async with Store(connect(address)) as coordinator:
+            async with Store(PostgresDatabase(OrdinaryServers(address), patience_s=3)) as coordinator:
                 load = asyncio.gather(*map(burst, served))
                 await coordinator.registry.heartbeat("healthy", "127.0.0.1:1")
                 assert [each.name for each in await coordinator.registry.coordinators()] == ["healthy"]
@@ -60,3 +78,73 @@ async def test_a_crowded_database_is_backed_up(tmp_path: Path) -> None:
             await asyncio.gather(burst(one), burst(other))
             await backups.back_up(address, tmp_path / "backup")
     assert (await backups.restore(tmp_path / "backup", f"{tmp_path}/new.db", removals=None)).sessions == 0
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("busy", [False, True])
+async def test_late_gateways_get_the_connections_that_an_early_one_can_spare(busy: bool) -> None:
+    with Server() as server:
+        address = server.address()
+        await (await open_store(address)).close()
+        server.sql(LIMITS["role"])
+        held = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'drafting'"
+        async with contextlib.AsyncExitStack() as stack:
+            early = await stack.enter_async_context(closing(connect(address, yielding=True)))
+            async with asyncio.timeout(120):
+                while int(server.sql(held)) < 10:
+                    await burst(early)
+            if busy:
+                meanwhile(stack, early)
+            for _ in range(ROOM - 10):
+                late = await stack.enter_async_context(closing(connect(address, yielding=True)))
+                assert await late.read("SELECT 1")
+
+
+@pytest.mark.heavy
+async def test_a_gateway_that_finds_no_room_dials_once_a_second() -> None:
+    class Counted(OrdinaryServers):
+        dials = 0
+
+        async def dial(self, node: str) -> Connection:
+            self.dials += 1
+            return await super().dial(node)
+
+    with Server() as server:
+        server.sql("ALTER ROLE drafting CONNECTION LIMIT 1")
+        servers, began = Counted(server.address()), time.monotonic()
+        async with closing(PostgresDatabase(servers, patience_s=5, yielding=True)) as gateway:
+            with pytest.raises(Unavailable):
+                await gateway.read("SELECT 1")
+        assert 0 < servers.dials <= 1 + time.monotonic() - began
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("views", ["pg_stat_activity", "pg_roles", "pg_stat_database, pg_database, pg_roles"])
+async def test_a_gateway_works_where_it_may_not_see_who_is_connected(views: str) -> None:
+    with Server() as server:
+        server.sql(f"REVOKE SELECT ON {views} FROM PUBLIC")
+        async with await open_store(server.address(query="promotes=none"), yielding=True) as store:
+            await burst(store.database)
+            assert await store.registry.coordinators() == []
+
+
+@pytest.mark.heavy
+async def test_a_full_server_is_not_taken_for_one_that_forbids_us(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The last place is free again by the time that the driver tries without TLS."""
+    real = connect_utils.__dict__["__connect_addr"]
+
+    with Server() as server:
+        server.crash()
+        server.start(max_connections="1", superuser_reserved_connections="0")
+        servers = OrdinaryServers(server.address())
+        holder = await servers.dial(server.host)
+
+        async def attempt(parameters, *rest):
+            if not parameters.ssl:
+                await holder.close()
+            return await real(parameters, *rest)
+
+        monkeypatch.setitem(connect_utils.__dict__, "__connect_addr", attempt)
+        with pytest.raises(asyncpg.TooManyConnectionsError):
+            await servers.dial(server.host)
+        assert holder.is_closed()

@@ -19,7 +19,7 @@ PATIENCE_S = 15.0
 
 _READERS, _WRITERS = 6, 10
 _FEW = 3
-"""Readers, and writers, for a node that has only a few statements under way. A pool never shrinks."""
+"""Readers, and writers, for a node that has only a few statements under way."""
 _RETRY_S = 0.05
 _SLOW_BARRIER_S = 0.1
 """Beyond this, statements share connections, or the pool could not carry 400 sessions."""

@@ -7,28 +7,14 @@ from collections.abc import AsyncIterator
 
 import asyncpg
 
-from enbanc.store.postgres.servers import Connection, Nodes, Primary, Unfit, glance
+from enbanc.store.postgres.room import Room
+from enbanc.store.postgres.servers import CROWDED_S, LOST, Connection, Crowded, Nodes, Primary, Unfit
 
 _SLOW_S = 0.4
 _NEEDED = 2
 """A pool can work with so many connections. A snapshot holds one while it uses another."""
 _GROWS_TO, _YIELDS_AT = 0.75, 0.9
-"""The shares of a server's connections beyond which no pool takes more than it needs, and a gateway none."""
-_CROWDED_S = 1.0
-_GLANCE_S = 10.0
-_TAKEN = """SELECT greatest(
-        (SELECT sum(numbackends) FROM pg_stat_database)::float / (current_setting('max_connections')::int
-            - current_setting('superuser_reserved_connections')::int
-            - coalesce(current_setting('reserved_connections', true)::int, 0)),
-        (SELECT pg_stat_get_db_numbackends(oid)::float / datconnlimit FROM pg_database
-         WHERE datname = current_database() AND datconnlimit > 0),
-        (SELECT (SELECT count(*) FROM pg_stat_activity WHERE usename = rolname)::float / rolconnlimit
-         FROM pg_roles WHERE rolname = session_user AND rolconnlimit > 0))"""
-"""The share that is taken, of the server's, the database's or the role's limit."""
-
-
-class _Crowded(ConnectionError):
-    pass
+"""The shares of all connections beyond which no pool keeps more than it needs, and a gateway takes none."""
 
 
 class Pool:
@@ -40,6 +26,8 @@ class Pool:
     def __init__(self, servers: Nodes, *, yielding: bool = False) -> None:
         self._servers = servers
         self._first_share = _YIELDS_AT if yielding else None
+        self._room = Room()
+        self._giving_back: asyncio.Task[None] | None = None
         self._crowded_until = 0.0
         self._returned = asyncio.Event()
         self.primary: Primary | None = None
@@ -71,6 +59,8 @@ class Pool:
         try:
             connection = await self._take(primary)
             self._lent.add(connection)
+            if self._has_spare() and not self._giving_back:
+                self._giving_back = asyncio.create_task(self._give_back())
             yield connection
         except Exception:
             if self.primary is primary and (connection or not (self._idle or self._lent)):
@@ -89,6 +79,32 @@ class Pool:
 
     def close(self) -> None:
         self._adopt(None)
+        if self._giving_back:
+            self._giving_back.cancel()
+
+    def _has_spare(self) -> bool:
+        return len(self._idle) + len(self._lent) > _NEEDED
+
+    async def _give_back(self) -> None:
+        """Busy or idle, a pool that grew while there was room shrinks once there is none."""
+        try:
+            while self._has_spare():
+                await asyncio.sleep(CROWDED_S)
+                with contextlib.suppress(*LOST, Unfit):
+                    while self._has_spare() and await self._drop_one_if_crowded():
+                        self._crowded_until = time.monotonic() + CROWDED_S
+        finally:
+            self._giving_back = None
+
+    async def _drop_one_if_crowded(self) -> bool:
+        """If the question fails, that costs only its own connection, and no statement that is under way."""
+        async with self.borrow() as connection:
+            with contextlib.suppress(*LOST):
+                if await self._room.taken(connection) <= _GROWS_TO or not self._has_spare():
+                    return False
+            self._lent.discard(connection)
+            connection.terminate()
+            return True
 
     async def _take(self, primary: Primary) -> Connection:
         """While the server is crowded, borrowers share what we have, and one dials now and then."""
@@ -102,11 +118,11 @@ class Pool:
                         await self._returned.wait()
                 continue
             if self._crowded_until:
-                self._crowded_until = now + _CROWDED_S
+                self._crowded_until = now + CROWDED_S
             try:
                 connection = await self._dial(primary, self._first_share if held < _NEEDED else _GROWS_TO)
-            except (_Crowded, asyncpg.TooManyConnectionsError):
-                self._crowded_until = time.monotonic() + _CROWDED_S
+            except (Crowded, asyncpg.TooManyConnectionsError):
+                self._crowded_until = time.monotonic() + CROWDED_S
                 if not (self._idle or self._lent or self._dialling):
                     raise
             else:
@@ -122,8 +138,8 @@ class Pool:
     async def _dial_within(self, node: str, share: float | None) -> Connection:
         connection = await self._servers.dial(node)
         try:
-            if share and (await glance(connection, _TAKEN, _GLANCE_S))[0] > share:
-                raise _Crowded("the database has few connections left, and those are kept for coordinators")
+            if share and await self._room.taken(connection) > share:
+                raise Crowded("the database has few connections left, and those are kept for coordinators")
         except BaseException:
             connection.terminate()
             raise
@@ -149,7 +165,10 @@ class Pool:
         async def search() -> None:
             self._unfit = None
             try:
-                primary = await self._servers.find_primary(self.primary.timeline if self.primary else 0)
+                primary = await self._servers.find_primary(
+                    self.primary.timeline if self.primary else 0,
+                    lambda node: self._dial_within(node, self._first_share),
+                )
             except Unfit as error:
                 primary, self._unfit = None, error
             self._search = None

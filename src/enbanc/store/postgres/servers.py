@@ -5,7 +5,7 @@ import asyncio
 import socket
 import ssl
 import sys
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import parse_qs, quote
@@ -22,6 +22,8 @@ LOST = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.Internal
 """Everything that talking to a server can raise."""
 TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
 """SQL for a primary's timeline, which every promotion raises."""
+CROWDED_S = 1.0
+"""How often a node looks for room on a crowded server."""
 
 _POLL_S = 0.1
 _CONNECT_S = 3.0
@@ -110,7 +112,13 @@ def _discard(attempt: asyncio.Task[Connection]) -> None:
 
 
 async def _connect(options: dict[str, object]) -> Connection:
-    connection = await asyncpg.connect(**options, server_settings=_SETTINGS)
+    try:
+        connection = await asyncpg.connect(**options, server_settings=_SETTINGS)
+    except asyncpg.PostgresError as error:
+        # Under sslmode=prefer, a full server is tried again without TLS, which it may then forbid.
+        if isinstance(error.__cause__, asyncpg.TooManyConnectionsError):
+            raise error.__cause__ from None
+        raise
     link = connection._transport.get_extra_info("socket")
     if sys.platform == "linux" and link and link.family != socket.AF_UNIX:
         link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -149,6 +157,13 @@ class Unfit(StoreError):
     """The server or its address is wrong in a way that only its operator can mend."""
 
 
+class Crowded(ConnectionError):
+    """The connections that the server has left are kept for others."""
+
+
+Dial = Callable[[str], Awaitable[Connection]]
+
+
 class Nodes(abc.ABC):
     """The servers of one database, at most one of which is its primary."""
 
@@ -168,12 +183,15 @@ class Nodes(abc.ABC):
     def report(self) -> str:
         return "; ".join(f"{node}: {trouble}" for node, trouble in self._troubles.items())
 
-    async def find_primary(self, newer_than: int = 0) -> Primary:
+    async def find_primary(self, newer_than: int = 0, dial: Dial | None = None) -> Primary:
         """Asks all nodes at once, for as long as it takes, so that a frozen one delays nothing.
 
         Raises `Unfit` only at the start: to a running node, that is one more outage to wait out.
         """
-        searches = [asyncio.create_task(self._await_primary(node, newer_than)) for node in self._troubles]
+        searches = [
+            asyncio.create_task(self._await_primary(node, newer_than, dial or self.dial))
+            for node in self._troubles
+        ]
         try:
             found, _ = await asyncio.wait(searches, return_when=asyncio.FIRST_COMPLETED)
             primary = found.pop().result()
@@ -184,12 +202,12 @@ class Nodes(abc.ABC):
                 if not search.cancel():
                     search.exception()
 
-    async def _await_primary(self, node: str, newer_than: int) -> Primary:
+    async def _await_primary(self, node: str, newer_than: int, dial: Dial) -> Primary:
         question = f"SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE {TIMELINE} END"
         while True:
-            connection = None
+            connection, pause_s = None, 2 * _POLL_S
             try:
-                connection = await self.dial(node)
+                connection = await dial(node)
                 while True:
                     [timeline] = await glance(connection, question, _CONNECT_S)
                     self._troubles[node] = "the primary" if timeline else "a standby"
@@ -200,10 +218,12 @@ class Nodes(abc.ABC):
                 if isinstance(error, Unfit) and not self._has_served:
                     raise
                 self._troubles[node] = str(error) or "no answer"
+                if isinstance(error, Crowded):
+                    pause_s = CROWDED_S
             finally:
                 if connection:
                     connection.terminate()
-            await asyncio.sleep(2 * _POLL_S)
+            await asyncio.sleep(pause_s)
 
 
 class Servers(Nodes):
