@@ -22,7 +22,9 @@
 
 **Fix.** A limit that the role may not read is not heeded (`store/postgres/room.py`). Such a limit must allow each node its full number, or STOP-20 returns. Counting the database's connections in place of the role's was rejected: other roles' would then shut gateways out.
 
-**Test.** `test_a_gateway_works_where_it_may_not_see_who_is_connected` failed without the fix.
+The check of standbys read `pg_stat_activity` too, which stopped every node. It now takes senders from `pg_stat_replication`, and where it must, tells subscribers by their slots, which errs towards a pause.
+
+**Tests.** `test_a_gateway_works_where_it_may_not_see_who_is_connected` and `test_standbys_are_seen_by_a_role_that_may_not_read_pg_stat_activity` failed without the fix.
 
 ## A full server was taken for a wrong address
 

@@ -115,3 +115,14 @@ async def test_a_subscriber_that_holds_no_slot_is_no_standby() -> None:
         with psycopg.connect(login, autocommit=True):
             assert server.sql("SELECT count(*) FROM pg_stat_replication") == "1\n"
             await (await open_store(server.address())).close()
+
+
+@pytest.mark.heavy
+async def test_standbys_are_seen_by_a_role_that_may_not_read_pg_stat_activity() -> None:
+    with Server() as server:
+        server.sql("REVOKE SELECT ON pg_stat_activity FROM PUBLIC")
+        await (await open_store(server.address(), yielding=True)).close()
+        with Server(server):
+            await until(lambda: server.sql("SELECT count(*) FROM pg_stat_replication") == "1\n")
+            with pytest.raises(StoreError, match="do not wait for every standby"):
+                await open_store(server.address())

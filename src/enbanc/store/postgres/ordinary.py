@@ -28,9 +28,10 @@ _REQUIRED = {
 }
 _IS_OURS = "(SELECT source = 'client' FROM pg_settings WHERE name = 'search_path')"
 """Whether our settings came with this connection. The right value alone may be the role's default."""
-_SURVEY = f"SELECT {_IS_OURS}, " + ", ".join(f"current_setting('{name}')" for name in _REQUIRED)
+_SURVEY = f"SELECT has_table_privilege('pg_stat_activity', 'SELECT'), {_IS_OURS}, " + ", ".join(
+    f"current_setting('{name}')" for name in _REQUIRED
+)
 _POOLER = "a pooler must be in the way, since PostgreSQL does not get enbanc's settings: connect directly"
-_OF_A_PRIMARY = f"{standbys.SURVEY} WHERE NOT pg_is_in_recovery()"
 
 
 class OrdinaryServers(Nodes):
@@ -44,14 +45,18 @@ class OrdinaryServers(Nodes):
         super().__init__(list(self._hosts))
         self._timeout_s = settings.timeout_s or _CONNECT_S
         self._promotes = settings.promotes
+        self._standbys = standbys.SURVEY
 
     async def dial(self, node: str) -> Connection:
         connection = await self._connect(self._hosts[node])
         try:
-            self._judge(*await glance(connection, _SURVEY, self._timeout_s))
+            sees_activity, *settings = await glance(connection, _SURVEY, self._timeout_s)
+            self._judge(*settings)
+            self._standbys = standbys.SURVEY if sees_activity else standbys.SURVEY_BY_SLOTS
             if self._promotes != "none":
+                of_a_primary = f"{self._standbys} WHERE NOT pg_is_in_recovery()"
                 self._judge_standbys(
-                    *await glance(connection, _OF_A_PRIMARY, self._timeout_s) or ("", [], [], [])
+                    *await glance(connection, of_a_primary, self._timeout_s) or ("", [], [], [])
                 )
         except BaseException:
             connection.terminate()
@@ -61,7 +66,7 @@ class OrdinaryServers(Nodes):
     async def vouch(self, connection: Connection) -> None:
         """Standbys come and go, and the setting can change, while a connection lives."""
         if self._promotes != "none":
-            self._judge_standbys(*(await fetch(connection, standbys.SURVEY))[0])
+            self._judge_standbys(*(await fetch(connection, self._standbys))[0])
 
     async def _connect(self, host: libpq.Host) -> Connection:
         uri = f"postgresql://?{urlencode(self._settings.for_host(host), quote_via=quote)}"

@@ -3,14 +3,24 @@
 import re
 from collections.abc import Sequence
 
-_SENDERS = """SELECT application_name FROM pg_stat_activity WHERE pid IN (SELECT pid FROM pg_stat_replication)
-    AND application_name NOT IN ('pg_basebackup', 'barman_streaming_backup')"""
-_IS_STANDBY = "(datid IS NULL AND application_name NOT IN ('pg_receivewal', 'barman_receive_wal'))"
-"""A logical subscriber connects to a database. Neither it nor an archiver can be promoted."""
-SURVEY = f"""SELECT current_setting('synchronous_standby_names'), ARRAY({_SENDERS} AND {_IS_STANDBY}),
-    ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active),
-    ARRAY({_SENDERS} AND NOT {_IS_STANDBY})"""
-"""The arguments of `risk`. Any role may read these columns."""
+_SENDERS = """SELECT application_name FROM pg_stat_replication
+    WHERE application_name NOT IN ('pg_basebackup', 'barman_streaming_backup')"""
+
+
+def _survey(subscribers: str) -> str:
+    """The arguments of `risk`. Neither a logical subscriber nor an archiver can be promoted."""
+    other = f"(pid IN ({subscribers}) OR application_name IN ('pg_receivewal', 'barman_receive_wal'))"
+    return f"""SELECT current_setting('synchronous_standby_names'), ARRAY({_SENDERS} AND NOT {other}),
+        ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active),
+        ARRAY({_SENDERS} AND {other})"""
+
+
+SURVEY = _survey("SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL")
+"""A logical subscriber connects to a database. By default any role may read these columns."""
+SURVEY_BY_SLOTS = _survey(
+    "SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND active"
+)
+"""For a role that may not read pg_stat_activity. A subscriber that holds no slot then counts as a standby."""
 
 _COUNTED = re.compile(r"\s*(?:first|any)?\s*(\d+)\s*\((.*)\)\s*", re.DOTALL)
 _NAME = re.compile(r'"((?:[^"]|"")*)"|([^\s,]+)')
