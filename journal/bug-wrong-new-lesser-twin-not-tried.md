@@ -12,3 +12,6 @@ A plain session is first reopened with proofs, which no cap refuses. A lesser tw
 **Test.** `test_a_twin_with_a_lower_cap_is_tried_before_a_session_fails`. Its six cases in which only the generous server fails all failed without the fix.
 
 **Cost.** A session that every connected server fails on now also waits for an absent server with a lower cap. One whose token the lower cap cannot prove fails for the cap.
+
+**A bug that this caused.** Another tester, a model, had caps of 128, 128 and 3. The first server failed and the second was away, and sessions failed for the third's cap: the failed server still counted as the firm's best at hand.
+Now a session rests if any server that has not failed there discloses more than the one that gave the list. `test_a_server_that_has_failed_does_not_stand_for_a_sound_one_that_is_away` failed without that.

@@ -154,3 +154,17 @@ def test_a_twin_with_a_lower_cap_is_tried_before_a_session_fails(faulty, cap, re
     else:
         assert not rig.halted
         assert rig.written == {name: rig.expected(BAD, request) for name, request in requests.items()}
+
+
+@pytest.mark.parametrize(
+    ("away", "reason"), [(1000, "server_away"), (100, "server_away"), (1, "disclosure_cap")]
+)
+def test_a_server_that_has_failed_does_not_stand_for_a_sound_one_that_is_away(away, reason):
+    rig = Rig((1, 1), servers=2)
+    rig.restart(1, 1)
+    rig.engine.detach(0)
+    rig.connect(0, Faulty(0, starts_badly), max_entries=1000)
+    rig.engine.count_on([(0, (cap, cap)) for cap in (1000, 1, away)])
+    rig.engine.open("s", BAD, 0, Settings(seed=1, max_tokens=100), 0)
+    rig.run(steps=2000)
+    assert rig.halted == [("s", 0, reason)]

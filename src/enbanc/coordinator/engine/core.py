@@ -375,9 +375,13 @@ class Engine:
         forest = self._editor.forest
         root, audit = forest.slots[slot]["root"], forest.slots[slot]["audit"]
         short = self._ceilings.short(self._editor.marks[root]["born"], audit, self._dispatch.connected)
+        failures = self._failures.get(slot, {}).get(int(forest.nodes[root]["digest"]), {})
         if reason == "model_failed":
-            failed = self._failures[slot][int(forest.nodes[root]["digest"])][firm]
-            short += [firm] * (len(failed) < self._ceilings.willing(firm, audit))
+            short += [firm] * (len(failures[firm]) < self._ceilings.willing(firm, audit))
+        elif reason == "disclosure_cap":
+            for each, failed in failures.items():
+                gave = int(self._editor.cells[root, each]["server"])
+                short += [each] * self._ceilings.untried(each, audit, gave, failed, self._dispatch.connected)
         if firm in short:
             return firm, "server_away"
         return (short[0], "server_away") if short and reason == "disclosure_cap" else (firm, reason)

@@ -1,6 +1,6 @@
 """Whether a firm's answers were the most that it would give, or only the most of its servers at hand."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from enbanc.coordinator.verify.servers import Caps, Server
 
@@ -16,6 +16,16 @@ class Ceilings:
     def willing(self, firm: int, audit: int) -> int:
         """How many of a firm's servers, connected or not, disclose anything."""
         return sum(caps[audit] > 0 for other, caps in self.expected if other == firm)
+
+    def untried(
+        self, firm: int, audit: int, gave: int, failed: Collection[int], connected: Iterable[Server]
+    ) -> bool:
+        """Whether a server that has not `failed` discloses more than the one that `gave` the list."""
+        caps = {server.server: server.caps[audit] for server in connected if server.firm == firm}
+        sound = [cap for number, cap in caps.items() if number not in failed]
+        given = max(sound, default=0) if gave in failed else caps.get(gave, 0)
+        better = sum(each[audit] > given for other, each in self.expected if other == firm)
+        return given < self._size and better > sum(caps.get(number, 0) > given for number in failed)
 
     def note_answer(self, firm: int, twins: Sequence[Server], serial: int) -> None:
         for audit in 0, 1:
