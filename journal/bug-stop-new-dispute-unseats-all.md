@@ -19,4 +19,4 @@ In the tester's script, on real processes, the consortium was ready 5 s after ea
 No hearing has been tried at servers with limited room.
 
 **Cost.** Sessions pause for about a second, and the one that met the contradiction rests for 5 s. The operator is still needed if a second fault, such as the loss of that coordinator or of the store, lasts through the 30 s.
-Two servers that are wrong in the same way outvote a sound one, as in any vote. A hearing compares first lists only, of up to 32 entries.
+Two servers that are wrong in the same way outvote a sound one, as in any vote. A hearing compares [the session's own first lists](bug-wrong-new-hearing-too-short.md), and no follow-up.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from enbanc.coordinator.hearings import witness_for
 from enbanc.coordinator.vetting import Vetting
-from enbanc.domain.settings import Settings
+from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.store.standing import ServerId, Standings
 from enbanc.wire.frames import frame
 from enbanc.wire.link import Release, Serve
@@ -18,17 +18,21 @@ from tests.coordinator.court import HELLO, OFFER, TOKENIZER, Court, until
 from tests.engine.rig import MadeUp
 
 SOUND, FAULTY, FAULTY_TOO = 0, 1, 2
+FAR_DOWN = 36, 38
+"""These are sound but for the token of that rank."""
 
 
 class Styled(MadeUp):
     vocabulary, context = TOKENIZER.vocabulary, 4096
 
     def __init__(self, style):
-        super().__init__(style)
+        super().__init__(SOUND if style in FAR_DOWN else style)
+        self._wrong_ranks = [style] * (style in FAR_DOWN)
         self.fingerprint = OFFER.model
 
     def probabilities(self, handle, prefix):
         row = super().probabilities(handle, prefix)
+        row[np.argsort(-row)[self._wrong_ranks]] *= 0.9
         return np.pad(row, (100, self.vocabulary.size - 100 - len(row)))
 
 
@@ -57,14 +61,15 @@ async def quarrel(court: Court):
     """Server 0 answers last, for sessions that it shares with either twin. So all three are unseated."""
     vetting, tasks = Vetting(court.store, court.links), []
 
-    async def start(styles, caps=(128, 128, 128)):
+    async def start(styles, caps=(128, 128, 128), **settings):
         gates = [asyncio.Event() for _ in styles]
         for number, each in enumerate(zip(caps, gates, strict=True)):
             tasks.append(asyncio.create_task(serve(court, number, styles, *each)))
         panel, engine = court.panel, court.panel.engine
         await until(lambda: len(panel.seats) == 3)
         for seed in range(12):
-            engine.open(str(seed), [1, 700], 0, Settings(seed=seed, max_tokens=5), time.monotonic())
+            request = Settings(seed=seed, max_tokens=5, **settings)
+            engine.open(str(seed), [1, 700], 0, request, time.monotonic())
         for link, payload in engine.step(time.monotonic()).sends:
             panel.send(link, payload, time.monotonic())
         gates[1].set(), gates[2].set()
@@ -111,7 +116,7 @@ async def test_nobody_is_cleared_by_its_own_word(court: Court, quarrel) -> None:
     await review_until(vetting, lambda: seated(court) == {1, 2})
 
 
-async def test_two_faulty_servers_do_not_outvote_a_sound_one(court: Court, quarrel) -> None:
+async def test_two_servers_with_different_faults_do_not_outvote_a_sound_one(court: Court, quarrel) -> None:
     styles = [SOUND, FAULTY, FAULTY]
     vetting, _ = await quarrel(styles)
     styles[2] = FAULTY_TOO  # only now, or the two would have been found to differ before any hearing
@@ -144,3 +149,14 @@ async def test_two_faulty_servers_do_not_outvote_a_sound_one(court: Court, quarr
 def test_a_witness_has_differed_from_the_same_rival_and_from_no_other(rivals, witness) -> None:
     disputes = {ServerId("a", number): dict.fromkeys(each, "") for number, each in rivals.items()}
     assert witness_for(ServerId("a", 1), 0, disputes) == (witness and ServerId("a", witness))
+
+
+@pytest.mark.parametrize(("twin", "back"), [(FAR_DOWN[1], set()), (SOUND, {1, 2})])
+async def test_a_hearing_asks_for_as_long_a_list_as_was_disputed(court: Court, quarrel, twin, back) -> None:
+    styles = [FAR_DOWN[0], SOUND, SOUND]
+    vetting, _ = await quarrel(styles, k=40, reconstruction=Reconstruction.RENORMALIZE)
+    styles[2] = twin
+    await review_until(vetting, lambda: court.links.hearings)
+    await review_until(vetting, lambda: not court.links.hearings)
+    await vetting.review()
+    assert seated(court) == back

@@ -13,9 +13,7 @@ from msgspec.structs import replace
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.verify.events import Position
-from enbanc.coordinator.verify.terms import FIRST_LIST
 from enbanc.domain.roster import Roster
-from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store.standing import Charges, ServerId
 from enbanc.wire.scores import SCORED, decode
@@ -51,8 +49,7 @@ class Hearing(Panel):
         self.servers = {server, witness}
         self.agreed = False
         self._session = f"hearing-{secrets.token_hex(8)}"
-        # Any cap allows an answer under `exact`.
-        settings = replace(settings, max_tokens=done + 1, k=FIRST_LIST, reconstruction=Reconstruction.EXACT)
+        settings = replace(settings, max_tokens=done + 1)  # A shorter list might leave out what differed.
         self.engine.open(self._session, prefix, done, settings, now, audit=audit)
 
     def step(self, now: float) -> None:
