@@ -12,4 +12,4 @@
 
 **Cost.** A continuation that released one of its parent's Hides has it hidden for another seed, since the page cannot see which came first.
 
-**Tried and dropped.** Sending the draft's age as `Request-Age` would order them exactly, but by the browser's clock.
+**Tried and dropped.** Sending the draft's age would order them exactly, but by the browser's clock.

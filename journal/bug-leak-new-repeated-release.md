@@ -12,10 +12,10 @@
 
 **Cost.** A gateway keeps up to 20,000 such times in memory.
 
-**At another gateway.** That memory fails if the repeat goes elsewhere, or to a gateway that has restarted. Only the client knows of the first attempt, so it now says so: `Request-Age` has the milliseconds since then, on any route. An age needs no agreement between clocks. The Python client sends it, also when a program starts again with the key of a start that gave up. OpenAI's clients repeat by themselves and send only a count, so their repeats take back no Hide. The page repeats nothing: each press is a new choice, held to the preview that she read. `test_the_clients_repeat_at_another_gateway_takes_back_only_earlier_hides` and `test_a_repeat_by_openais_client_takes_back_no_hide` failed without this.
+**At another gateway.** That memory fails if the repeat goes elsewhere, or to a gateway that has restarted. Only the client knows of the first attempt, so it says that it repeats one: `Retry-Count`, on any route. The Python client sends it, also when a program starts again with the key of a start that gave up, and OpenAI's clients have a header like it. Such a repeat takes back no Hide, unless this gateway saw its first attempt. The page repeats nothing: each press is a new choice, held to the preview that she read. `test_the_clients_repeat_at_another_gateway_takes_back_no_hide` and `test_a_repeat_by_openais_client_takes_back_no_hide` show it.
 
-It costs a header, and a release that an OpenAI client retried must be sent again.
+It costs a header, and a release of a Hide that was repeated elsewhere must be sent again.
 
-**Left open.** A program that sends no age, or a new `Client` that is given an old key. That case of the first test is an expected failure. Take two histories: a release that reaches no store, a Hide, and the repeat; or the Hide and then a first release. The second gateway gets the same bytes and reads the same store in both, and the released manual promises that the second releases.
+**Left open.** A program that sends no count, or a new `Client` that is given an old key. That case of the first test is an expected failure. Take two histories: a release that reaches no store, a Hide, and the repeat; or the Hide and then a first release. The second gateway gets the same bytes and reads the same store in both, and the released manual promises that the second releases.
 
-**Tried and dropped.** Nothing else was built. Requiring a release to name the Hides that it takes back would close that case, but every existing program's releases would stop working.
+**Tried and dropped.** The header first gave the milliseconds since the first attempt. A tester, a model, stalled the second gateway for 1.5 s, which moved that attempt later by as much, past her Hide. The test that expected an earlier Hide to be taken back at another gateway now expects that only at the same one. The client's time of day would trade the fault for that of a wrong clock. Requiring a release to name the Hides that it takes back would close that case, but every existing program's releases would stop working.

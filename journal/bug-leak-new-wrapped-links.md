@@ -13,3 +13,7 @@
 **Cost.** After a line that ends in a link's `/`, the next word is usually hidden with it. A link that breaks with no sign before a plain word, and ends there, reads the same as a link followed by prose, so that word is sent.
 
 **Tried and dropped.** Nothing else was tried.
+
+**Attacked again.** Another tester, a model, broke links after `https://`, `(`, `,`, `;`, `--` and a Unicode hyphen, and before a query with an email in it. Any punctuation may now end a line, a link may break right after its start, and only a line that starts with an email counts as one. The same test has those cases.
+
+That tester also found that matching had become quadratic: a link whose letters repeat has thousands of places, and each costs its length. A 120 KB preview had no answer in 45 s. A place now counts against the request's limit once for each 50 letters, so that prompt gets 400 (`test_a_long_link_that_overlaps_itself_is_refused_before_it_is_looked_at_everywhere`).

@@ -13,3 +13,8 @@
 **Cost.** A matter keeps a term's hidden spellings after its release, and up to eight releases of it. If all eight are refused, an earlier confirmed one may be gone, and the term is hidden.
 
 **Tried and dropped.** Two ideas were weighed. One row that names only its latest request lets two refused releases keep each other alive. Saving releases in a second write needs no undoing, but a confirmed one could be lost.
+
+**Attacked again.** A tester, a model, found two faults in this fix.
+
+- Repeats that took back nothing could push the confirmed release out of the eight, and the term was hidden again. Those that take back most are now kept first (`test_repeats_that_take_back_nothing_do_not_crowd_out_the_release_that_does`).
+- As a released term keeps its Hide's row, a restored store seemed to have a Hide that she had renewed later, and replaced the only backup with it. The comparison now includes each row's latest stamp (`test_a_restored_store_replaces_no_backup_with_a_later_hide_of_a_term`).

@@ -70,9 +70,7 @@ def no_detection(monkeypatch: pytest.MonkeyPatch) -> None:
 
 @pytest.mark.usefixtures("no_detection")
 @pytest.mark.parametrize("gives_up", [False, True])
-async def test_the_clients_repeat_at_another_gateway_takes_back_only_earlier_hides(
-    rig: Rig, gives_up: bool
-) -> None:
+async def test_the_clients_repeat_at_another_gateway_takes_back_no_hide(rig: Rig, gives_up: bool) -> None:
     await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
 
     async def hide_and_fail(_: web.BaseRequest) -> web.Response:
@@ -89,9 +87,26 @@ async def test_the_clients_repeat_at_another_gateway_takes_back_only_earlier_hid
                 await asyncio.to_thread(start)
             start = partial(start, idempotency_key=failed.value.idempotency_key)
         session = await asyncio.to_thread(start)
-    assert session.masking.prompt == "The [Name 1] and owl"
+    assert session.masking.prompt == "The [Name 1] and [Name 2]"
     later = await rig.user.call("POST", "/v1/masks", json={"prompt": "The elk and owl", "matter": "Sale"})
-    assert later["prompt"] == "The [Name 1] and owl"
+    assert later["prompt"] == "The [Name 1] and [Name 2]"
+    anew = await asyncio.to_thread(client.start, "The elk and owl", matter="Sale", mask={"release": ["owl"]})
+    assert anew.masking.prompt == "The [Name 1] and owl"
+
+
+@pytest.mark.usefixtures("no_detection")
+async def test_a_repeat_at_the_same_gateway_takes_back_only_earlier_hides(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
+    body = {"prompt": "The elk and owl", "matter": "Sale", "mask": {"release": ["elk", "owl"]}}
+    cut, once = Client(rig.http, await rig.gateway(store_wait_s=0), rig.user.key), {"Idempotency-Key": "once"}
+    with monkeypatch.context() as away:
+        away.setattr(rig.store.sessions, "create", AsyncMock(side_effect=Unavailable("cut")))
+        await cut.call("POST", "/v1/sessions", 504, json=body, headers=once)
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+    session = await cut.call("POST", "/v1/sessions", 201, json=body, headers=once | {"Retry-Count": "1"})
+    assert session["masking"]["prompt"] == "The [Name 1] and owl"
 
 
 @pytest.mark.usefixtures("no_detection")
@@ -118,7 +133,7 @@ async def test_a_write_that_stalls_for_all_the_patience_is_not_tried_again(
 @pytest.mark.usefixtures("no_detection")
 @pytest.mark.parametrize(
     "where",
-    ["same", pytest.param("other", marks=open_bug("without Request-Age it looks like a new request"))],
+    ["same", pytest.param("other", marks=open_bug("without Retry-Count it looks like a new request"))],
 )
 async def test_a_repeated_release_does_not_undo_a_hide_that_came_between(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, where: str

@@ -236,13 +236,9 @@ async def test_a_release_does_not_take_back_a_hide_that_is_not_yet_saved(
     assert "elk" not in await sent(rig, matter="Sale")
 
 
-@pytest.mark.parametrize("term", ["elk", "NightOwl"])
-async def test_a_refused_release_is_undone_for_drafts_that_were_made_meanwhile(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch, term: str
-) -> None:
-    await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk", *TERMS["owl"]]})
-    outside = await rig.user.create(PROMPT, mask={"hide": ["elk"]})
-    outside = await rig.user.create(PROMPT, parent=outside, mask={"release": ["elk"]})
+@contextlib.asynccontextmanager
+async def refusing(rig: Rig, monkeypatch: pytest.MonkeyPatch, term: str) -> AsyncIterator[None]:
+    """A release in the matter Sale is written and gets 504. It is undone after the block."""
     create, bar, back = rig.store.sessions.create, rig.store.sessions.bar, asyncio.Event()
     cut, strays = await rig.client("Ada", await rig.gateway(store_wait_s=0)), []
 
@@ -259,25 +255,69 @@ async def test_a_refused_release_is_undone_for_drafts_that_were_made_meanwhile(
         patch.setattr(rig.store.sessions, "create", lose_the_answer)
         body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": [term]}}
         await cut.call("POST", "/v1/sessions", 504, json=body)
-    between = await rig.user.create(PROMPT, matter="Sale", parent=outside)
+    yield
     back.set()
     await until(lambda: rig.store.sessions.deleted_at(strays[0]))
+
+
+@pytest.mark.parametrize("term", ["elk", "NightOwl"])
+async def test_a_refused_release_is_undone_for_drafts_that_were_made_meanwhile(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, term: str
+) -> None:
+    await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk", *TERMS["owl"]]})
+    outside = await rig.user.create(PROMPT, mask={"hide": ["elk"]})
+    outside = await rig.user.create(PROMPT, parent=outside, mask={"release": ["elk"]})
+    async with refusing(rig, monkeypatch, term):
+        between = await rig.user.create(PROMPT, matter="Sale", parent=outside)
     for place in {"matter": "Sale"}, {"parent": between}:
         assert not {"owl", "elk"} & set((await sent(rig, **place)).split())
+
+
+@pytest.mark.parametrize("why", ["detected", "hidden", "hidden after the parent"])
+async def test_no_copy_of_a_refused_release_frees_its_term(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, why: str
+) -> None:
+    if why == "detected":
+        monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={"night owl": "Party"}))
+    drafts = [await rig.user.create("A fee", matter="Sale", mask={"release": ["kite"]})]
+    if why != "detected":
+        drafts.append(await rig.user.create("A fee", matter="Sale", mask={"hide": ["night owl"]}))
+    async with refusing(rig, monkeypatch, "NightOwl"):
+        copies = [await rig.user.create("A fee", matter="Sale", mask=True)]
+        for label in "", "Lease":
+            copies.append(await rig.user.create("A fee", matter=label, parent=drafts[-(why == "hidden")]))
+        copies += [await rig.user.create("A fee", parent=each) for each in copies]
+    for copy in copies:
+        masking = await rig.user.call("POST", "/v1/masks", json={"prompt": PROMPT, "parent": copy})
+        assert "owl" not in masking["prompt"]
+        assert masking["terms"]["release"] == ["kite"]
+
+
+async def test_a_confirmed_release_passes_down_a_line_of_drafts(rig: Rig) -> None:
+    for kind in "hide", "release":
+        draft = await rig.user.create(PROMPT, matter="Sale", mask={kind: ["elk"]})
+    for label in "", "Lease", "", "", "Sale":
+        draft = await rig.user.create("A fee", matter=label, parent=draft)
+        assert "elk" in await sent(rig, parent=draft)
 
 
 @pytest.mark.parametrize("error_s", [-3600, 3600])
 async def test_a_gateways_wrong_clock_does_not_put_a_hide_before_a_release(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, error_s: int
 ) -> None:
+    body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": ["elk"]}}
+    asked = {"json": body, "headers": {"Idempotency-Key": "once"}}
+    cut = await rig.client("Ada", await rig.gateway(store_wait_s=0))
+    with monkeypatch.context() as away:
+        away.setattr(rig.store.sessions, "create", AsyncMock(side_effect=Unavailable("cut")))
+        await cut.call("POST", "/v1/sessions", 504, **asked)
     with monkeypatch.context() as wrong:
         for module in "app", "masking.masker":
             wrong.setattr(
                 f"enbanc.gateway.{module}.time", Mock(wraps=time, time=lambda: time.time() + error_s)
             )
         await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
-    body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": ["elk"]}}
-    await rig.user.call("POST", "/v1/sessions", 201, json=body, headers={"Request-Age": "600000"})
+    await cut.call("POST", "/v1/sessions", 201, **asked)
     assert "elk" not in await sent(rig, matter="Sale")
     await rig.user.call("POST", "/v1/sessions", 201, json=body)
     assert "elk" in await sent(rig, matter="Sale")

@@ -32,6 +32,7 @@ from enbanc.wire.certificates import Root
 from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 from tests.store.samples import ROSTER, append, create, request, roster, tokens
 from tests.store.server import Server
+from tests.store.test_terms import released
 
 Step = Callable[[], Awaitable[object]]
 
@@ -239,6 +240,37 @@ async def test_a_restored_store_replaces_no_backup_with_a_term_that_it_lacks(
     await backups.back_up(address, Path("tuesday"))
     with pytest.raises(StoreError, match="has lost a term"):
         await backups.back_up(address, Path("wednesday"))
+
+
+async def test_a_restored_store_replaces_no_backup_with_a_later_hide_of_a_term(
+    old: Store, address: str
+) -> None:
+    await hide(old, "Lease", "Quillon")
+    await backups.back_up("old.db", Path("monday"))
+    await old.database.write("UPDATE terms SET stamps = '[2.0]'")
+    await old.sessions.delete((await create(old, matter="Lease")).id)
+    await backups.back_up("old.db", Path("tuesday"))
+    await backups.back_up("old.db", Path("record"), removals_only=True)
+    await backups.restore(Path("monday"), address, removals="record")
+    with pytest.raises(StoreError, match="has lost a term"):
+        await backups.back_up(address, Path("tuesday"))
+    async with await open_store(address) as store:
+        await store.database.write("UPDATE terms SET stamps = '[3.0]'")
+    await backups.back_up(address, Path("tuesday"))
+
+
+async def test_a_refused_release_that_a_backup_caught_stays_undone(old: Store, address: str) -> None:
+    await hide(old, "Sale", "elk")
+    await old.database.write("UPDATE terms SET stamps = '[1.0]'")
+    await released(old, "confirmed")
+    stray = await released(old, "refused")
+    await backups.back_up("old.db", Path("monday"))
+    await old.sessions.bar(*stray)
+    await backups.back_up("old.db", Path("record"), removals_only=True)
+    await backups.restore(Path("monday"), address, removals="record")
+    async with await open_store(address) as store:
+        kept = (await store.terms.get("ann", matter_key("Sale"))).choices.values()
+    assert [(each.kind, each.by) for each in kept] == [("hide", ""), ("release", "confirmed")]
 
 
 async def test_a_store_that_changes_and_drops_things_itself_replaces_its_backups(old: Store) -> None:

@@ -3,8 +3,9 @@
 import asyncio
 
 import pytest
+from msgspec.structs import asdict
 
-from enbanc.domain.masks import HIDE, RELEASE, Choice, Terms
+from enbanc.domain.masks import HIDE, RELEASE, Choice, Masking, Terms
 from enbanc.domain.session import NewSession, Session
 from enbanc.gateway.masking import choices
 from enbanc.store import NoSuchSession, Store
@@ -85,7 +86,7 @@ async def test_no_term_or_label_makes_a_key_too_long_for_an_index(store: Store) 
 async def releasing(store: Store, by: str) -> Change:
     before = await store.terms.get("ann", key := matter_key("Sale"))
     asked = choices.made(Terms(release=("elk",)), 2.0, by)
-    return Change({key: before}, choices.settled(asked, {1.0}, before.choices.values(), []).matter, {})
+    return Change({key: before}, choices.settled(asked, {1.0}, before.choices.values(), []).matter, {}, by)
 
 
 async def released(store: Store, by: str) -> tuple[str, NewSession, Change]:
@@ -138,6 +139,14 @@ async def test_a_release_that_is_sent_with_every_request_takes_bounded_room(stor
     assert await in_force(store) == Terms(release=("elk",))
 
 
+def test_repeats_that_take_back_nothing_do_not_crowd_out_the_release_that_does() -> None:
+    matter = [Choice("elk", HIDE, (1.0,)), Choice("elk", RELEASE, (1.0,), "confirmed")]
+    for number in range(20):
+        asked = choices.made(Terms(release=("elk",)), 2.0, str(number))
+        matter = choices.settled(asked, set(), sorted(matter, key=lambda each: each.by), []).matter
+    assert choices.terms(choices.in_force(matter)) == Terms(release=("elk",))
+
+
 async def version_5(database: Database) -> None:
     await migrate(database, MIGRATIONS[:5])
     for name in ("Sale", "sale"):
@@ -184,6 +193,21 @@ async def test_where_stored_terms_merge_hide_wins_until_she_chooses_again(addres
         )
         == release
     )
+
+
+async def test_a_release_takes_back_no_old_hide_of_another_place(address: str) -> None:
+    async with Store(database := connect(address)) as store:
+        await version_5(database)
+        await database.write("INSERT INTO terms VALUES ('ann', 'Sale', 'elk', 'elk', 'hide')")
+        await migrate(database)
+        await store.terms.give_keys("ann")
+        stored = list((await store.terms.get("ann", matter_key("Sale"))).choices.values())
+    asked, followed = choices.made(Terms(release=("elk",)), 1.0), choices.preceding(stored, 1.0, 2.0)
+    stored = choices.settled(asked, followed, stored, []).matter
+    for label, hidden in ("sale", ()), ("Lease", ("elk",)), ("", ("elk",)):
+        old = request(matter=label, masking=Masking("", (), (), Terms(hide=("elk",))))
+        parent = Session(**asdict(old), id="old", created_at=0)
+        assert choices.terms(choices.settled([], set(), stored, choices.of(parent)).session).hide == hidden
 
 
 async def test_published_texts_are_found_by_their_start(store: Store) -> None:

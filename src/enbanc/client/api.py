@@ -1,9 +1,9 @@
 """The client's calls."""
 
+import itertools
 import math
 import os
 import secrets
-import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar, Unpack
 from urllib.parse import quote, urlencode
@@ -54,8 +54,8 @@ class Client:
         self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
-        self._unsettled: dict[str, float] = {}
-        """When each start that may be repeated was first sent, by its idempotency key."""
+        self._unsettled: dict[str, Iterator[int]] = {}
+        """Counts the attempts at each start that may be repeated, by its idempotency key."""
 
     def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
         """Start a session and wait for its end. `finish_reason` says how it ended."""
@@ -79,12 +79,11 @@ class Client:
         key = idempotency_key or secrets.token_hex(16)
         if not key.isprintable() or max(key) > "\xff":
             raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
-        first_sent = self._unsettled.setdefault(key, time.time())
+        attempts = self._unsettled.setdefault(key, itertools.count())
 
         def headers() -> dict[str, str]:
-            """The age keeps a release from taking back a Hide that she has made since."""
-            age_ms = max(0, round(1000 * (time.time() - first_sent)))
-            return {"Idempotency-Key": key, "Request-Age": str(age_ms)}
+            """The count keeps a release from taking back a Hide that she has made since."""
+            return {"Idempotency-Key": key, "Retry-Count": str(next(attempts))}
 
         try:
             session = _decode(self._retried("POST", "/v1/sessions", body, headers), Session)

@@ -81,7 +81,7 @@ class Choice(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     kind: str
     stamps: tuple[float, ...] = ()
     by: str = ""
-    """In a matter, the request that made a release. It is undone alone if that request is refused."""
+    """The request that made a release. It is undone alone, with its copies, if that request is refused."""
 
 
 class Mask(msgspec.Struct, frozen=True):

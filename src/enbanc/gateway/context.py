@@ -118,16 +118,15 @@ async def asking(request: web.Request) -> AsyncIterator[Asker]:
     """For a block that draws up sessions for the `caller`. It ends with a 401 if her key is revoked."""
     if _ASKER not in request:
         arrived = request[ARRIVED]
-        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived, arrived - _age(request))
+        first_sent = -math.inf if _is_repeat(request) else arrived
+        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived, first_sent)
     async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
         yield request[_ASKER]
 
 
-def _age(request: web.Request) -> float:
-    """Seconds since its first attempt. OpenAI's clients say only that they have made one."""
-    if (age := request.headers.get("Request-Age")) is not None:
-        return whole_number("Request-Age", age) / 1000
-    return 0 if request.headers.get("X-Stainless-Retry-Count", "0") == "0" else math.inf
+def _is_repeat(request: web.Request) -> bool:
+    """No age that it gave could date its first attempt, since it may itself have been held up on its way."""
+    return any(request.headers.get(name, "0") != "0" for name in ("Retry-Count", "X-Stainless-Retry-Count"))
 
 
 def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:

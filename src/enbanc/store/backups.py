@@ -179,6 +179,7 @@ async def restore(
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
         await MatterTerms(target).erase_orphans()
+        await MatterTerms(target).erase_refused()
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )

@@ -13,7 +13,7 @@ from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.registry import CHANGE
 from enbanc.store.stamps import OWN, document, table_names
-from enbanc.store.terms import matter_key
+from enbanc.store.terms import choice_of, matter_key
 from enbanc.wire.certificates import revoked_grants
 from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 
@@ -85,8 +85,10 @@ async def lost_term(restored: Reader, backup: Reader) -> str | None:
     for (user,) in await backup.read("SELECT DISTINCT user_id FROM terms"):
         sql = "SELECT DISTINCT matter FROM sessions WHERE user_id = $1"
         matters = {matter_key(label) for (label,) in await restored.read(sql, user)}
-        if any(key in matters for key, _, _ in await _terms(backup, user) - await _terms(restored, user)):
-            return "a term"
+        kept = await _terms(restored, user)
+        for name, latest in (await _terms(backup, user)).items():
+            if name[0] in matters and (name not in kept or kept[name] < latest):
+                return "a term"
     return None
 
 
@@ -104,10 +106,15 @@ async def lost_text(later: Reader, backup: Reader) -> str | None:
     return None
 
 
-async def _terms(database: Reader, user: str) -> set[tuple[str, str, str]]:
-    """Releases before 0.3.0 stored them under a matter's label."""
-    rows = await database.read("SELECT matter, term, kind FROM terms WHERE user_id = $1", user)
-    return {(matter if matter[:1] == "\t" else matter_key(matter), term, kind) for matter, term, kind in rows}
+async def _terms(database: Reader, user: str) -> dict[tuple[str, str, str], float]:
+    """Each with its latest stamp. Releases before 0.3.0 stored none, and used a matter's label as its key."""
+    found: dict[tuple[str, str, str], float] = {}
+    rows = await database.read("SELECT * FROM terms WHERE user_id = $1", user)
+    for _, matter, _, term, kind, *rest in rows:
+        name = matter if matter[:1] == "\t" else matter_key(matter), term, kind
+        stamps = choice_of(term, kind, rest[0]).stamps if rest else ()
+        found[name] = max((found.get(name, 0), *stamps))
+    return found
 
 
 async def _revoked(database: Reader, authority: bytes | None) -> set[int]:

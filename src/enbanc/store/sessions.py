@@ -113,6 +113,8 @@ class Sessions:
                  SELECT $1, 0, $2
                  WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1) ON CONFLICT DO NOTHING"""
         statements = [Statement(sql, (session, now)), *_burying([session])]
+        if change and change.by:
+            statements.append(Statement(sql, (change.by, now)))
         if change and new.matter:
             statements.append(terms.taking_back(new.user, terms.matter_key(new.matter), change))
         await self._database.transact(*statements, lock=lock)

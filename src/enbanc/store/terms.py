@@ -45,6 +45,22 @@ class Change(NamedTuple):
     choices: Sequence[Choice]
     """All that its matter has afterwards."""
     detected: Mapping[str, str]
+    by: str = ""
+    """Its request, if that releases anything."""
+
+
+def choice_of(term: str, kind: str, stamps: str) -> Choice:
+    """From the columns of its row."""
+    known = _stamps(stamps)
+    return Choice(term, kind, *((known.stamps, known.by) if isinstance(known, _Signed) else (known, "")))
+
+
+def old_stamp(place: str) -> float:
+    """For the Hides that a version before 0.3.0 left with no stamp, by their matter's key or session's id.
+
+    It precedes all times. Each place has its own, so that a release in one takes back no Hide of another.
+    """
+    return -float(int(_digest(place)[:12], 16))
 
 
 def matter_key(label: str) -> str:
@@ -72,12 +88,17 @@ class MatterTerms:
         found = Remembered({}, {})
         for row, term, kind, stamps in rows:
             if kind in (HIDE, RELEASE):
-                known = _stamps(stamps)
-                rest = (known.stamps, known.by) if isinstance(known, _Signed) else (known, "")
-                found.choices[row] = Choice(term, kind, *rest)
+                choice = choice_of(term, kind, stamps)
+                unstamped = kind == HIDE and not choice.stamps
+                found.choices[row] = Choice(term, kind, (old_stamp(key),)) if unstamped else choice
             else:
                 found.detected[term] = kind
         return found
+
+    async def refused(self, requests: Collection[str]) -> set[str]:
+        """Those whose releases were undone. Each left a tombstone, since sessions may have copied them."""
+        sql = "SELECT id FROM tombstones WHERE id IN (SELECT id FROM {batch})"
+        return {by for (by,) in await self._database.read(sql, batch=_ids(requests))} if requests else set()
 
     async def give_keys(self, user: str) -> None:
         """Gathers what an older release stored under each label. It must precede a `get` or a deletion."""
@@ -118,6 +139,16 @@ class MatterTerms:
             """DELETE FROM terms WHERE NOT EXISTS (SELECT 1 FROM sessions AS s
                WHERE s.user_id = terms.user_id AND s.matter_key = terms.matter AND s.matter <> '')"""
         )
+
+    async def erase_refused(self) -> None:
+        """A backup may have caught a release before it was undone."""
+        sql = f"SELECT user_id, matter, id, term, stamps FROM terms WHERE kind = '{RELEASE}'"
+        rows = await self._database.read(sql)
+        releases = {row[:3]: choice_of(row[3], RELEASE, row[4]).by for row in map(tuple, rows)}
+        refused = await self.refused(set(releases.values()))
+        for (user, key, row), by in releases.items():
+            if by in refused:
+                await self._database.transact(_removing(user, key, [row]), lock=lock_of(user))
 
 
 def changing(user: str, key: str | None, change: Change) -> list[Statement]:

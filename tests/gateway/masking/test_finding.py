@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from enbanc.domain.masks import LONGEST_MASK, Terms
+from enbanc.domain.request import RequestError
 from enbanc.gateway.limits.shares import Shares, Visit
 from enbanc.gateway.masking import detector, recogniser
 from enbanc.gateway.masking.detector import passages
@@ -98,6 +99,17 @@ def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
         "https://deals.example.com/rooms/okon\nkwo",
         "https://deals.example.\ncom/kestrel.\ndocx",
         "https://deals.example.com/project-\nkestrel",
+        *(
+            f"https://deals.example.com/a{edge}\nkestrel/bid"
+            for edge in ("/(", ",", ";", "--", "\u2010", "!")
+        ),
+        "https://deals.example.com/project\u2010\nkestrel",
+        "https://deals.example.com/sites/\nkestrel?user=jo@example.com&deal=kestrel",
+        "https://\nrooms.lexvault.law/kestrel",
+        "https:\n//rooms.lexvault.law/kestrel",
+        "www.\nkestrel.law",
+        "deals.example.com/\nkestrel",
+        "deals.example.com\n> /kestrel",
         pytest.param("https://example.com/" + "a1/" * 1500 + "kestrel", id="long"),
     ],
 )
@@ -113,6 +125,8 @@ async def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
         ("see www.example.com/terms\nwhich apply", "see [Website 1]\nwhich apply"),
         ("see www.example.com/terms.\nPayment is due", "see [Website 1].\nPayment is due"),
         ("see www.example.com/\nThe fee is due", "see [Website 1]\nThe fee is due"),
+        ("(see www.example.com/terms),\nwhich apply", "(see [Website 1]),\nwhich apply"),
+        ("it starts with https://\nand is safe", "it starts with https://\nand is safe"),
         ("see www.example.com/\n2.1 The fee", "see [Website 1]\n2.1 The fee"),
         ("see www.example.com/\n\nkestrels nest", "see [Website 1]\n\nkestrels nest"),
         ("www.example.com/\nwww.example.org/\njo@example.net", "[Website 1]\n[Website 2]\n[Email 1]"),
@@ -120,6 +134,12 @@ async def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
 )
 async def test_a_link_does_not_take_in_the_prose_below_it(text: str, expected: str) -> None:
     assert await masked(text) == expected
+
+
+def test_a_long_link_that_overlaps_itself_is_refused_before_it_is_looked_at_everywhere() -> None:
+    link = "ab://" + "ab" * 5000
+    with pytest.raises(RequestError, match="occur over"):
+        hide([f"{link} see {'ab' * 7000}"], {link: "Website"}, Terms(), (), str.islower)
 
 
 async def masked(text: str) -> str:

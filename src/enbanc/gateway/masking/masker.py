@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from enbanc.domain.layouts import parts, precedent_at
-from enbanc.domain.masks import HIDE, LONGEST_TERM, MAX_MASKS, RULE, Choice, Masking, Terms
+from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, Choice, Masking, Terms
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
@@ -79,6 +79,7 @@ class Masker:
         if context.key or context.sources.matters:
             await self._store.terms.give_keys(context.user)
         await self.refresh(context)
+        context.sources.pass_over(await self._store.terms.refused(context.sources.requests()))
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
         context.followed = choices.preceding(known, first_sent + skew, time.time() + skew)
@@ -124,21 +125,23 @@ class Masker:
 
         def work() -> tuple[Hidden, choices.Settled, list[Choice], dict[str, str]]:
             inherited = _inherited(sources, read)
-            elsewhere = [each for other in theirs for each in choices.in_force(other.choices.values())]
+            rows = [each for other in theirs for each in other.choices.values()]
+            elsewhere = [each for other in theirs for each in choices.hides_in_force(other.choices.values())]
+            absent = [*choices.hides_in_force(sources.absent_hides), *unsaved]
             # Of other matters, it takes the choices on its own terms, and the Hides that occur in its text.
             keys = {term_key(each.term) for each in (*asked, *matter.choices.values(), *sources.choices)}
-            keyed = {each: term_key(each.term) for each in (*elsewhere, *sources.absent_hides, *unsaved)}
+            keyed = {each: term_key(each.term) for each in (*rows, *sources.absent_hides, *unsaved)}
 
-            def settle(wanted: Callable[[Choice], bool]) -> choices.Settled:
+            def settle(hides: Iterable[Choice]) -> choices.Settled:
                 return choices.settled(
                     asked,
                     context.followed,
                     matter.choices.values(),
-                    [*inherited, *filter(wanted, (*sources.absent_hides, *unsaved))],
-                    list(filter(wanted, elsewhere)),
+                    [*inherited, *(each for each, key in keyed.items() if key in keys), *hides],
+                    [each for each in elsewhere if term_key(each.term) in keys],
                 )
 
-            terms = choices.terms(settle(lambda each: keyed[each] in keys or each.kind == HIDE).session)
+            terms = choices.terms(settle([*absent, *elsewhere]).session)
             kinds = with_short_forms(
                 (known | detected[0] | matter.detected | sources.found).items(), ordinary
             )
@@ -149,8 +152,8 @@ class Masker:
                 for mask in hidden.masks
                 if (kind := kind_of(mask.placeholder)) not in _FORGOTTEN and len(mask.text) <= LONGEST_TERM
             ]
-            unused = [each for each, key in keyed.items() if key not in keys and each.kind == HIDE]
-            settled = settle(lambda each: keyed[each] in keys)
+            unused = choices.hides_to_carry([each for each, key in keyed.items() if key not in keys])
+            settled = settle([])
             choices.require_room(settled, matter.choices.values())
             return hidden, settled, unused, with_short_forms(found, ordinary)
 
@@ -169,8 +172,8 @@ class Masker:
         shown = {mask.text for mask in hidden.masks}
         absent = tuple(each for each in (known | sources.found).items() if each[0] not in shown)[-MAX_MASKS:]
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
-        new = replace(new, choices=tuple(settled.session), absent_hides=tuple(unused))
-        return Masked(new, Change(read, settled.matter, found))
+        new = replace(new, choices=tuple(settled.carried), absent_hides=tuple(unused))
+        return Masked(new, Change(read, settled.matter, found, context.id if context.asked.release else ""))
 
     def _unsaved(self, context: Context) -> list[Choice]:
         return list(

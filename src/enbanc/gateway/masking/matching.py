@@ -16,6 +16,8 @@ from enbanc.gateway.masking.words import CALENDAR, GRAMMAR, Ordinary
 
 MOST_MATCHES = 200_000
 """Places where a term may be, in one request. Looking at so many takes about a second."""
+_LETTERS_A_MATCH = 50
+"""A long term, such as a link, counts as several. Each of its places costs time by its length."""
 _TELLING = 4
 """The letters from which a term is recognised inside a longer word. A shorter one may be there by chance."""
 _LONGEST_WORD = 30
@@ -99,7 +101,7 @@ class Haystack:
     def _places(self, view: View, needle: str) -> Iterator[tuple[int, int]]:
         at = view.text.find(needle)
         while at >= 0:
-            self._effort.spend(1)
+            self._effort.spend(max(1, len(needle) // _LETTERS_A_MATCH))
             yield view.original(at, at + len(needle))
             at = view.text.find(needle, at + 1)
 

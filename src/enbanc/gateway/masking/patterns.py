@@ -24,7 +24,10 @@ EMAIL = re.compile(
 _ENDINGS = r"com|net|org|io|ai|eu|de|co\.uk|org\.uk|com\.au"
 _SITE = rf"(?:[\w-]{{1,63}}\.){{1,3}}(?:{_ENDINGS}|{_ENDINGS.upper()})\b"
 LINK_PIECE = r"[^\s<>\"”]*[\w/]"
-LINK = re.compile(rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}(?:[/?#]|:(?=\d))){LINK_PIECE}")
+LINK_START = rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}(?:[/?#]|:(?=\d)))"
+LINK = re.compile(LINK_START + LINK_PIECE)
+CUT_LINK_START = rf"{LINK_START}|\b(?:(?i:https?:/?)|{_SITE})(?=[^\S\n]*{_WRAP}[^\S\n]*/)"
+"""What may be all of a link that its first line has."""
 DETAILS = {
     "Website": re.compile(rf"{LINK.pattern}|\b{_SITE}"),
     "Amount": re.compile(

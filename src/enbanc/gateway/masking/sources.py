@@ -48,6 +48,14 @@ class Sources:
             self.found |= dict(session.absent_names)
             self.found |= {mask.text: kind_of(mask.placeholder) for mask in masking.masks}
 
+    def requests(self) -> set[str]:
+        """Those that made its releases."""
+        return {each.by for each in (*self.choices, *self.absent_hides)} - {""}
+
+    def pass_over(self, refused: set[str]) -> None:
+        self.choices = {each: matter for each, matter in self.choices.items() if each.by not in refused}
+        self.absent_hides = {each: None for each in self.absent_hides if each.by not in refused}
+
     def require_few(self) -> None:
         terms = len(self.found) + len(self.choices) + len(self.absent_hides)
         if terms > MOST_INHERITED or len(self.matters) > _MOST_MATTERS:

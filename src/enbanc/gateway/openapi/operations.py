@@ -52,7 +52,7 @@ GROUPS: dict[str, list[Operation]] = {
             201,
             headers={
                 "Idempotency-Key": ("string", "The same key and body give the same session."),
-                "Request-Age": ("integer", "In a repeat, the milliseconds since the first attempt."),
+                "Retry-Count": ("integer", "How many attempts came before. A repeat takes back no Hide."),
             },
         ),
         Operation(
