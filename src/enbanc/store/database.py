@@ -30,6 +30,10 @@ class Statement(NamedTuple):
     """If it returns no row, the whole transaction is undone."""
 
 
+EVEN_IF_LATE = Statement("SELECT 1")
+"""Marks a transaction that only undoes, and so is still wanted when it is held up until its node has gone."""
+
+
 class Trigger(NamedTuple):
     """Statements that run, as part of the same write, after each row that meets a condition."""
 

@@ -11,7 +11,7 @@ import msgspec
 
 from enbanc.domain.session import FinishReason, NewSession, Session, Span, Transcript
 from enbanc.store import segments, terms
-from enbanc.store.database import Batch, Database, Row, Statement, Value
+from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.lookups import Lookups
 from enbanc.store.rosters import CURRENT
@@ -117,7 +117,7 @@ class Sessions:
             statements.append(Statement(sql, (change.by, now)))
         if change and new.matter:
             statements.append(terms.taking_back(new.user, terms.matter_key(new.matter), change))
-        await self._database.transact(*statements, lock=lock)
+        await self._database.transact(*statements, EVEN_IF_LATE, lock=lock)
 
     async def get(self, session: str) -> Session | None:
         return next(iter(await self._find("s.id = $1", session)), None)

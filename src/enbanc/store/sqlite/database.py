@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Value
+from enbanc.store.database import EVEN_IF_LATE, Batch, Definition, DropTrigger, Reader, Row, Statement, Value
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.executor import Reply
@@ -176,7 +176,7 @@ async def transact(
     for sql, arguments, batch, guard in statements:
         request += _statements(sql, arguments, batch) + [executor.GUARD] * guard
         places.append(len(request) - 1)
-    results = await ask(request)
+    results = await ask(request + [executor.LATE] * (EVEN_IF_LATE in statements))
     return None if results is None else [results[place] for place in places]
 
 

@@ -29,7 +29,10 @@ Reply = tuple[str, Any]
 """("rows", what `perform` returned), ("refused", why) or ("unavailable", why)."""
 GUARD: Statement = ("", (), False)
 """Undoes its request unless the statement before it returned a row."""
+LATE: Statement = ("SELECT 'late'", (), False)
+"""Its request is run even if its node has gone."""
 
+_GONE: Reply = "unavailable", "the node has gone"
 _TRANSIENT = {"BUSY", "LOCKED", "FULL", "IOERR", "NOMEM", "PROTOCOL"}
 
 
@@ -86,9 +89,8 @@ class Executor:
         with self._turn():
             try:
                 self._connection.execute("BEGIN IMMEDIATE")
-                if abandoned():  # Its node may have said that it failed, and can no longer undo it.
-                    return [("unavailable", "the node has gone")] * len(requests)
-                replies = [self._attempt(request) for request in requests]
+                gone = abandoned()  # Its node may have said that it failed, and can no longer undo it.
+                replies = [_GONE if gone and LATE not in each else self._attempt(each) for each in requests]
                 self._connection.execute("COMMIT")
             finally:
                 self._connection.rollback()
@@ -201,6 +203,8 @@ def serve(path: str, role: str) -> None:
             if executor:
                 executor.close()
             executor = None
+        if role == "write" and _hung_up():
+            continue  # To answer would end this process, and an undoing may be yet to be read.
         sys.stdout.buffer.write(b"".join(map(frame, replies)))
         sys.stdout.buffer.flush()
     if executor:
