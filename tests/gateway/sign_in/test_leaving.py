@@ -129,7 +129,7 @@ async def depart_and_stay(page: Page, careless: Careless) -> str:
 
 
 async def is_kept_out(page: Page) -> None:
-    await expect(page.locator("#sign-in:visible, #app:visible")).to_have_attribute("id", "sign-in")
+    assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "sign-in"
 
 
 async def test_a_sign_out_ends_a_sign_in_that_another_tab_began(page: Page, careless: Careless) -> None:
@@ -144,7 +144,29 @@ async def test_a_sign_out_ends_a_sign_in_that_another_tab_began(page: Page, care
     await is_kept_out(page)
 
 
-@pytest.mark.parametrize("way", ["reload", "back"])
+async def test_a_providers_waiting_page_may_reload_itself(page: Page, careless: Careless) -> None:
+    await depart_and_stay(page, careless)
+    await page.evaluate("location.reload()")
+    assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "app"
+
+
+async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
+    page: Page, careless: Careless
+) -> None:
+    answer = await page.request.get(await depart_and_stay(page, careless), max_redirects=0)
+    await page.route(re.compile("/sign-in/a"), lambda route: route.fulfill(status=502, body="Away"), times=1)
+    await page.evaluate("(url) => location.assign(url)", answer.headers["location"])
+    await expect(page.locator("body")).to_have_text("Away")
+    await page.reload()
+    await is_kept_out(page)
+
+
+_LIKE_A_WAITING_PAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a provider may reload its page too"
+)
+
+
+@pytest.mark.parametrize("way", [pytest.param("reload", marks=_LIKE_A_WAITING_PAGE), "back"])
 async def test_whoever_finds_an_unfinished_sign_in_cannot_finish_it(
     page: Page, careless: Careless, way: str
 ) -> None:

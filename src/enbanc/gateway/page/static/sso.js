@@ -63,8 +63,10 @@ export async function finishSso() {
   }
   if (answer.error || !answer.code) throw new Error("Your firm did not sign you in. Try again, or ask its help desk.");
   const { firm, verifier, remember, since } = pending;
-  // A reload or Back repeats what somebody left unfinished, with no login.
-  const repeated = performance.getEntriesByType("navigation")[0].type !== "navigate";
+  // Back, or a reload of our own address, repeats what somebody left unfinished, with no login.
+  // A provider's waiting page may reload itself, and redirects from another site are not counted.
+  const { type, redirectCount } = performance.getEntriesByType("navigation")[0];
+  const repeated = type === "back_forward" || (type === "reload" && redirectCount > 0);
   if (repeated || pending.mark !== localStorage.getItem(MARK)) {
     throw new Error("That sign-in was interrupted. Please start again.");
   }
