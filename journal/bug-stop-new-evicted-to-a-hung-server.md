@@ -10,4 +10,7 @@
 
 **Test.** `test_a_session_that_its_home_omits_does_not_stay_at_a_hung_twin`. Without the fix it failed in the four cases in which the hung server is next.
 
-**Cost.** If the only other server stalls for a second just then, the session rests for 5 s and names the firm. So it does if rebalancing brings it back to the server that omits it; the test turns that off.
+**Cost.** If the only other server stalls for a second just then, the session rests for 5 s and names the firm.
+
+**A second cause.** A tester, a model, turned rebalancing on in that test, and 2 of its 8 cases failed. Rebalancing moved the stuck session, as the shortest, back to a server that had had its turn, so the turns ran out before the sound one's.
+It now leaves alone a session that has been omitted at that firm, and the test runs with it on.

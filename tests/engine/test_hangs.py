@@ -95,7 +95,6 @@ def test_no_session_is_referred_to_a_hung_server_while_a_twin_discloses_enough(c
 @pytest.mark.parametrize("hung", [1, 2])
 @pytest.mark.parametrize("tuning", [NO_COPIES, None], ids=["no copies", "copies"])
 def test_a_session_that_its_home_omits_does_not_stay_at_a_hung_twin(monkeypatch, tuning, hung, known):
-    monkeypatch.setattr("enbanc.coordinator.placement.homes._LOPSIDED", 100)
     rig = Busy(3, 0, tuning=tuning)
     rig.requests = {str(seed): Settings(seed=seed, max_tokens=390) for seed in range(18)}
     for session, request in rig.requests.items():

@@ -245,7 +245,8 @@ class Homes:
         room = None
         for firm in np.flatnonzero(self._lopsided_for).tolist():
             full, empty = np.nanargmax(loads[firm]), int(np.nanargmin(loads[firm]))
-            here = np.flatnonzero((sizes > 0) & (self._places["home"][:, firm] == full))
+            places = self._places[:, firm]  # One that was omitted might go back to where that happened.
+            here = np.flatnonzero((sizes > 0) & (places["home"] == full) & (places["omissions"] == 0))
             if len(here) and (servers[firm, empty]["caps"] >= servers[firm, full]["caps"]).all():
                 slot, room = here[sizes[here].argmin()], room or self.room(servers)
                 allowed = room.ours[firm, empty] or self._lopsided_for[firm] > _LASTING
