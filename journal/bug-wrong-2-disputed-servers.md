@@ -15,5 +15,5 @@ Letting both score everything until they disagree again needs twice the room, an
 **Test.** `tests/coordinator/test_disputes.py` gives a real worker a fault that its probes do not show, and restarts it and both coordinators. It fails if a coordinator ignores the engine's disputes. If coordinators do not read them from the store, it had not ended after 250 s, where it needs about 40.
 `test_no_list_of_a_distrusted_server_decides_a_token_of_any_session` covers the lists already filed, and gets a wrong token if they are not discarded. The tester's script passes, but so it would with WRONG-1 mended.
 
-**Cost.** A firm with one or two servers stops the consortium until the operator acts, even after a passing fault. With three, one fault [heals unaided](bug-stop-new-dispute-unseats-all.md).
+**Cost.** A firm with one or two servers stops the consortium until the operator acts, even after a passing fault. With three, [so can one fault](bug-stop-new-dispute-unseats-all.md).
 Other coordinators hear of a dispute up to a quarter of a second later, [even in an outage](bug-wrong-new-dispute-in-an-outage.md). A coordinator that dies before it has saved one loses it.

@@ -8,7 +8,7 @@ By the code, it could decide 512 tokens of each session with their lists, and co
 **Cause.** The store was the only path between coordinators.
 
 **Fix.** While a dispute is unsaved, its coordinator sends `Accused` to each server four times a second, and the worker passes it to its other coordinators. They unseat that server until they have read the store 2 s after the last such word. By then the dispute is there.
-They save nothing themselves, so a late word cannot undo a hearing or `--trust`. A server can accuse only itself.
+They save nothing themselves, so a late word cannot undo `--trust`. A server can accuse only itself.
 
 Not deciding during an outage was rejected: when the store returns, one coordinator may read it before the other has written.
 

@@ -12,7 +12,6 @@ import msgspec
 import structlog
 
 from enbanc.coordinator.delays import with_sample
-from enbanc.coordinator.hearings import Evidence, Hearing
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.domain.outline import Outline
@@ -65,16 +64,13 @@ class Links:
         self.on_change = on_change
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
-        self.on_dispute: Callable[[ServerId, int, str, Evidence], None] = lambda *_: None
-        """Told of a server, its rival's number, the story, and where they differed."""
+        self.on_dispute: Callable[[dict[ServerId, str]], None] = lambda _reasons: None
         self.on_accused: Callable[[ServerId], None] = lambda _server: None
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
         """Of every server that has connected to any coordinator, and was not forgotten."""
         self.panels: dict[str, Panel] = {}
-        self.hearings: dict[ServerId, Hearing] = {}
-        """By the server that each may clear. These alone seat servers that are in dispute."""
         self.current = ""
         """The id of the roster that new sessions get."""
         self.servers: dict[tuple[str, int], Downlink] = {}
@@ -124,22 +120,13 @@ class Links:
         """Nobody can tell which of two answers is the wrong one, so neither of their servers stays."""
         reasons: dict[ServerId, str] = {}
         while panel.engine.disputes:
-            (firm, numbers), position = panel.engine.disputes.popitem()
+            firm, numbers = panel.engine.disputes.pop()
             servers = [ServerId(panel.firms[firm], number) for number in sorted(numbers)]
             story = f"{' and '.join(map(str, servers))} gave two different answers for one position"
             _log.error("servers are in dispute", reason=story, roster=panel.id)
             reasons |= dict.fromkeys(servers, story)
-            evidence = Evidence(panel.roster, panel.tokenizer, position, time.monotonic())
-            for server, rival in zip(servers, reversed(servers), strict=True):
-                self.on_dispute(server, rival.number, story, evidence)
+        self.on_dispute(reasons)
         self.suspend(self.disputed | reasons)
-
-    def hold(self, hearings: dict[ServerId, Hearing]) -> None:
-        """Seat servers at exactly these hearings."""
-        if hearings != self.hearings:
-            self.hearings = hearings
-            for server in list(self.servers.values()):
-                server.review()
 
     def suspend(self, disputed: dict[ServerId, str]) -> None:
         """Unseat exactly these servers, and discard all that they have answered."""
@@ -258,15 +245,13 @@ class Downlink(Channel[FromWorker]):
         links, hello = self._links, self.hello
         name = ServerId(hello.firm, hello.server)
         disputed = name in links.disputed
-        hearings = [hearing for hearing in links.hearings.values() if name in hearing.servers]
-        allowed = [*hearings, *(() if disputed else links.panels.values())]
         for lane, (panel, seat) in list(self._lanes.items()):
-            if panel not in allowed or isinstance(panel.match(hello), str):
+            if disputed or panel not in links.panels.values() or isinstance(panel.match(hello), str):
                 del self._lanes[lane]
                 panel.unseat(seat)
                 self.send(Release(lane))
         seated, objections = {panel for panel, _ in self._lanes.values()}, []
-        for panel in (*links.panels.values(), *hearings):
+        for panel in links.panels.values():
             offer = panel.match(hello)
             if isinstance(offer, str):
                 objections.append(offer)
@@ -277,7 +262,7 @@ class Downlink(Channel[FromWorker]):
             elif not links.probes[claim]:
                 differs = "scores the probes differently" + ", or is configured otherwise," * bool(claim[-1])
                 objections.append(f"model {offer.model} {differs} here than it first did")
-            elif panel in allowed and panel not in seated:
+            elif not disputed and panel not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
                     return
@@ -291,7 +276,7 @@ class Downlink(Channel[FromWorker]):
     def status(self) -> ServerStatus:
         assert self.hello is not None
         hello, report = self.hello, self._report
-        seats = [(panel, seat) for panel, seat in self._lanes.values() if not isinstance(panel, Hearing)]
+        seats = self._lanes.values()
         well_at = [panel.well_at(seat) for panel, seat in seats]
         well = bool(well_at) and time.monotonic() - min(well_at) < SILENCE_S
         waits = [panel.seats[seat].waits for panel, seat in seats]

@@ -26,12 +26,8 @@ class Cap(msgspec.Struct, frozen=True):
     models: frozenset[str]
 
 
-Charges = dict[int, str]
-"""The story of each disagreement of a server, by the number of its rival. That may be its own."""
-
-
 class Standing(NamedTuple):
-    disputes: dict[ServerId, Charges]
+    disputes: dict[ServerId, str]
     """The servers that must not be used, and why."""
     caps: dict[ServerId, Cap]
 
@@ -48,36 +44,25 @@ class Standings:
             "SELECT name, content FROM documents WHERE name LIKE 'standing/%'"
         )
         for name, content in rows:
-            firm, _, numbers = name.split("/", 2)[2].rpartition("/")
-            number, _, rival = numbers.partition("~")
+            firm, _, number = name.split("/", 2)[2].rpartition("/")
             server = ServerId(firm, int(number))
             if name.startswith(_DISPUTE):
-                story = bytes(content).decode(errors="replace")
-                standing.disputes.setdefault(server, {})[int(rival or number)] = story
+                standing.disputes[server] = bytes(content).decode(errors="replace")
             else:
                 with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
                     standing.caps[server] = msgspec.json.decode(content, type=Cap)
         return standing
 
-    async def dispute(self, server: ServerId, reason: str, rival: int | None = None) -> None:
-        await self._store.registry.put(_charge(server, rival), reason.encode())
-        await self._store.registry.note_change()
-
-    async def clear(self, server: ServerId, rival: int) -> None:
-        """Settle one of a server's disputes."""
-        await self._store.registry.delete(_charge(server, rival))
+    async def dispute(self, server: ServerId, reason: str) -> None:
+        await self._store.registry.put(f"{_DISPUTE}{server}", reason.encode())
         await self._store.registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
-        for rival in (await self.read()).disputes.get(server, ()):
-            await self.clear(server, rival)
+        await self._store.registry.delete(f"{_DISPUTE}{server}")
+        await self._store.registry.note_change()
 
     async def note_cap(self, server: ServerId, cap: Cap) -> None:
         await self._store.registry.put(f"{_CAP}{server}", msgspec.json.encode(cap))
 
     async def forget_cap(self, server: ServerId) -> None:
         await self._store.registry.delete(f"{_CAP}{server}")
-
-
-def _charge(server: ServerId, rival: int | None) -> str:
-    return f"{_DISPUTE}{server}" + ("" if rival in (None, server.number) else f"~{rival}")

@@ -19,7 +19,7 @@ from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.ceilings import Ceilings
-from enbanc.coordinator.verify.events import Decided, Dispute, Halted, Position, Reason, Step
+from enbanc.coordinator.verify.events import Decided, Dispute, Halted, Reason, Step
 from enbanc.coordinator.verify.servers import Caps, Server, caps_of
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
@@ -28,7 +28,6 @@ from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
-from enbanc.wire.forest import NONE
 from enbanc.wire.link import Load
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.spans import Span
@@ -83,7 +82,7 @@ class Engine:
             self.states, self._dispatch, self.fairness.must_wait, long_lists, self.counters
         )
         self.tenancy = self._admission.tenancy
-        self.disputes: dict[Dispute, Position] = {}
+        self.disputes: set[Dispute] = set()
         """Found by `receive`. Its caller must take those servers away, and `distrust` them."""
         self._ceilings = Ceilings(roster.vocabulary.size)
         self._failures: dict[int, dict[int, dict[int, set[int]]]] = {}
@@ -182,13 +181,6 @@ class Engine:
         for slot in np.unique(nodes["slot"][tainted]).tolist():
             self.notify(self._names[slot], Event.GAVE_WAY)
 
-    def listed_by(self, session: str, firm: int) -> int | None:
-        """The firm's server whose list is held for a session's next token."""
-        if (entry := self.states.entries.get(session)) is None or entry.slot is None:
-            return None
-        cell = self._editor.cells[self._editor.forest.slots[entry.slot]["root"], firm]
-        return int(cell["server"]) if cell["count"] >= 0 else None
-
     def detach(self, link: int) -> None:
         self._dispatch.detach(link)
         self._policy.wanted = True
@@ -228,8 +220,7 @@ class Engine:
             self._unverified = True
         for node in taken.contradicted:
             rival = int(self._editor.cells[node, server.firm]["server"])
-            self.disputes[Dispute(server.firm, frozenset((server.server, rival)))] = self._position(node)
-        for node in taken.contradicted:
+            self.disputes.add(Dispute(server.firm, frozenset((server.server, rival))))
             self._halt(self._editor.forest.nodes[node]["slot"], server.firm, "contradiction")
         if self._unverified or self._halted or now >= self._wake_at or now >= self._dispatch.inspect_at:
             return True
@@ -263,15 +254,6 @@ class Engine:
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
         return self._dispatch.owed_since(link)
-
-    def _position(self, node: int) -> Position:
-        nodes, drafted = self._editor.forest.nodes, []
-        while nodes[node]["parent"] != NONE:
-            drafted.append(int(nodes[node]["token"]))
-            node = nodes[node]["parent"]
-        entry = self.states.entries[self._names[nodes[node]["slot"]]]
-        prefix = entry.tokens + drafted[::-1]
-        return Position(prefix, len(prefix) - entry.prompt, entry.settings, entry.audit)
 
     def _try_other_servers(self) -> None:
         """A firm owes a root that a model has failed on until each of its servers has failed too."""

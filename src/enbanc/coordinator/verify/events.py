@@ -2,8 +2,6 @@
 
 from typing import Literal, NamedTuple
 
-from enbanc.domain.settings import Settings
-
 Reason = Literal[
     "contradiction", "omission", "server_away", "disclosure_cap", "audit_refused", "model_failed"
 ]
@@ -35,16 +33,6 @@ class Dispute(NamedTuple):
 
     firm: int
     servers: frozenset[int]
-
-
-class Position(NamedTuple):
-    """All that is needed to ask for one position again."""
-
-    prefix: list[int]
-    done: int
-    """How many tokens of the prefix are not the prompt."""
-    settings: Settings
-    audit: bool
 
 
 class Step(NamedTuple):
