@@ -19,5 +19,7 @@ Commits, rollbacks and subtransactions are each found changed, both before and a
 and [once condemned a sound disk](bug-stop-new-sound-outcomes-condemned.md). Comparing the candidates' records was only considered: two voters make no majority, and a former primary's outcomes may rightly differ.
 So was `track_commit_timestamp`, which has no checksums either.
 
+Two ways round the seal, [a missing file and a hidden extension](bug-loss-new-outcomes-unchecked.md), were closed later.
+
 **Left open.** A node that has no seal, or lacks the log since it, takes its record on trust and seals that: a new copy, or a node that took over a gigabyte of log between two checks.
 Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).

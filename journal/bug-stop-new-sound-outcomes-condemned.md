@@ -8,6 +8,6 @@
 
 **Fix.** [The present check](bug-loss-new-blank-outcomes.md) goes by places in the log, and asks for a commit only if it precedes the last checkpoint.
 
-**Test.** `test_after_a_clean_stop_only_a_damaged_record_is_condemned` in `tests/replica/test_blank_outcomes.py`.
+**Test.** `test_after_a_clean_stop_only_a_damaged_record_is_condemned` and `test_a_primary_that_stopped_cleanly_and_replays_later_checkpoints_is_sound` in `tests/replica/test_blank_outcomes.py`.
 
 **Tried and dropped.** Not judging the record while the last checkpoint was that of a clean stop. It ended the false alarm, but a record that was damaged during the stop could then win an election.

@@ -1,18 +1,20 @@
 """One node's record of which transactions committed is damaged."""
 
+import asyncio
 import functools
 import shutil
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import pytest
 
-from enbanc.replica import disk, outcomes
-from enbanc.store.postgres.servers import connect, dial, fetch, tls
+from enbanc.replica import disk, outcomes, pages
+from enbanc.store.postgres.servers import Connection, connect, dial, fetch, tls
 from enbanc.wire import address
-from enbanc.wire.credentials import Role
 from tests.replica.test_pages import overwritten
 from tests.replica.test_rejoining import diverge, superuser
-from tests.replica.trio import Trio
+from tests.replica.trio import Trio, until
 
 SECTOR = 2048
 """The transactions whose outcomes take 512 bytes."""
@@ -35,13 +37,32 @@ def flip(data: Path, xid: int, bits: int) -> None:
     overwritten(xid // 4, bytes([file.read_bytes()[xid // 4] ^ bits << xid % 4 * 2]))(file)
 
 
+async def administrator(trio: Trio, node: int) -> Connection:
+    """In the database that has the extensions."""
+    host, port = address.split(trio.nodes[node])
+    ssl = tls(trio.folder(node) / "run/identity")
+    return await connect(host=host, port=port, ssl=ssl, user="postgres", database="enbanc", direct_tls=False)
+
+
+async def restartpoint(trio: Trio, primary: int, standby: int) -> None:
+    """Afterwards the standby's files hold every commit so far, and a restart replays none of them."""
+    async with superuser(trio, primary) as leader, superuser(trio, standby) as follower, asyncio.timeout(120):
+        await leader.execute("CHECKPOINT")
+        redo = "SELECT redo_lsn FROM pg_control_checkpoint()"
+        wanted = await leader.fetchval(redo)
+        while await follower.fetchval(redo) < wanted:
+            await follower.execute("CHECKPOINT")
+
+
+def condemned_since(trio: Trio, since: list[int]) -> list[int]:
+    return [node for node in range(3) if "the database is damaged" in trio.log(node)[since[node] :]]
+
+
 @pytest.mark.heavy
 async def test_any_changed_outcome_is_found_before_and_after_it_is_sealed(trio: Trio, tmp_path: Path) -> None:
     """On copies of the primary's record, with a seal of their own."""
     primary, *_ = await trio.healthy()
-    host, port = address.split(trio.nodes[primary])
-    ssl = tls(trio.issue(Role.STORE, "admin"))
-    admin = await connect(host=host, port=port, ssl=ssl, user="postgres", database="enbanc", direct_tls=False)
+    admin = await administrator(trio, primary)
     check = functools.partial(outcomes.damage, functools.partial(fetch, admin), tmp_path)
 
     async def checkpoint() -> None:
@@ -91,7 +112,7 @@ async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, harm
     since = [len(trio.log(index)) for index in range(3)]
     trio.start()
     assert (await trio.healthy())[0] != victim
-    assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == [victim]
+    assert condemned_since(trio, since) == [victim]
 
 
 @pytest.mark.heavy
@@ -108,9 +129,127 @@ async def test_after_a_clean_stop_only_a_damaged_record_is_condemned(trio: Trio)
             flip(trio.folder(victim) / "postgres", xid, 1)
         trio.start()
         primary, *_ = await trio.healthy()
-        condemned = [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]]
-        assert condemned == [victim] * harmed
+        assert condemned_since(trio, since) == [victim] * harmed
         victim = primary
+
+
+@pytest.mark.heavy
+async def test_a_primary_that_stopped_cleanly_and_replays_later_checkpoints_is_sound(trio: Trio) -> None:
+    """Its control file moves on with replay, and its `pg_xact` only at its first restartpoint."""
+    former, *_ = await trio.healthy()
+    since = [len(trio.log(index)) for index in range(3)]
+    trio.stop(former)
+    primary = (await trio.wait_for(lambda roles: "primary" in roles)).index("primary")
+    await burn(trio, primary, (await next_sector(trio, primary) + 2) * SECTOR)
+    async with superuser(trio, primary) as admin:
+        await admin.execute("CHECKPOINT")
+    trio.start(former)
+    await trio.healthy()
+    for _ in "before its restartpoint", "after it":
+        admin = await administrator(trio, former)
+        data = trio.folder(former) / "postgres"
+        assert await outcomes.damage(functools.partial(fetch, admin), data) == ""
+        admin.terminate()
+        await restartpoint(trio, primary, former)
+    assert condemned_since(trio, since) == []
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("extension", ["pg_walinspect", "pageinspect"])
+async def test_damage_that_hides_an_extension_does_not_end_the_check(
+    trio: Trio, tmp_path: Path, extension: str
+) -> None:
+    """On a copy of the record. The extension is hidden from this connection alone."""
+    primary, standby, _ = await trio.healthy()
+    async with superuser(trio, primary) as admin:
+        xid = await admin.fetchval("SELECT txid_current()")
+    await restartpoint(trio, primary, standby)
+    admin = await administrator(trio, standby)
+    shutil.copytree(trio.folder(standby) / "postgres/pg_xact", tmp_path / "pg_xact")
+
+    async def ask(sql: str, *values: object) -> Sequence[Any]:
+        return (
+            [] if "FROM pg_extension" in sql and values == (extension,) else await fetch(admin, sql, *values)
+        )
+
+    inspection = pages._Inspection(admin, tmp_path, float)
+    inspection._ask = ask  # type: ignore[method-assign]
+    await inspection.run()  # as in a database that an earlier release made
+    assert await outcomes.damage(ask, tmp_path) == ""
+    flip(tmp_path, xid, 1)
+    with pytest.raises(pages._Lost, match="pg_xact"):
+        await inspection.run()
+    admin.terminate()
+
+
+@pytest.mark.parametrize("first", [0, 7, 0xFFE, 0xFFF])
+@pytest.mark.parametrize("sealed", [False, True])
+async def test_only_files_that_a_vacuum_removes_may_be_missing(
+    tmp_path: Path, first: int, sealed: bool
+) -> None:
+    """Three files with one commit each, whose numbers may wrap around. A stand-in answers for PostgreSQL."""
+    files = [(first + later) % 0x1000 for later in range(3)]
+    xids = [(file << 20) + 4 for file in files]
+    now = {outcomes._WRITTEN: 100, outcomes._END: 110, outcomes._OLDEST: xids[0]}
+
+    async def ask(sql: str, *span: int) -> Sequence[Any]:
+        if sql in now:
+            return [(now[sql],)]
+        return [(150, [150] * 3, list(map(str, xids))) if span[0] <= 150 < span[1] else (None, None, None)]
+
+    (tmp_path / "pg_xact").mkdir()
+    assert await outcomes.damage(ask, tmp_path) == ""
+    now[outcomes._END] = 210
+    assert await outcomes.damage(ask, tmp_path) == ""  # no checkpoint has had to write them yet
+    now[outcomes._WRITTEN] = 200
+    paths = [tmp_path / f"pg_xact/{file:04X}" for file in files]
+    for path in paths:
+        path.write_bytes(b"\0\1")
+    if sealed:
+        assert await outcomes.damage(ask, tmp_path) == ""
+    for path in paths:
+        path.unlink()
+        assert f"pg_xact/{path.name}" in await outcomes.damage(ask, tmp_path)
+        path.write_bytes(b"\0\1")
+    now[outcomes._OLDEST] = xids[2]
+    for path in paths[:2]:
+        path.unlink()
+    assert await outcomes.damage(ask, tmp_path) == ""
+
+
+async def test_a_standby_that_has_yet_to_replay_the_extension_need_not_have_it(tmp_path: Path) -> None:
+    """A restarted standby can let clients in at an earlier place than it had reached."""
+    now = {outcomes._WRITTEN: 100, outcomes._END: 150, outcomes._OLDEST: 3}
+
+    async def ask(sql: str, *_: int) -> Sequence[Any]:
+        return [(now[sql],) if sql in now else (None, None, None)]
+
+    assert not await outcomes.has_begun(ask, tmp_path)
+    await outcomes.damage(ask, tmp_path)
+    now[outcomes._END] = 120
+    assert not await outcomes.has_begun(ask, tmp_path)
+    now |= {outcomes._WRITTEN: 200, outcomes._END: 250}
+    await outcomes.damage(ask, tmp_path)
+    now[outcomes._END] = 220
+    assert await outcomes.has_begun(ask, tmp_path)
+
+
+@pytest.mark.heavy
+async def test_a_standby_that_lost_its_newest_file_of_outcomes_is_condemned(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    """It has nodes of its own, since the other tests expect a single file."""
+    with Trio(tmp_path_factory.mktemp("store")) as trio:
+        primary, *_ = await trio.healthy()
+        await burn(trio, primary, (1 << 20) + SECTOR)
+        primary, victim, _ = await trio.healthy()
+        await until((trio.folder(victim) / "postgres/enbanc_outcomes").exists)
+        await restartpoint(trio, primary, victim)
+        trio.kill(victim)
+        (trio.folder(victim) / "postgres/pg_xact/0001").unlink()
+        trio.start(victim)
+        await trio.healthy()
+        assert condemned_since(trio, [0, 0, 0]) == [victim]
 
 
 def test_a_bad_page_in_the_database_that_nodes_log_in_to_is_not_harmless() -> None:

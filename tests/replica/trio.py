@@ -104,12 +104,13 @@ class Trio:
             else:
                 self.start(index)
 
-    def stop(self) -> None:
-        for index, process in self._processes.items():
+    def stop(self, *indexes: int) -> None:
+        indexes = indexes or tuple(self._processes)
+        for index in indexes:
             self.signal(index, signal.SIGCONT)
-            process.terminate()
-        while self._processes:
-            self._processes.popitem()[1].wait(60)
+            self._processes[index].terminate()
+        for index in indexes:
+            self._processes.pop(index).wait(60)
 
     def __enter__(self) -> Self:
         self.start()

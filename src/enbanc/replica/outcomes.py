@@ -19,6 +19,8 @@ import structlog
 _SEAL = "enbanc_outcomes"
 """In the database's own folder, so that a copy or a rewind brings the seal of the history that it brings."""
 _IN_FILE = 1 << 20
+_FILES = 1 << 12
+"""After so many, their numbers wrap around."""
 _STEP = 1 << 20
 """Bytes of log for one query, whose records PostgreSQL holds in memory."""
 _COMMITTED = bytes(byte & ~(byte >> 1) & 0x55 for byte in range(256))
@@ -29,6 +31,11 @@ _END = """
     SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END
         - '0/0')::bigint
 """
+_OLDEST = """
+    SELECT datfrozenxid::text::bigint FROM pg_database WHERE datconnlimit <> -2
+    ORDER BY age(datfrozenxid) DESC LIMIT 1
+"""
+"""A vacuum moves this on and then removes the files before it. The control file follows only later."""
 _COMMITS = """
     SELECT (max(start_lsn) - '0/0')::bigint,
         array_agg((start_lsn - '0/0')::bigint) FILTER (WHERE record_type = 'COMMIT'),
@@ -48,6 +55,15 @@ log = structlog.get_logger()
 class _Seal(msgspec.Struct):
     lsn: int
     digests: dict[int, int]
+    since: int
+    """Where the log ended when the first seal was made."""
+
+
+async def has_begun(ask: Ask, data: Path) -> bool:
+    """Whether the record was checked at an earlier place in the log, so that `pg_walinspect` must exist."""
+    seal = await asyncio.to_thread(_load, data)
+    [(end,)] = await ask(_END)
+    return bool(seal and seal.since <= end)
 
 
 async def damage(ask: Ask, data: Path) -> str:
@@ -60,14 +76,19 @@ async def damage(ask: Ask, data: Path) -> str:
     [(end,)] = await ask(_END)
     commits = await _commits(ask, seal.lsn, end) if seal else None
     if seal and commits is not None:
+        [(oldest,)] = await ask(_OLDEST)
+        # Replay takes a missing file for a blank one.
+        record = {(oldest // _IN_FILE + later) % _FILES: b"" for later in range(_FILES // 2)} | record
         if wrong := await asyncio.to_thread(_wrong_files, record, seal, commits, written):
             return f"pg_xact/{min(wrong):04X} disagrees with the log about which transactions committed"
     elif (commits := await _commits(ask, written, end)) is None:
         return ""
     if not seal or seal.lsn < written:
         later = [xid for xid, lsn in commits.items() if lsn >= written]
+        digests = await asyncio.to_thread(_digests, record, later)
+        kept = {file: digest for file, digest in digests.items() if digest}
         with contextlib.suppress(OSError):  # a full disk keeps the older seal
-            await asyncio.to_thread(lambda: _save(data, _Seal(written, _digests(record, later))))
+            await asyncio.to_thread(_save, data, _Seal(written, kept, seal.since if seal else end))
     return ""
 
 
@@ -87,7 +108,7 @@ async def _commits(ask: Ask, start: int, end: int) -> dict[int, int] | None:
 
 
 def _wrong_files(record: _Record, seal: _Seal, commits: dict[int, int], written: int) -> set[int]:
-    """A missing file is none of them: a vacuum removes old ones, and PostgreSQL guesses no outcome there."""
+    """A file that is not in `record` is one that a vacuum has removed."""
     wrong = {
         file for file, digest in _digests(record, commits).items() if digest != seal.digests.get(file, 0)
     }

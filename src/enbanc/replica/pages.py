@@ -134,8 +134,9 @@ class _Inspection:
             "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
             "SET enable_seqscan = on; SET work_mem = '32MB'"
         )
-        if await self._has("pg_walinspect"):
-            self._outcomes_due = 0.0
+        # Whether an extension is seen depends on `pg_xact`, so nothing is concluded before that is checked.
+        if await self._has("pg_walinspect", must=await outcomes.has_begun(self._ask, self._data)):
+            await self._check_outcomes()
         if not await self._has("pageinspect"):
             return
         for table, indexes in await self._ask(_RELATIONS):
@@ -148,15 +149,22 @@ class _Inspection:
                 if not await self._batch(sequence, None, f"SELECT 0 FROM {sequence}"):
                     raise _Lost(f"the page of {sequence} is blank or missing")
 
-    async def _has(self, extension: str) -> bool:
+    async def _has(self, extension: str, *, must: bool = False) -> bool:
         """False if an earlier release made the database, and none of this one has led it yet."""
         if not await self._ask("SELECT FROM pg_available_extensions WHERE name = $1", extension):
             raise NoInspector
         if not await self._ask("SELECT FROM pg_extension WHERE extname = $1", extension):
+            if must:
+                raise _Lost(f"pg_xact or the catalogue has lost the extension {extension}")
             if await self._ask("SELECT WHERE pg_is_in_recovery()"):
                 return False
             await self._ask(f"CREATE EXTENSION {extension} SCHEMA pg_catalog")
         return True
+
+    async def _check_outcomes(self) -> None:
+        if wrong := await outcomes.damage(self._ask, self._data):
+            raise _Lost(wrong)
+        self._outcomes_due = time.monotonic() + _OUTCOMES_S
 
     async def _check(self, table: str, relation: str, index: str | None, links: str) -> None:
         """Reads the relation, and follows those of the index's links into it that may lead nowhere."""
@@ -172,9 +180,7 @@ class _Inspection:
     async def _batch(self, table: str, lost_in: str | None, sql: str, *values: object) -> list[int]:
         """Page numbers, or only those that are lost in a relation. Meanwhile the table cannot shrink."""
         if time.monotonic() > self._outcomes_due:
-            if wrong := await outcomes.damage(self._ask, self._data):
-                raise _Lost(wrong)
-            self._outcomes_due = time.monotonic() + _OUTCOMES_S
+            await self._check_outcomes()
         while True:
             while (owed_s := self._rested_at - time.monotonic()) > 0 and self._rest():  # noqa: ASYNC110
                 await asyncio.sleep(min(owed_s, POLL_S))
