@@ -7,11 +7,14 @@ By the code, it could decide 512 tokens of each session with their lists, and co
 
 **Cause.** The store was the only path between coordinators.
 
-**Fix.** While a dispute is unsaved, its coordinator sends `Accused` to each server four times a second, and the worker passes it to its other coordinators. They unseat that server until they have read the store 2 s after the last such word. By then the dispute is there.
-They save nothing themselves, so a late word cannot undo `--trust`. A server can accuse only itself.
+**Fix.** While a dispute is unsaved, its coordinator sends `Accused` to each server four times a second, and the worker passes it to its other coordinators. They unseat that server, and save the dispute themselves, since its finder may die first. A server can accuse only itself.
+
+At first they saved nothing, and believed the word for 2 s. With the finder killed in the outage, the other coordinator then seated the server again.
 
 Not deciding during an outage was rejected: when the store returns, one coordinator may read it before the other has written.
 
-**Test.** `test_every_coordinator_unseats_them_while_the_store_takes_no_write` fails without the fix. It also caught the first version leaving a stale reason in the status.
+**Test.** `test_every_coordinator_unseats_them_while_the_store_takes_no_write` fails without the fix. It also caught the first version leaving a stale reason in the status. `test_a_dispute_outlives_coordinators_that_die_in_an_outage` failed on that version.
 
-**Cost.** One more message in protocol 4. A coordinator that dies before the store returns still takes its dispute with it. If it loses the server or stands still for 2 s while the others can read the store, they seat that server until it has written or speaks again.
+**Cost.** One more message in protocol 4. A coordinator that saves late can undo a `--trust`, which must then be repeated.
+
+**Still open.** If every coordinator dies before the store returns, the dispute is lost. That case of the test is expected to fail.

@@ -4,10 +4,14 @@ import asyncio
 import contextlib
 import shutil
 import sqlite3
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 
+from enbanc.store import open_store
+from enbanc.store.database import closing
+from enbanc.store.standing import ServerId, Standings
 from tests.coordinator.consortium import COORDINATORS, FIRMS, Consortium, installed
 from tests.promises.witness import PATIENCE_S, Transcript, Witness, request
 
@@ -88,19 +92,28 @@ async def test_neither_decides_a_token_anywhere_until_the_operator_trusts_one(tm
         assert f"{MULLER}/1 is refused" in await consortium.run("status", expect=1)
 
 
+@contextlib.asynccontextmanager
+async def disputed_in_an_outage(consortium: Consortium, ada: Witness) -> AsyncIterator[Transcript]:
+    """Within the block the store takes no write, and every coordinator has unseated both twins."""
+    folder = consortium.folder
+    await seat_faulty_twin(consortium)
+    (folder / "hang").touch()
+    (folder / "skew").touch()  # so that the twin answers only in the outage
+    [session] = await ada.begin([request(1)])
+    with contextlib.closing(sqlite3.connect(folder / "store.db", timeout=PATIENCE_S)) as store:
+        store.execute("BEGIN IMMEDIATE")
+        (folder / "skew").unlink()
+        await consortium.logged(MULLER, 'event="not in use"')
+        for name in COORDINATORS:
+            for number in 0, 1:
+                await consortium.logged(name, f'event="server refused" server={MULLER}/{number}')
+        yield session
+
+
 async def test_every_coordinator_unseats_them_while_the_store_takes_no_write(tmp_path: Path) -> None:
     async with installed(tmp_path) as consortium, Witness(consortium) as ada:
-        await seat_faulty_twin(consortium)
-        (tmp_path / "hang").touch()
-        (tmp_path / "skew").touch()  # so that the twin answers only in the outage
-        [session] = await ada.begin([request(1)])
-        with contextlib.closing(sqlite3.connect(tmp_path / "store.db", timeout=PATIENCE_S)) as store:
-            store.execute("BEGIN IMMEDIATE")
-            (tmp_path / "skew").unlink()
-            await consortium.logged(MULLER, 'event="not in use"')
-            for name in COORDINATORS:
-                for number in 0, 1:
-                    await consortium.logged(name, f'event="server refused" server={MULLER}/{number}')
+        async with disputed_in_an_outage(consortium, ada) as session:
+            pass
         (tmp_path / "hang").unlink()
         for name in COORDINATORS:
             await consortium.logged(name, "gave two different answers")
@@ -109,3 +122,24 @@ async def test_every_coordinator_unseats_them_while_the_store_takes_no_write(tmp
         await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
         await ada.finish()
         consortium.assert_right(session)
+
+
+_UNSAVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their memory had the dispute")
+
+
+@pytest.mark.parametrize("dying", ["its finder", pytest.param("all", marks=_UNSAVED)])
+async def test_a_dispute_outlives_coordinators_that_die_in_an_outage(tmp_path: Path, dying: str) -> None:
+    async with installed(tmp_path) as consortium, Witness(consortium) as ada:
+        async with disputed_in_an_outage(consortium, ada):
+            await consortium.stop("twin")  # so that the dispute cannot arise again
+            seated = consortium.log(MULLER).count("event=attached")
+            finders = [name for name in COORDINATORS if "servers are in dispute" in consortium.log(name)]
+            for name in (dead := COORDINATORS if dying == "all" else finders[:1]):
+                consortium.nodes[name].kill()
+                await consortium.nodes.pop(name).wait()
+        async with closing(await open_store(consortium.store)) as store, asyncio.timeout(PATIENCE_S):
+            if dying == "all":
+                await consortium.start_node(dead[0])
+            while ServerId(MULLER, 0) not in (await Standings(store).read()).disputes:
+                assert consortium.log(MULLER).count("event=attached") == seated
+                await asyncio.sleep(0.05)

@@ -4,7 +4,6 @@ Until the store has a dispute, word of it goes through the server, which reaches
 """
 
 import asyncio
-import time
 
 from enbanc.coordinator.links import Links
 from enbanc.store import Store
@@ -12,9 +11,7 @@ from enbanc.store.standing import Cap, ServerId, Standings
 from enbanc.wire.link import Accused
 
 PERIOD_S = 0.25
-_HEARSAY_S = 2.0
-"""Word of a dispute stands until the store has been read this long after the last repeat of it."""
-_HEARSAY = "another coordinator has found this server in dispute, and has yet to tell the store"
+_HEARSAY = "a coordinator has found this server in dispute, and its log says why"
 
 
 class Vetting:
@@ -25,7 +22,6 @@ class Vetting:
         self._standings = Standings(store)
         self._links = links
         self._unsaved: dict[ServerId, str] = {}
-        self._accused_at: dict[ServerId, float] = {}
         links.on_dispute, links.on_accused = self._dispute, self._accuse
 
     async def announce(self) -> None:
@@ -36,12 +32,10 @@ class Vetting:
     async def review(self) -> None:
         links = self._links
         for server, reason in list(self._unsaved.items()):
-            await self._standings.dispute(server, reason)
+            await self._standings.dispute(server, reason, overrule=reason != _HEARSAY)
             del self._unsaved[server]
-        since = time.monotonic() - _HEARSAY_S
         stored = await self._standings.read()
-        self._accused_at = {server: at for server, at in self._accused_at.items() if at > since}
-        links.suspend(dict.fromkeys(self._accused_at, _HEARSAY) | stored.disputes | self._unsaved)
+        links.suspend(stored.disputes | self._unsaved)
         present = {
             ServerId(*server): Cap(hello.max_entries, hello.audits, frozenset(x.model for x in hello.offers))
             for server, link in links.servers.items()
@@ -57,5 +51,7 @@ class Vetting:
         self.hurry.set()
 
     def _accuse(self, server: ServerId) -> None:
-        self._accused_at[server] = time.monotonic()
-        self._links.suspend({server: _HEARSAY} | self._links.disputed)
+        """Whoever hears of it saves it too, since its finder may die first."""
+        if server not in self._links.disputed:
+            self._dispute({server: _HEARSAY})
+            self._links.suspend(self._links.disputed | {server: _HEARSAY})

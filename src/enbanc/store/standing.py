@@ -53,9 +53,10 @@ class Standings:
                     standing.caps[server] = msgspec.json.decode(content, type=Cap)
         return standing
 
-    async def dispute(self, server: ServerId, reason: str) -> None:
-        await self._store.registry.put(f"{_DISPUTE}{server}", reason.encode())
-        await self._store.registry.note_change()
+    async def dispute(self, server: ServerId, reason: str, *, overrule: bool = True) -> None:
+        registry = self._store.registry
+        await (registry.put if overrule else registry.put_once)(f"{_DISPUTE}{server}", reason.encode())
+        await registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
         await self._store.registry.delete(f"{_DISPUTE}{server}")
