@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import signal
 import sqlite3
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -143,3 +144,26 @@ async def test_a_dispute_outlives_coordinators_that_die_in_an_outage(tmp_path: P
             while ServerId(MULLER, 0) not in (await Standings(store).read()).disputes:
                 assert consortium.log(MULLER).count("event=attached") == seated
                 await asyncio.sleep(0.05)
+
+
+async def test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust(tmp_path: Path) -> None:
+    async with installed(tmp_path) as consortium, Witness(consortium) as ada:
+        async with disputed_in_an_outage(consortium, ada) as session:
+            await consortium.stop("twin")
+            late = next(name for name in COORDINATORS if "servers are in dispute" not in consortium.log(name))
+            consortium.nodes[late].send_signal(signal.SIGSTOP)
+        try:
+            async with closing(await open_store(consortium.store)) as store, asyncio.timeout(PATIENCE_S):
+                while len((await Standings(store).read()).disputes) < 2:
+                    await asyncio.sleep(0.05)
+                await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
+                seated = consortium.log(MULLER).count(f"event=attached to={late}")
+                consortium.nodes[late].send_signal(signal.SIGCONT)
+                while consortium.log(MULLER).count(f"event=attached to={late}") == seated:
+                    assert ServerId(MULLER, 0) not in (await Standings(store).read()).disputes
+                    await asyncio.sleep(0.05)
+        finally:
+            consortium.nodes[late].send_signal(signal.SIGCONT)
+        (tmp_path / "hang").unlink()
+        await ada.finish()
+        consortium.assert_right(session)

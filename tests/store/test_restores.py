@@ -277,7 +277,7 @@ async def test_a_store_that_changes_and_drops_things_itself_replaces_its_backups
     standings, server = Standings(old), ServerId("firm-00", 0)
     precedent = await old.precedents.publish("Lease", "The tenant shall")
     await hide(old, "Lease", "Quillon")
-    await standings.dispute(server, "it scores wrongly")
+    await standings.dispute(server, "it scores wrongly", 1)
     for change in (
         lambda: retention.save(old, retention.Retention(30), "first"),
         lambda: retention.save(old, retention.Retention(None), "second"),
@@ -465,7 +465,7 @@ def test_a_backup_ends_while_its_caller_locks_the_folder(tmp_path: Path) -> None
 async def test_a_server_that_was_forgotten_or_trusted_stays_so(old: Store, address: str, record: str) -> None:
     standings, gone, kept = Standings(old), ServerId("firm-00", 0), ServerId("firm-01", 0)
     for server in gone, kept:
-        await standings.dispute(server, "it disagreed")
+        await standings.dispute(server, "it disagreed", 1)
         await standings.note_cap(server, Cap(8, False, frozenset()))
     await backups.back_up("old.db", Path("backup"))
     await standings.settle(gone)

@@ -65,7 +65,7 @@ class Links:
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
         self.on_dispute: Callable[[dict[ServerId, str]], None] = lambda _reasons: None
-        self.on_accused: Callable[[ServerId], None] = lambda _server: None
+        self.on_accused: Callable[[ServerId, int], None] = lambda _server, _dispute: None
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
@@ -188,8 +188,8 @@ class Downlink(Channel[FromWorker]):
                 self._links.on_reuse(self.hello.firm, message)
             case Evaluated() if self.hello:
                 self._links.on_evaluated(self, message)
-            case Accused() if self.hello:
-                self._links.on_accused(ServerId(self.hello.firm, self.hello.server))
+            case Accused(dispute) if self.hello:
+                self._links.on_accused(ServerId(self.hello.firm, self.hello.server), dispute)
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)
             case Offers(offers) if self.hello:

@@ -4,6 +4,7 @@ Until the store has a dispute, word of it goes through the server, which reaches
 """
 
 import asyncio
+import secrets
 
 from enbanc.coordinator.links import Links
 from enbanc.store import Store
@@ -21,21 +22,23 @@ class Vetting:
         """Set once the store has been read. No server may be seated before that."""
         self._standings = Standings(store)
         self._links = links
-        self._unsaved: dict[ServerId, str] = {}
+        self._unsaved: dict[ServerId, tuple[str, int]] = {}
+        """Each one's reason, and its dispute's number."""
+        self._known: set[tuple[ServerId, int]] = set()
         links.on_dispute, links.on_accused = self._dispute, self._accuse
 
     async def announce(self) -> None:
         """Apart from `review`, which waits for the store."""
         for server in self._unsaved.keys() & self._links.servers.keys():
-            self._links.servers[server].send(Accused())
+            self._links.servers[server].send(Accused(self._unsaved[server][1]))
 
     async def review(self) -> None:
         links = self._links
-        for server, reason in list(self._unsaved.items()):
-            await self._standings.dispute(server, reason, overrule=reason != _HEARSAY)
+        for server, (reason, number) in list(self._unsaved.items()):
+            await self._standings.dispute(server, reason, number, overrule=reason != _HEARSAY)
             del self._unsaved[server]
         stored = await self._standings.read()
-        links.suspend(stored.disputes | self._unsaved)
+        links.suspend(stored.disputes | {server: reason for server, (reason, _) in self._unsaved.items()})
         present = {
             ServerId(*server): Cap(hello.max_entries, hello.audits, frozenset(x.model for x in hello.offers))
             for server, link in links.servers.items()
@@ -47,11 +50,16 @@ class Vetting:
             await self._standings.note_cap(server, cap)
 
     def _dispute(self, reasons: dict[ServerId, str]) -> None:
-        self._unsaved |= reasons
-        self.hurry.set()
+        for server, reason in reasons.items():
+            self._note(server, reason, secrets.randbits(63))
 
-    def _accuse(self, server: ServerId) -> None:
+    def _accuse(self, server: ServerId, number: int) -> None:
         """Whoever hears of it saves it too, since its finder may die first."""
-        if server not in self._links.disputed:
-            self._dispute({server: _HEARSAY})
+        if (server, number) not in self._known and server not in self._links.disputed:
+            self._note(server, _HEARSAY, number)
             self._links.suspend(self._links.disputed | {server: _HEARSAY})
+
+    def _note(self, server: ServerId, reason: str, number: int) -> None:
+        self._unsaved[server] = reason, number
+        self._known.add((server, number))
+        self.hurry.set()

@@ -7,7 +7,7 @@ import msgspec
 
 from enbanc.store.base import Store
 
-_DISPUTE, _CAP = "standing/dispute/", "standing/cap/"
+_DISPUTE, _CAP, _SETTLED = "standing/dispute/", "standing/cap/", "settled/"
 
 
 class ServerId(NamedTuple):
@@ -47,20 +47,28 @@ class Standings:
             firm, _, number = name.split("/", 2)[2].rpartition("/")
             server = ServerId(firm, int(number))
             if name.startswith(_DISPUTE):
-                standing.disputes[server] = bytes(content).decode(errors="replace")
+                standing.disputes[server] = bytes(content).partition(b"\0")[0].decode(errors="replace")
             else:
                 with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
                     standing.caps[server] = msgspec.json.decode(content, type=Cap)
         return standing
 
-    async def dispute(self, server: ServerId, reason: str, *, overrule: bool = True) -> None:
-        registry = self._store.registry
-        await (registry.put if overrule else registry.put_once)(f"{_DISPUTE}{server}", reason.encode())
-        await registry.note_change()
+    async def dispute(self, server: ServerId, reason: str, number: int, *, overrule: bool = True) -> None:
+        """Nothing happens if the dispute with this `number` has been settled, however late this comes."""
+        await self._store.database.write(
+            f"""INSERT INTO documents (name, content) SELECT $1, $2
+                WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = $3)
+                ON CONFLICT (name) DO {"UPDATE SET content = $2" if overrule else "NOTHING"}""",
+            *(f"{_DISPUTE}{server}", f"{reason}\0{number}".encode(), f"{_SETTLED}{server}/{number}"),
+        )
+        await self._store.registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
-        await self._store.registry.delete(f"{_DISPUTE}{server}")
-        await self._store.registry.note_change()
+        registry = self._store.registry
+        if number := (await registry.get(f"{_DISPUTE}{server}") or b"").partition(b"\0")[2]:
+            await registry.put(f"{_SETTLED}{server}/{int(number)}", b"")
+        await registry.delete(f"{_DISPUTE}{server}")
+        await registry.note_change()
 
     async def note_cap(self, server: ServerId, cap: Cap) -> None:
         await self._store.registry.put(f"{_CAP}{server}", msgspec.json.encode(cap))

@@ -149,6 +149,9 @@ class Needed(msgspec.Struct, tag=19):
 class Accused(msgspec.Struct, tag=42):
     """This server is in a dispute that the store does not yet have. It tells its other coordinators."""
 
+    dispute: int
+    """Chosen at random by the coordinator that found it."""
+
 
 FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused
 ToWorker = (
