@@ -155,6 +155,7 @@ async def test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust(t
         try:
             async with closing(await open_store(consortium.store)) as store, asyncio.timeout(PATIENCE_S):
                 while len((await Standings(store).read()).disputes) < 2:
+                    assert all(node.returncode is None for node in consortium.nodes.values())
                     await asyncio.sleep(0.05)
                 await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
                 seated = consortium.log(MULLER).count(f"event=attached to={late}")
