@@ -112,12 +112,12 @@ class Root(NamedTuple):
         return builder.sign(self.key, hashes.SHA256()).public_bytes(_PEM)
 
     def revocations(self, grants: Iterable[int]) -> bytes:
-        """A signed list of revoked grants, in PEM."""
-        now = datetime.datetime.now(datetime.UTC) - _SLACK
+        """A signed list of revoked grants, in PEM. It has the root's dates, so no clock can spoil it."""
+        since = self.certificate.not_valid_before_utc
         builder = x509.CertificateRevocationListBuilder().issuer_name(self.certificate.subject)
-        builder = builder.last_update(now).next_update(self.certificate.not_valid_after_utc)
+        builder = builder.last_update(since).next_update(self.certificate.not_valid_after_utc)
         for grant in sorted(grants):
-            entry = x509.RevokedCertificateBuilder().serial_number(grant).revocation_date(now)
+            entry = x509.RevokedCertificateBuilder().serial_number(grant).revocation_date(since)
             builder = builder.add_revoked_certificate(entry.build())
         return builder.sign(self.key, hashes.SHA256()).public_bytes(_PEM)
 

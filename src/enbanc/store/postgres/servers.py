@@ -67,8 +67,14 @@ def parse_address(text: str) -> tuple[list[str], Path]:
     return nodes.split(","), Path(identity)
 
 
+_last_whole: dict[tuple[Path, ssl.Purpose], ssl.SSLContext] = {}
+
+
 def tls(identity: Path, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
-    """Both ends must hold a certificate from the consortium's authority. Clients refuse revoked servers."""
+    """Both ends must hold a certificate from the consortium's authority. Clients refuse revoked servers.
+
+    While a file is half copied, the folder stays as it last was.
+    """
     try:
         context = ssl.create_default_context(purpose, cafile=identity / "ca.pem")
         context.load_cert_chain(identity / "cert.pem", identity / "key.pem")
@@ -76,8 +82,12 @@ def tls(identity: Path, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.S
             context.load_verify_locations(identity / "crl.pem")
             context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     except OSError as error:
-        raise StoreError(f"{identity} must hold key.pem, cert.pem and ca.pem: {error}") from None
+        if (identity, purpose) in _last_whole:
+            return _last_whole[identity, purpose]
+        needed = "key.pem, cert.pem and ca.pem, and any crl.pem whole"
+        raise StoreError(f"{identity} must hold {needed}: {error}") from None
     context.verify_mode = ssl.CERT_REQUIRED
+    _last_whole[identity, purpose] = context
     return context
 
 
