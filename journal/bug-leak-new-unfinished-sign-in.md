@@ -19,3 +19,5 @@ The first fix refused every return by a reload. A second tester, a model, showed
 
 **Still open.** A colleague's reload at a provider that ignores `prompt=login` looks the same as such a page's own. It admits him if she logged in during the last five minutes and did not sign out.
 That case is expected to fail. By the code, a reload also finishes a return whose redirect was answered but whose page was not, while the provider's code lasts.
+
+A third tester, a model, showed that the Reload button on Chromium's error page, and Enter in the address bar, count as plain navigations. They look the same as a provider's page that returns her by a script, so they still finish a return that met an outage. That case is expected to fail too.

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.coordinator import evaluations
+from enbanc.store.standing import Cap, ServerId
 from enbanc.wire.evaluation import Evaluate, Evaluated, Passage, PassageLoss, Refusal
 from tests.coordinator.court import HELLO, Court, until
 
@@ -40,3 +41,11 @@ async def test_a_twin_stands_in_for_one_that_hangs_or_refuses(court: Court, refu
 async def test_a_firm_refuses_when_all_its_servers_have(court: Court) -> None:
     loss = await evaluate(court, *[Evaluated(0, refusal="refused")] * 2)
     assert loss == PassageLoss(7, refusal="refused", firms=["a"])
+
+
+async def test_a_firm_has_not_refused_while_one_of_its_servers_is_away(court: Court, monkeypatch) -> None:
+    monkeypatch.setattr(evaluations, "_PATIENCE_S", 1.0)
+    cap = Cap(128, True, frozenset(offer.model for offer in HELLO.offers))
+    court.links.expect({ServerId("a", 0): cap, ServerId("a", 5): cap})
+    loss = await evaluate(court, Evaluated(0, refusal="refused"))
+    assert loss == PassageLoss(7, refusal="firm_unavailable", firms=["a"])

@@ -93,7 +93,7 @@ class Evaluations:
             unasked = [link for link, seat in willing.items() if (seat.line, seat.lane) not in poll.lanes]
             if firm in poll.answers or (len(unasked) < len(willing) and now - poll.asked_at[firm] < _TWIN_S):
                 continue
-            if not seats:
+            if not seats or (not willing and len(seats) < self._expected(panel, firm)):
                 absent.append(name)
             elif not willing:
                 poll.answers[firm] = poll.refusals[next(iter(seats.values())).line]
@@ -105,6 +105,12 @@ class Evaluations:
             poll.lanes.add((seat.line, seat.lane))
             seat.line.write(encode(Evaluate(number, seat.lane, passage.tokens)))
         return absent
+
+    def _expected(self, panel: Panel, firm: int) -> int:
+        """How many servers the firm is known to have for its model. One that is away has not refused."""
+        member = panel.roster.members[firm]
+        caps = self._links.caps.items()
+        return sum(server.firm == member.firm and member.model in cap.models for server, cap in caps)
 
     def _hear(self, line: Line, answer: Evaluated) -> None:
         if (poll := self._polls.get(answer.number)) and line in poll.asked:

@@ -150,23 +150,24 @@ async def test_a_providers_waiting_page_may_reload_itself(page: Page, careless: 
     assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "app"
 
 
+_LIKE_A_PROVIDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a provider's page may do the same"
+)
+
+
+@pytest.mark.parametrize("way", ["reload", pytest.param("assign", marks=_LIKE_A_PROVIDER)])
 async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
-    page: Page, careless: Careless
+    page: Page, careless: Careless, way: str
 ) -> None:
     answer = await page.request.get(await depart_and_stay(page, careless), max_redirects=0)
     await page.route(re.compile("/sign-in/a"), lambda route: route.fulfill(status=502, body="Away"), times=1)
     await page.evaluate("(url) => location.assign(url)", answer.headers["location"])
     await expect(page.locator("body")).to_have_text("Away")
-    await page.reload()
+    await page.evaluate(f"location.{way}(location.href)")  # The error page's own button is like the second.
     await is_kept_out(page)
 
 
-_LIKE_A_WAITING_PAGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a provider may reload its page too"
-)
-
-
-@pytest.mark.parametrize("way", [pytest.param("reload", marks=_LIKE_A_WAITING_PAGE), "back"])
+@pytest.mark.parametrize("way", [pytest.param("reload", marks=_LIKE_A_PROVIDER), "back"])
 async def test_whoever_finds_an_unfinished_sign_in_cannot_finish_it(
     page: Page, careless: Careless, way: str
 ) -> None:
