@@ -17,3 +17,6 @@
 **Checked.** Of 1,200 random mixtures of tags, mostly badly nested, 1,195 were read as Chromium shows them. Three lost a visible word and two kept an unseen one. In those five, tags overlap or close across blocks, and a browser mends them in ways that this reader did not follow. [It now does](bug-wrong-new-badly-nested-html.md).
 
 **Tried and dropped.** Nothing else was tried.
+
+**A second round.** A tester, a model, showed that visible Markdown was dropped when a rule that is not applied might have shown it, and with `<body text>` or the `font` shorthand. The text is now kept, so white text beside such a rule is sent, with the remark on style sheets.
+It also showed redactions that were still sent: in a text box with a light tint, and as `rgba`, `currentColor` or `windowtext`. The new cases in `tests/documents/test_unseen.py` failed before. `color: transparent` is still read, since gradients use it for visible text.

@@ -19,3 +19,5 @@ It costs a header, and a release of a Hide that was repeated elsewhere must be s
 **Left open.** A program that sends no count, or a new `Client` that is given an old key. That case of the first test is an expected failure. Take two histories: a release that reaches no store, a Hide, and the repeat; or the Hide and then a first release. The second gateway gets the same bytes and reads the same store in both, and the released manual promises that the second releases.
 
 **Tried and dropped.** The header first gave the milliseconds since the first attempt. A tester, a model, stalled the second gateway for 1.5 s, which moved that attempt later by as much, past her Hide. The test that expected an earlier Hide to be taken back at another gateway now expects that only at the same one. The client's time of day would trade the fault for that of a wrong clock. Requiring a release to name the Hides that it takes back would close that case, but every existing program's releases would stop working.
+
+A later tester, a model, showed that while the first listed gateway refused connections, every new client's release counted as a repeat, and did nothing. An attempt that reached nobody is no longer counted. `test_only_attempts_that_may_have_arrived_are_counted` failed before.

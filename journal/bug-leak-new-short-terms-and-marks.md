@@ -13,3 +13,5 @@
 **Cost.** A hidden "Ian" may now take a placeholder inside a rare word, as a longer term could. Two letters in the middle of a word stay: the BP of `xbpx` looks the same as that of "subpoena".
 
 **Tried and dropped.** Considered and not built: treating raised letters as punctuation, like raised digits, which would change stored keys and stop Mme from hiding Mᵐᵉ.
+
+**Undone in part.** A tester, a model, showed that a three-letter Hide was replaced inside English words that the word list lacks, which spells it out: AXA gave `t[Party 1]ble`. Such a term is now hidden inside a word only where it is joined to one ordinary word. So `xkqvx` stays readable, and that case of `test_short_terms_marks_and_umlauts` is gone. Its cases for AXA and TUI failed before.

@@ -17,3 +17,5 @@
 **Attacked again.** Another tester, a model, broke links after `https://`, `(`, `,`, `;`, `--` and a Unicode hyphen, and before a query with an email in it. Any punctuation may now end a line, a link may break right after its start, and only a line that starts with an email counts as one. The same test has those cases.
 
 That tester also found that matching had become quadratic: a link whose letters repeat has thousands of places, and each costs its length. A 120 KB preview had no answer in 45 s. A place now counts against the request's limit once for each 50 letters, so that prompt gets 400 (`test_a_long_link_that_overlaps_itself_is_refused_before_it_is_looked_at_everywhere`).
+
+A later tester, a model, showed that a link before `,`, `;` or `)` took in a next word such as `Non-payment` or `365`. After those signs, a number or two joined words now end the link. Three cases of `test_a_link_does_not_take_in_the_prose_below_it` failed before. `and/or` and `(ii)the` look like more of a link, and are still hidden with it.

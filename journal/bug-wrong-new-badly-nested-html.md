@@ -13,3 +13,5 @@
 **Cost.** One more dependency, of 8 MB. As in a browser, each formatting tag that is never closed opens again in every later paragraph: 2,000 different ones took 35 s. Only commands on a user's own machine read Markdown.
 
 **Tried and dropped.** Nothing else was tried.
+
+A tester, a model, then showed that `<iframe />` or `<textarea />` made the rest of the file raw text, so that comments and hidden words were sent. Such tags are now closed at once, and a frame's content is left out. Those cases of the same test failed before.

@@ -57,6 +57,14 @@ def new_box(fill):
     return f"<w:drawing><a:wsp {DRAWING}><a:spPr>{fill}</a:spPr><a:txbx>%s</a:txbx></a:wsp></w:drawing>"
 
 
+@pytest.mark.parametrize(("lightness", "seen"), [(95, "pay"), (10, "pay 90")])
+def test_a_redaction_in_a_tinted_box_is_left_out_if_its_letters_are_black(tmp_path, lightness, seen):
+    tint = f"<a:srgbClr val='FFFFFF'><a:lumMod val='{lightness}000'/></a:srgbClr>"
+    words = paragraph(run("pay "), run("90", MARKER))
+    box = new_box(f"<a:solidFill>{tint}</a:solidFill>") % f"<w:txbxContent>{words}</w:txbxContent>"
+    assert read_document(word_file(tmp_path / "a.docx", paragraph(f"<w:r>{box}</w:r>"))).text == seen
+
+
 @pytest.mark.parametrize(
     ("box", "seen"),
     [
@@ -97,6 +105,17 @@ MARKDOWN = {
     "<table><tr><td><s>Rent<td>Tax</table>\n\nFees</s>": "Tax\n\nFees",
     "<td>Rent <div hidden></td>not\n\n</div>due": "Rent due",
     "<s>Not <td></td>now </s>Rent <table><tr><td>is</td></tr>due</table>": "Rent\n\ndue\n\nis",
+    "<iframe src='a.pdf' />\n\nRent <span hidden>not</span> due": "Rent due",
+    "Rent <textarea rows='2'/> ~~not~~ due": "Rent due",
+    "Rent <iframe src='a.pdf'><b>not</b></iframe> due": "Rent due",
+    "<style>p {background: #036} a:hover {color: red}</style>\n\n<p style='color: white'>Rent</p>": "Rent",
+    "<style>p b {color: #fff}</style>\n\n<p style='color: #000; background: #000'><b>Rent</b></p>": "Rent",
+    "<style>.a b {font-size: 9pt}</style>\n\n<p class='a' style='font-size: 0'><b>Rent</b></p>": "Rent",
+    "<body bgcolor='black' text='white'>\n\nRent\n\n</body>": "Rent",
+    "<p style='font-size: 0'>90 <b style='font: 14px Arial'>Rent</b></p>": "Rent",
+    "Rent <b style='background: rgba(0, 0, 0, 1)'>not</b> due": "Rent due",
+    "Rent <b style='background: currentColor'>not</b> due": "Rent due",
+    "Rent <b style='color: windowtext; background: black'>not</b> due": "Rent due",
     "Rent <span style='background: #000'>90 <a href='x'>days</a></span>": "Rent days",
     "<div style='font-size: 0'>90 <b style='font-size: 9pt'>Rent</b></div>": "Rent",
     "<div style='visibility: hidden'>90 <b style='visibility: visible'>Rent</b></div>": "Rent",

@@ -1,6 +1,5 @@
 """The client's calls."""
 
-import itertools
 import math
 import os
 import secrets
@@ -54,7 +53,7 @@ class Client:
         self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
-        self._unsettled: dict[str, Iterator[int]] = {}
+        self._unsettled: dict[str, list[None]] = {}
         """Counts the attempts at each start that may be repeated, by its idempotency key."""
 
     def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
@@ -79,14 +78,15 @@ class Client:
         key = idempotency_key or secrets.token_hex(16)
         if not key.isprintable() or max(key) > "\xff":
             raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
-        attempts = self._unsettled.setdefault(key, itertools.count())
+        attempts = self._unsettled.setdefault(key, [])
 
         def headers() -> dict[str, str]:
             """The count keeps a release from taking back a Hide that she has made since."""
-            return {"Idempotency-Key": key, "Retry-Count": str(next(attempts))}
+            attempts.append(None)
+            return {"Idempotency-Key": key, "Retry-Count": str(len(attempts) - 1)}
 
         try:
-            session = _decode(self._retried("POST", "/v1/sessions", body, headers), Session)
+            session = _decode(self._retried("POST", "/v1/sessions", body, headers, attempts.pop), Session)
         except ClientError as error:
             error.idempotency_key = key if error.outcome_unknown else None
             if not (idempotency_key or error.outcome_unknown):
@@ -158,6 +158,7 @@ class Client:
         path: str,
         body: bytes | None = None,
         headers: Callable[[], Mapping[str, str]] = dict,
+        on_never_sent: Callable[[], object] = object,
     ) -> bytes:
         patience, unsettled = self._patience(), None
         while True:
@@ -167,6 +168,8 @@ class Client:
                 ) as response:
                     return response.read()
             except ClientError as error:
+                if isinstance(error, Unreachable) and error.never_sent:
+                    on_never_sent()
                 if method != "GET" and error.outcome_unknown:
                     unsettled = error
                 patience.endure(error, unsettled)

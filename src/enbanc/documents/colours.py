@@ -6,8 +6,8 @@ from enbanc.documents.document import Remark
 
 WHITE, BLACK = "FFFFFF", "000000"
 _HEX = re.compile("#?([0-9A-F]{6}|[0-9A-F]{3})")
-_RGB = re.compile(r"RGB\((\d{1,3}),(\d{1,3}),(\d{1,3})\)")
-_NAMED = {"WHITE": WHITE, "BLACK": BLACK}
+_RGB = re.compile(r"RGBA?\((\d{1,3}),(\d{1,3}),(\d{1,3})(?:,1(?:\.0*)?)?\)")
+_NAMED = {"WHITE": WHITE, "BLACK": BLACK, "WINDOWTEXT": BLACK}
 _NEARLY_BLACK, _NEARLY_WHITE = 0x28, 0xFC
 """Text that was pasted from a PDF or an email is often 231F20 or 222222."""
 

@@ -9,7 +9,11 @@ _SHEET_PIECE = re.compile(r"([^{}]*)([{}]|\Z)")
 _SIMPLE_SELECTOR = re.compile(r"(?:\*|[A-Za-z][\w-]*|[.#][\w-]+)(?:[.#][\w-]+)*")
 _SELECTOR_PART = re.compile(r"[.#]?[\w-]+")
 _IMPORTANT = re.compile(r"!\s*important")
-_LONG_FORMS = {"text-decoration-line": "text-decoration", "background-color": "background"}
+_LONG_FORMS = {
+    "text-decoration-line": "text-decoration",
+    "background-color": "background",
+    "font": "font-size",
+}
 COLOURS = {"color", "background", "background-image"}
 _TELLING = {"display", "visibility", "mso-hide", "font-size", "opacity", "text-decoration", *COLOURS}
 

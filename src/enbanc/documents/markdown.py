@@ -25,6 +25,11 @@ _FRONT_MATTER = re.compile(
 _ATTRIBUTE = re.compile(r"""\w=|=\s*["']""")
 _START_TAG = re.compile(r"(?<!\]\()<(?P<name>[A-Za-z][A-Za-z0-9-]*)(?P<rest>[\s/][^<>]*)?>")
 _END_TAG = re.compile(r"</([A-Za-z][A-Za-z0-9-]*)\s*>")
+_SELF_CLOSED = re.compile(
+    r"<(?P<name>iframe|textarea|script|style|title|template|xmp|noembed|noframes)(?:\s[^<>]*)?/>",
+    re.IGNORECASE,
+)
+"""A browser would take the rest of the file for the content of one of these."""
 _LITERAL_BRACKET = "\ufdd0"
 """A noncharacter that stands for the `<` of a placeholder while the text is parsed."""
 _ZERO = re.compile(r"0(?![.\d]*[1-9])")
@@ -32,7 +37,7 @@ _RELATIVE_SIZE = re.compile(r"[\d.]+(?:em|%)|inherit|smaller|larger")
 _LIST_STYLE = re.compile(r"list-style(?:-type)?\s*:(?:\s*(?:in|out)side)?\s*([\w-]+)", re.IGNORECASE)
 
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
-_UNSEEN = {"script", "style", "template", "head", "title"}
+_UNSEEN = {"script", "style", "template", "head", "title", "iframe", "noembed", "noframes"}
 _STRUCK = {"del", "s", "strike"}
 _AS_IT_IS = {"inherit", "unset", "revert", "none", "transparent"}
 _SCRIPTS = {"sup": superscript, "sub": subscript}
@@ -61,7 +66,8 @@ def read_markdown(source: str) -> Document:
     for block in blocks:
         if block.type == "list_item_open" and block.info:
             block.attrSet("data-number", f"{block.info}{block.markup} ")
-    tree = LexborHTMLParser("<!doctype html>" + parser.renderer.render(blocks, parser.options, {}))
+    html = _SELF_CLOSED.sub(r"\g<0></\g<name>>", parser.renderer.render(blocks, parser.options, {}))
+    tree = LexborHTMLParser(f"<!doctype html>{html}")
     page = _Page(Sheet("".join(map(_rules, tree.css("style")))))
     if _FRONT_MATTER.match(source):
         page.remarks.add(Remark.FRONT_MATTER)
@@ -117,9 +123,11 @@ class _Open(NamedTuple):
     def child(self, tag: str, style: dict[str, str], lists: int) -> "_Open":
         absent = style.get("display") == "none" or style.get("mso-hide") == "all" or tag in _UNSEEN
         visibility, size = style.get("visibility", "inherit"), style.get("font-size", "inherit")
+        ink = _colour(style, "color") or self.ink
         ground = "mixed" if _colour(style, "background-image") else _colour(style, "background")
+        ground = ink if ground == "CURRENTCOLOR" else ground
         return _Open(
-            *(tag, _colour(style, "color") or self.ink, ground or self.ground, lists),
+            *(tag, ink, ground or self.ground, lists),
             script=self.script or (tag if tag in _SCRIPTS else ""),
             absent=self.absent or absent or bool(_ZERO.match(style.get("opacity", ""))),
             struck=self.struck or "line-through" in style.get("text-decoration", ""),
@@ -133,7 +141,7 @@ class _Page:
         self.parts: list[str] = []
         self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubted else set()
         self._sheet = sheet
-        self._open = [_Open("", "" if "color" in sheet.doubted else BLACK)]
+        self._open = [_Open("", BLACK)]
         self._lists: list[_List] = []
         """The enclosing ones."""
 
@@ -195,8 +203,11 @@ class _Page:
         element = self._open[-1]
         if element.absent or element.struck:
             return
-        hidden = element.invisible or element.sizeless
-        if data.strip() and (unseen := Remark.HIDDEN if hidden else why_unseen(element.ink, element.ground)):
+        doubted = self._sheet.doubted  # A rule that was not applied may show the text.
+        hidden = element.invisible and "visibility" not in doubted
+        hidden |= element.sizeless and "font-size" not in doubted
+        ink = "" if "color" in doubted else element.ink
+        if data.strip() and (unseen := Remark.HIDDEN if hidden else why_unseen(ink, element.ground)):
             self.remarks.add(unseen)
             self.parts.append(" " * (unseen is Remark.BLACKED_OUT))
             return
@@ -228,7 +239,7 @@ def _presumed(tag: str, given: dict[str, str | None]) -> dict[str, str]:
         if tag == "a" and "href" in given
         else "black"
         if tag == "mark"
-        else given.get("color"),
+        else given.get("text" if tag == "body" else "color"),
         "background": "yellow" if tag == "mark" else given.get("bgcolor"),
     }
     return {name: value.lower() for name, value in stated.items() if value}

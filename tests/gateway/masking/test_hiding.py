@@ -48,9 +48,11 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
     [
         (
             "kqv",
-            "kqvⁱⁱ, ᵃkqv, kqvsᵢ, kqvco, xkqvx",
-            "[Name 1]ⁱⁱ, ᵃ[Name 1], [Name 1]sᵢ, [Name 1]co, x[Name 1]x",
+            "kqvⁱⁱ, ᵃkqv, kqvsᵢ, kqvproject",
+            "[Name 1]ⁱⁱ, ᵃ[Name 1], [Name 1]sᵢ, [Name 1]project",
         ),
+        ("AXA", "AXA, taxable", "[Name 1], taxable"),
+        ("TUI", "TUI, gratuity", "[Name 1], gratuity"),
         ("Grant", "Grantᵉᵈ granted", "[Name 1]ᵉᵈ granted"),
         ("bp", "bpproject, subpoena, bpⁱ", "[Name 1]project, subpoena, [Name 1]ⁱ"),
         ("one", "onestreet, exonerate", "[Name 1]street, exonerate"),

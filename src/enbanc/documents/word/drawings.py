@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from xml.etree.ElementTree import Element
 
-from enbanc.documents.colours import colour
+from enbanc.documents.colours import brightness, colour
 from enbanc.documents.document import Remark
 from enbanc.documents.word.package import alternative, is_on
 from enbanc.documents.word.styles import LIGHT, MIXED
@@ -50,15 +50,25 @@ def _fill(shape: Element, theme: Element) -> str | None:
     if shape.find("spPr/noFill") is not None:
         return LIGHT if shape.find("style/fontRef/schemeClr[@val='lt1']") is None else MIXED
     paint = shape.find("spPr/solidFill/*")
-    if paint is not None and paint.tag == "schemeClr" and not len(paint):
+    changes = {each.tag: each.get("val", "") for each in (() if paint is None else paint)}
+    if paint is not None and paint.tag == "schemeClr":
         name = _IN_THEME.get(paint.get("val", ""), paint.get("val"))
         paints = (
             each for slot in theme.iterfind("themeElements/clrScheme/*") if slot.tag == name for each in slot
         )
         paint = next(paints, None)
-    if paint is None or len(paint):  # tinted, or partly transparent
+    if paint is None:
         return MIXED
-    return colour(paint.get("lastClr") or paint.get("val", MIXED))
+    shade = colour(paint.get("lastClr") or paint.get("val", MIXED))
+    return _tinted(shade, changes) if changes else shade
+
+
+def _tinted(shade: str, changes: dict[str, str]) -> str:
+    """Only whether it is clearly light. Another kind of change, such as transparency, leaves that open."""
+    if changes.keys() - {"lumMod", "lumOff"} or not all(each[:9].isdecimal() for each in changes.values()):
+        return MIXED
+    factor, offset = int(changes.get("lumMod", "100000")[:9]), int(changes.get("lumOff", "0")[:9])
+    return LIGHT if (brightness(shade) or 0) * factor + offset > 60_000 else MIXED
 
 
 def _old_fill(shape: Element) -> str:

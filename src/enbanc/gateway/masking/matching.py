@@ -86,8 +86,7 @@ class Haystack:
             inside = (
                 unmistakable and not whole and len(needle) >= (2 if term.own else 3) and not needle.isdigit()
             )
-            coined = term.own and len(needle) == _TELLING - 1 and not self._ordinary(needle)
-            telling = len(needle) >= _TELLING or coined
+            telling = len(needle) >= _TELLING
             for start, end in self._places(view, needle):
                 if not (any_case or not text[start:end].islower() or _is_in_a_path(text, start, end)):
                     continue
