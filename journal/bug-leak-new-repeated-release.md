@@ -20,4 +20,4 @@ It costs a header, and a release of a Hide that was repeated elsewhere must be s
 
 **Tried and dropped.** The header first gave the milliseconds since the first attempt. A tester, a model, stalled the second gateway for 1.5 s, which moved that attempt later by as much, past her Hide. The test that expected an earlier Hide to be taken back at another gateway now expects that only at the same one. The client's time of day would trade the fault for that of a wrong clock. Requiring a release to name the Hides that it takes back would close that case, but every existing program's releases would stop working.
 
-A later tester, a model, showed that while the first listed gateway refused connections, every new client's release counted as a repeat, and did nothing. An attempt that reached nobody is no longer counted. `test_only_attempts_that_may_have_arrived_are_counted` failed before.
+A later tester, a model, showed that while the first listed gateway refused connections, every new client's release counted as a repeat, and did nothing. Leaving such attempts uncounted was tried and undone: the earlier tester's script then showed the repeat taking back a Hide that she had made between the attempts, 3 times of 3. So it stays a known issue, which errs towards hiding, and `test_an_attempt_that_reached_nobody_is_counted_too` holds it.

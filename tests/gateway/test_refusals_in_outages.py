@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 from functools import partial
 from typing import Any
 from unittest.mock import AsyncMock, Mock
@@ -92,6 +93,17 @@ async def test_the_clients_repeat_at_another_gateway_takes_back_no_hide(rig: Rig
     assert later["prompt"] == "The [Name 1] and [Name 2]"
     anew = await asyncio.to_thread(client.start, "The elk and owl", matter="Sale", mask={"release": ["owl"]})
     assert anew.masking.prompt == "The [Name 1] and owl"
+
+
+@pytest.mark.usefixtures("no_detection")
+@open_bug("no gateway can tell when the first attempt was made")
+async def test_a_new_clients_release_holds_while_its_first_gateway_is_down(rig: Rig) -> None:
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+    with socket.socket() as down:
+        down.bind(("127.0.0.1", 0))
+        client = enbanc.client.Client([f"http://127.0.0.1:{down.getsockname()[1]}", rig.url], rig.user.key)
+        session = await asyncio.to_thread(client.start, "The elk", matter="Sale", mask={"release": ["elk"]})
+    assert session.masking.prompt == "The elk"
 
 
 @pytest.mark.usefixtures("no_detection")

@@ -1,5 +1,6 @@
 """The client's calls."""
 
+import itertools
 import math
 import os
 import secrets
@@ -53,7 +54,7 @@ class Client:
         self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
-        self._unsettled: dict[str, list[None]] = {}
+        self._unsettled: dict[str, Iterator[int]] = {}
         """Counts the attempts at each start that may be repeated, by its idempotency key."""
 
     def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
@@ -78,15 +79,14 @@ class Client:
         key = idempotency_key or secrets.token_hex(16)
         if not key.isprintable() or max(key) > "\xff":
             raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
-        attempts = self._unsettled.setdefault(key, [])
+        attempts = self._unsettled.setdefault(key, itertools.count())
 
         def headers() -> dict[str, str]:
             """The count keeps a release from taking back a Hide that she has made since."""
-            attempts.append(None)
-            return {"Idempotency-Key": key, "Retry-Count": str(len(attempts) - 1)}
+            return {"Idempotency-Key": key, "Retry-Count": str(next(attempts))}
 
         try:
-            session = _decode(self._retried("POST", "/v1/sessions", body, headers, attempts.pop), Session)
+            session = _decode(self._retried("POST", "/v1/sessions", body, headers), Session)
         except ClientError as error:
             error.idempotency_key = key if error.outcome_unknown else None
             if not (idempotency_key or error.outcome_unknown):
@@ -158,7 +158,6 @@ class Client:
         path: str,
         body: bytes | None = None,
         headers: Callable[[], Mapping[str, str]] = dict,
-        on_never_sent: Callable[[], object] = object,
     ) -> bytes:
         patience, unsettled = self._patience(), None
         while True:
@@ -168,8 +167,6 @@ class Client:
                 ) as response:
                     return response.read()
             except ClientError as error:
-                if isinstance(error, Unreachable) and error.never_sent:
-                    on_never_sent()
                 if method != "GET" and error.outcome_unknown:
                     unsettled = error
                 patience.endure(error, unsettled)

@@ -20,9 +20,6 @@ class ClientError(Explained):
 class Unreachable(ClientError):
     """No gateway answered for as long as the client's patience lasted."""
 
-    never_sent = False
-    """Whether the last attempt is known to have reached nobody."""
-
     @property
     def outcome_unknown(self) -> bool:
         return True

@@ -5,7 +5,6 @@ import http.client
 import os
 import random
 import re
-import socket
 import ssl
 import time
 import urllib.error
@@ -112,9 +111,7 @@ class Transport:
                 raise ClientError(
                     f"the certificate of {url} is not trusted: {reason.verify_message}"
                 ) from None
-            unreachable = Unreachable(f"no answer from {url}: {reason}")
-            unreachable.never_sent = isinstance(reason, ConnectionRefusedError | socket.gaierror)
-            raise unreachable from None
+            raise Unreachable(f"no answer from {url}: {reason}") from None
 
 
 class Patience:
