@@ -13,7 +13,7 @@ def _running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trio]:
 
 @pytest.fixture
 def trio(_running: Trio) -> Iterator[Trio]:
-    """Shared by a file's tests. One that fails shows the logs, and leaves no node frozen or dead for the next."""
+    """Shared by a file's tests. One that fails shows the logs, and leaves no node frozen or dead."""
     before = [len(_running.log(index)) for index in range(len(_running.nodes))]
     yield _running
     for index, since in enumerate(before):

@@ -148,3 +148,21 @@ async def test_a_full_server_is_not_taken_for_one_that_forbids_us(monkeypatch: p
         with pytest.raises(asyncpg.TooManyConnectionsError):
             await servers.dial(server.host)
         assert holder.is_closed()
+
+
+@pytest.mark.heavy
+async def test_a_connection_that_is_dropped_inside_the_driver_is_only_lost(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def dropped_meanwhile(connection: asyncpg.Connection, *_: object) -> None:
+        """The driver does not look again whether a connection is open, between two steps of one call."""
+        monkeypatch.undo()
+        connection.terminate()
+        await connection._protocol.close_statement()
+
+    with Server() as server:
+        async with closing(connect(server.address(query="promotes=none"))) as database:
+            await database.read("SELECT 1")
+            monkeypatch.setattr(asyncpg.Connection, "prepare", dropped_meanwhile)
+            [[(answer,)]] = await database.transact(Statement("SELECT 7"))
+            assert (answer, asyncpg.Connection.prepare is dropped_meanwhile) == (7, False)

@@ -62,9 +62,13 @@ class Pool:
             if self._has_spare() and not self._giving_back:
                 self._giving_back = asyncio.create_task(self._give_back())
             yield connection
-        except Exception:
+        except Exception as error:
+            # The driver raises this if a connection is dropped between two steps of one call.
+            dropped = isinstance(error, AttributeError) and connection and connection.is_closed()
             if self.primary is primary and (connection or not (self._idle or self._lent)):
                 self._adopt(None)
+            if dropped:
+                raise ConnectionError("the connection was dropped") from error
             raise
         else:
             if connection in self._lent:
