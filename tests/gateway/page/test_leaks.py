@@ -19,6 +19,7 @@ async def test_signing_out_ends_every_tab_even_one_that_is_elsewhere(page: Page,
         await tab.get_by_label("Opening words").fill("Secret words")
     await away.goto(f"{await rig.gateway()}/docs")
     await button(page, "Sign out").click()
+    await expect(button(page, "Sign in")).to_be_visible()  # Until then the page loads itself again.
     await sign_in(page, rig.url, (await rig.client("Grace")).key)
     await expect(page.locator("#who")).to_contain_text("Grace")
     await away.go_back()
