@@ -7,6 +7,7 @@ from pathlib import Path
 import numba
 import numpy as np
 import pytest
+from numba.core.caching import IndexDataCacheFile
 from packaging.requirements import Requirement
 
 from enbanc import jit
@@ -40,6 +41,22 @@ def test_the_package_admits_only_the_minor_release_of_numba_that_is_tested():
 
 def first(values):
     return values[0] + np.zeros(1)[0]
+
+
+def test_two_compilers_that_save_a_kernel_at_once_keep_both_of_its_signatures(tmp_path, monkeypatch):
+    monkeypatch.setenv("ENBANC_CACHE", str(tmp_path))
+    save = IndexDataCacheFile._save_index
+
+    def save_after_the_other(self, overloads):
+        monkeypatch.setattr(IndexDataCacheFile, "_save_index", save)
+        kernel(first)(np.ones(1, np.int32))
+        save(self, overloads)
+
+    monkeypatch.setattr(IndexDataCacheFile, "_save_index", save_after_the_other)
+    kernel(first)(np.ones(1))
+    later = kernel(first)
+    assert [later(np.ones(1)), later(np.ones(1, np.int32))] == [1, 1]
+    assert later.stats.cache_hits.total() == 2
 
 
 def test_kernels_are_cached_in_our_folder():

@@ -3,7 +3,7 @@
 Numba checks only a kernel's own file, so an edit to a kernel that it calls would go unnoticed.
 Here each module's cache folder is named by the source of everything that the module imports.
 
-`FunctionCache`, `_cache` and `_nrt` are Numba's internals, which any minor release may change. So
+Its cache classes, `_cache` and `_nrt` are Numba's internals, which any minor release may change. So
 pyproject.toml admits one minor release, and tests/test_jit.py checks what we expect of each.
 """
 
@@ -18,7 +18,7 @@ from typing import Any, TypeVar, cast
 
 import numba
 from llvmlite import ir
-from numba.core.caching import FunctionCache
+from numba.core.caching import FunctionCache, IndexDataCacheFile
 from numba.extending import intrinsic
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -49,6 +49,13 @@ def _stamp(module: str) -> str:
 
 class _Cache(FunctionCache):  # type: ignore[misc]
     """Numba neither syncs nor locks its files. A power cut, a race or a full disk must cost only time."""
+
+    def _index_key(self, sig: Any, codegen: Any) -> Any:
+        """Also turns to this key's own index. Compilers that share one overwrite each other's entries."""
+        key = super()._index_key(sig, codegen)
+        name = f"{self._impl.filename_base}.{hashlib.sha256(repr(key).encode()).hexdigest()[:16]}"
+        self._cache_file = IndexDataCacheFile(self._cache_path, name, self._impl.locator.get_source_stamp())
+        return key
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         try:
