@@ -121,3 +121,23 @@ def test_numerals(tmp_path, style, count, language, label):
     numbering = definition(1, level(0, "%1", style, start=count)) + use(1, 1)
     file = word_file(tmp_path / "a.docx", item(mark=f"<w:lang w:val='{language}'/>"), numbering=numbering)
     assert read_document(file) == ((f"{label} x", []) if label else (f"{count} x", [Remark.NUMERALS.value]))
+
+
+@pytest.mark.parametrize(
+    ("values", "labels", "sure"),
+    [
+        ({1: 5}, "1. 2. 2.5 2.6 3. 3.1 4.", True),
+        ({0: 2, 1: 5, 2: 1}, "1. 2. 2.5 2.6 3. 3.1 4.", True),
+        ({0: 7, 1: 5}, "1. 2. 2.5 2.6 3. 3.1 4.", False),
+    ],
+)
+def test_a_numbering_value_is_set_once(tmp_path, values, labels, sure):
+    overrides = "".join(
+        f"<w:lvlOverride w:ilvl='{depth}'><w:startOverride w:val='{count}'/></w:lvlOverride>"
+        for depth, count in values.items()
+    )
+    numbering = f"{NUMBERING}<w:num w:numId='8'><w:abstractNumId w:val='1'/>{overrides}</w:num>"
+    body = item() + item() + "".join(item(depth, 8) for depth in (1, 1, 0, 1)) + item()
+    text, remarks = read_document(word_file(tmp_path / "a.docx", body, numbering=numbering))
+    assert text.replace("x", "").split() == labels.split()
+    assert remarks == ([] if sure else [Remark.RESTART.value])

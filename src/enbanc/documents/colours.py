@@ -5,6 +5,7 @@ import re
 from enbanc.documents.document import Remark
 
 WHITE, BLACK = "FFFFFF", "000000"
+CLEAR = "TRANSPARENT"
 _HEX = re.compile("#?([0-9A-F]{6}|[0-9A-F]{3})")
 _RGB = re.compile(r"RGBA?\((\d{1,3}),(\d{1,3}),(\d{1,3})(?:,1(?:\.0*)?)?\)")
 _NAMED = {"WHITE": WHITE, "BLACK": BLACK, "WINDOWTEXT": BLACK}
@@ -34,7 +35,10 @@ def brightness(shade: str) -> float | None:
     return (0.299 * red + 0.587 * green + 0.114 * blue) / 255
 
 
-def why_unseen(ink: str, ground: str) -> Remark | None:
-    if not ink or ink != ground:
+def why_unseen(ink: str, ground: str, *, edged: bool) -> Remark | None:
+    """`FAINT` if the text is `edged` with an outline or a shadow, which may show it after all."""
+    if not ink or ink not in (ground, CLEAR):
         return None
-    return Remark.WHITE if ink == WHITE else Remark.BLACKED_OUT
+    if edged and ink in (WHITE, CLEAR):  # A redaction stays one.
+        return Remark.FAINT
+    return {CLEAR: Remark.HIDDEN, WHITE: Remark.WHITE}.get(ink, Remark.BLACKED_OUT)

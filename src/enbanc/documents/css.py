@@ -9,12 +9,16 @@ _SHEET_PIECE = re.compile(r"([^{}]*)([{}]|\Z)")
 _SIMPLE_SELECTOR = re.compile(r"(?:\*|[A-Za-z][\w-]*|[.#][\w-]+)(?:[.#][\w-]+)*")
 _SELECTOR_PART = re.compile(r"[.#]?[\w-]+")
 _IMPORTANT = re.compile(r"!\s*important")
+_PICTURE = re.compile(r"(?:url|gradient|image-set)\(")
 _LONG_FORMS = {
     "text-decoration-line": "text-decoration",
     "background-color": "background",
     "font": "font-size",
+    "-webkit-background-clip": "background-clip",
+    "-webkit-text-stroke-width": "-webkit-text-stroke",
 }
-COLOURS = {"color", "background", "background-image"}
+COLOURS = {"color", "background", "background-image", "background-clip", "text-shadow"}
+COLOURS |= {"-webkit-text-fill-color", "-webkit-text-stroke"}
 _TELLING = {"display", "visibility", "mso-hide", "font-size", "opacity", "text-decoration", *COLOURS}
 
 
@@ -77,3 +81,8 @@ def _declarations(body: str, weight: tuple[int, ...], order: int) -> Iterator[_D
         value, important = _IMPORTANT.subn("", stated)
         if value:
             yield _Declaration(bool(important), weight, at, _LONG_FORMS.get(name, name), value.strip())
+        if value and name == "background":
+            picture = value if _PICTURE.search(value) else "none"
+            yield _Declaration(bool(important), weight, at, "background-image", picture)
+            if "text" in value.split():
+                yield _Declaration(bool(important), weight, at, "background-clip", "text")

@@ -26,6 +26,10 @@ class Remark(Enum):
     NUMERALS = "Numbers in an unsupported style are given as 1, 2, 3."
     INSERTED_FILE = "Text that is inserted from another file is left out."
     STYLE_SHEET = "Part of a style sheet is ignored, so text that it hides or strikes out may be read."
+    FAINT = (
+        "Text is read that may be invisible: that depends on a shadow, outline, picture or unusual colour."
+    )
+    RESTART = "A numbering value is set for several levels at once, so check the clause numbers after it."
     FRONT_MATTER = "The block between the first two rules is taken for settings, and left out."
     CHANGES = "Tracked changes are read as accepted."
     STRUCK = "Struck-out text is left out."

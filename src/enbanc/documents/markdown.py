@@ -8,10 +8,10 @@ from typing import NamedTuple
 from markdown_it import MarkdownIt
 from selectolax.lexbor import LexborHTMLParser, LexborNode
 
-from enbanc.documents.colours import BLACK, WHITE, colour, why_unseen
 from enbanc.documents.css import COLOURS, Sheet
 from enbanc.documents.document import Document, Remark, finished
 from enbanc.documents.numerals import numeral
+from enbanc.documents.paint import Paint
 from enbanc.documents.scripts import subscript, superscript
 
 _FRONT_MATTER = re.compile(
@@ -39,7 +39,6 @@ _LIST_STYLE = re.compile(r"list-style(?:-type)?\s*:(?:\s*(?:in|out)side)?\s*([\w
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _UNSEEN = {"script", "style", "template", "head", "title", "iframe", "noembed", "noframes"}
 _STRUCK = {"del", "s", "strike"}
-_AS_IT_IS = {"inherit", "unset", "revert", "none", "transparent"}
 _SCRIPTS = {"sup": superscript, "sub": subscript}
 _LIST_STYLES = {"a": "lowerLetter", "A": "upperLetter", "i": "lowerRoman", "I": "upperRoman", "1": "decimal"}
 _LIST_STYLES |= {
@@ -110,8 +109,7 @@ class _Open(NamedTuple):
     """An element, with what it passes on to its content."""
 
     tag: str
-    ink: str
-    ground: str = WHITE
+    paint: Paint
     lists: int = 0
     """How many are around it."""
     absent: bool = False
@@ -123,11 +121,8 @@ class _Open(NamedTuple):
     def child(self, tag: str, style: dict[str, str], lists: int) -> "_Open":
         absent = style.get("display") == "none" or style.get("mso-hide") == "all" or tag in _UNSEEN
         visibility, size = style.get("visibility", "inherit"), style.get("font-size", "inherit")
-        ink = _colour(style, "color") or self.ink
-        ground = "mixed" if _colour(style, "background-image") else _colour(style, "background")
-        ground = ink if ground == "CURRENTCOLOR" else ground
         return _Open(
-            *(tag, ink, ground or self.ground, lists),
+            *(tag, self.paint.within(style), lists),
             script=self.script or (tag if tag in _SCRIPTS else ""),
             absent=self.absent or absent or bool(_ZERO.match(style.get("opacity", ""))),
             struck=self.struck or "line-through" in style.get("text-decoration", ""),
@@ -141,7 +136,7 @@ class _Page:
         self.parts: list[str] = []
         self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubted else set()
         self._sheet = sheet
-        self._open = [_Open("", BLACK)]
+        self._open = [_Open("", Paint())]
         self._lists: list[_List] = []
         """The enclosing ones."""
 
@@ -206,9 +201,10 @@ class _Page:
         doubted = self._sheet.doubted  # A rule that was not applied may show the text.
         hidden = element.invisible and "visibility" not in doubted
         hidden |= element.sizeless and "font-size" not in doubted
-        ink = "" if "color" in doubted else element.ink
-        if data.strip() and (unseen := Remark.HIDDEN if hidden else why_unseen(ink, element.ground)):
+        unseen = Remark.HIDDEN if hidden else None if "color" in doubted else element.paint.verdict()
+        if data.strip() and unseen:
             self.remarks.add(unseen)
+        if data.strip() and unseen not in (None, Remark.FAINT):
             self.parts.append(" " * (unseen is Remark.BLACKED_OUT))
             return
         if element.script:
@@ -241,12 +237,6 @@ def _presumed(tag: str, given: dict[str, str | None]) -> dict[str, str]:
         if tag == "mark"
         else given.get("text" if tag == "body" else "color"),
         "background": "yellow" if tag == "mark" else given.get("bgcolor"),
+        "background-image": given.get("background") if tag in ("body", "table", "tr", "td", "th") else None,
     }
     return {name: value.lower() for name, value in stated.items() if value}
-
-
-def _colour(style: dict[str, str], name: str) -> str:
-    """Empty if it is left as it is."""
-    if style.get(name) == "initial":
-        return BLACK if name == "color" else ""
-    return "" if style.get(name) in _AS_IT_IS else colour(style.get(name, ""))

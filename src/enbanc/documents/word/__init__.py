@@ -11,6 +11,7 @@ from enbanc.documents.word.numbering import Lists
 from enbanc.documents.word.package import Package
 from enbanc.documents.word.story import PARAGRAPH, Story
 from enbanc.documents.word.styles import Styles
+from enbanc.documents.word.theme import Theme
 
 _CONTENT = {"t", "sym", "drawing", "pict", "object"}
 _CHANGES = {"ins", "del", "moveFrom", "moveTo", "cellIns", "cellDel"}
@@ -29,7 +30,8 @@ def read_word(file: Path | BinaryIO, name: str) -> Document:
 
 def _read(package: Package) -> Document:
     remarks: set[Remark] = set()
-    styles = Styles(package.related("styles"), package.main.find("background"), package.related("theme"))
+    theme = Theme(package.related("theme"), package.related("settings"))
+    styles = Styles(package.related("styles"), package.main.find("background"), theme)
     lists, notes = Lists(package.related("numbering"), styles), Notes(package, remarks)
 
     def story() -> Story:

@@ -7,13 +7,13 @@ from enbanc.documents.colours import brightness, colour
 from enbanc.documents.document import Remark
 from enbanc.documents.word.package import alternative, is_on
 from enbanc.documents.word.styles import LIGHT, MIXED
+from enbanc.documents.word.theme import Theme
 
 _PICTURES = {"blip", "imagedata", "chart", "relIds", "OLEObject", "control", "contentPart"}
 _OLD_SHAPES = {"shape", "rect", "roundrect", "oval"}
-_IN_THEME = {"bg1": "lt1", "tx1": "dk1", "bg2": "lt2", "tx2": "dk2"}
 
 
-def contents(drawing: Element, theme: Element, remarks: set[Remark]) -> list[tuple[Element | str, str]]:
+def contents(drawing: Element, theme: Theme, remarks: set[Remark]) -> list[tuple[Element | str, str]]:
     """Its text boxes, and the text of its WordArt, each with the colour behind it."""
     if any(shape.get("hr") for shape in drawing):  # a rule between paragraphs
         return []
@@ -24,7 +24,7 @@ def contents(drawing: Element, theme: Element, remarks: set[Remark]) -> list[tup
 
 
 def _contents(
-    parent: Element, fill: str, theme: Element, remarks: set[Remark]
+    parent: Element, fill: str, theme: Theme, remarks: set[Remark]
 ) -> Iterator[tuple[Element | str, str]]:
     for element in parent:
         if _is_hidden(element):
@@ -41,7 +41,7 @@ def _contents(
             yield from _contents(inner, _fill(inner, theme) or fill, theme, remarks)
 
 
-def _fill(shape: Element, theme: Element) -> str | None:
+def _fill(shape: Element, theme: Theme) -> str | None:
     """None if it is no shape. One with no fill may lie over anything, such as a cover's picture."""
     if shape.tag in _OLD_SHAPES:
         return _old_fill(shape)
@@ -51,15 +51,8 @@ def _fill(shape: Element, theme: Element) -> str | None:
         return LIGHT if shape.find("style/fontRef/schemeClr[@val='lt1']") is None else MIXED
     paint = shape.find("spPr/solidFill/*")
     changes = {each.tag: each.get("val", "") for each in (() if paint is None else paint)}
-    if paint is not None and paint.tag == "schemeClr":
-        name = _IN_THEME.get(paint.get("val", ""), paint.get("val"))
-        paints = (
-            each for slot in theme.iterfind("themeElements/clrScheme/*") if slot.tag == name for each in slot
-        )
-        paint = next(paints, None)
-    if paint is None:
+    if paint is None or not (shade := theme.paint(paint)):
         return MIXED
-    shade = colour(paint.get("lastClr") or paint.get("val", MIXED))
     return _tinted(shade, changes) if changes else shade
 
 

@@ -94,13 +94,22 @@ class Counters:
         """Count the item, or number it `start`, and return its label."""
         used, depth = item
         counts = self._counts.setdefault(used.definition, {})
+        unused = {at: count for at, count in used.restarts.items() if (used.id, at) not in self._begun}
         for at in range(depth + 1):
             # A level above that has had no item yet is counted as though it had.
-            if at not in counts or (at == depth and at in used.restarts and (used.id, at) not in self._begun):
-                counts[at] = _start(used, at)
+            if at not in counts or (at == depth and at in unused):
+                counts[at] = unused.get(at, _start(used, at))
                 self._begun.add((used.id, at))
             elif at == depth:
                 counts[at] += 1
+        if depth in unused:  # To set 2.5, Word sets the level above to 2, which must not come back later.
+            self._begun |= {(used.id, at) for at in range(depth)}
+            if any(
+                count != (counts[at] if at <= depth else _start(used, at))
+                for at, count in unused.items()
+                if at in used.levels
+            ):
+                self._remarks.add(Remark.RESTART)
         if start is not None:
             counts[depth] = start
         for at in range(depth + 1, _LEVELS):
@@ -118,7 +127,7 @@ class Counters:
 
 
 def _start(used: List, depth: int) -> int:
-    return used.restarts.get(depth, number(value(used.levels.get(depth), "start")))
+    return number(value(used.levels.get(depth), "start"))
 
 
 def format_of(settings: Element | None, default: str) -> str:

@@ -111,7 +111,7 @@ class Story:
                     self._children(element)
 
     def _table(self, table: Element) -> None:
-        self._cells |= cells(table, self._styles.lineage(value(table, "tblPr/tblStyle")))
+        self._cells |= cells(table, self._styles.lineage(value(table, "tblPr/tblStyle")), self._styles.theme)
         self._children(table)
 
     def _row_or_cell(self, element: Element) -> None:
@@ -131,7 +131,7 @@ class Story:
         style = value(properties, "pStyle")
         place.style, place.rise = style if self._styles.lineage(style) else self._styles.usual, None
         layers = self._styles.layers("pPr", properties, place.style)
-        place.ground, place.leaders = ground(first(layers, "shd")), _leaders(layers)
+        place.ground, place.leaders = ground(first(layers, "shd"), self._styles.theme), _leaders(layers)
         mark, section = paragraph.findall("pPr/rPr"), paragraph.find("pPr/sectPr")
         frame = paragraph.find("pPr/framePr")
         runs_on = any(first(mark, change) is not None for change in ("del", "moveFrom"))
@@ -175,7 +175,11 @@ class Story:
     def _why_unseen(self, look: Look) -> Remark | None:
         if look.hidden or look.struck:
             return Remark.HIDDEN if look.hidden else Remark.STRUCK
-        return why_unseen(*look.colours(self._place.ground or self._place.behind))
+        verdict = self._verdict(look)
+        return None if verdict is Remark.FAINT else verdict
+
+    def _verdict(self, look: Look) -> Remark | None:
+        return why_unseen(*look.colours(self._place.ground or self._place.behind), edged=look.edged)
 
     def _run(self, run: Element) -> None:
         look = self._look(run.findall("rPr"))
@@ -232,6 +236,8 @@ class Story:
                 self._write(self._unsaved())
 
     def _text(self, text: str, look: Look) -> None:
+        if look.edged and text.strip() and self._verdict(look):
+            self._remarks.add(Remark.FAINT)
         before, self._place.rise = self._place.rise, look.rise if text[-1:].strip() else None
         raised = before is not None and look.rise >= max(before, 0) + _RAISED and text.strip().isdecimal()
         if look.underlined and text.isspace() and len(text) > 2:

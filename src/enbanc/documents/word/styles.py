@@ -5,7 +5,9 @@ from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
 from enbanc.documents.colours import BLACK, WHITE, brightness, colour
+from enbanc.documents.word.effects import filling, is_edged
 from enbanc.documents.word.package import find, is_on, number, value
+from enbanc.documents.word.theme import Theme
 
 MIXED, LIGHT = "mixed", "light"
 """Grounds on which every colour may show. On the second, the automatic colour is black."""
@@ -23,6 +25,7 @@ class Look(NamedTuple):
     hidden: bool
     struck: bool
     ink: str
+    edged: bool
     highlight: str | None
     ground: str | None
     """The run's own."""
@@ -43,7 +46,7 @@ class Look(NamedTuple):
 
 
 class Styles:
-    def __init__(self, part: Element, background: Element | None, theme: Element) -> None:
+    def __init__(self, part: Element, background: Element | None, theme: Theme) -> None:
         self._styles = {style.get("styleId", ""): style for style in part.iterfind("style")}
         self._defaults = part.findall("docDefaults/rPrDefault/rPr")
         self._lineages: dict[str, list[Element]] = {}
@@ -52,7 +55,11 @@ class Styles:
         self.usual = next(usual, "")
         """The style of a paragraph that names none."""
         self.theme = theme
-        paper = WHITE if background is None else colour(background.get("color", WHITE))
+        paper = (
+            WHITE
+            if background is None
+            else theme.chosen(background) or colour(background.get("color", WHITE))
+        )
         self.page = WHITE if paper == WHITE else LIGHT if _is_light(paper) else MIXED
         """A page's colour is not printed, so text of the same colour may be seen."""
 
@@ -97,12 +104,14 @@ class Styles:
         font = next(
             (each for each in fonts if each.get("ascii") or each.get("asciiTheme")), Element("rFonts")
         )
+        fill = filling(settings.get("textFill"), self.theme)
         return Look(
             hidden=in_any_style("vanish"),
             struck=in_any_style("strike") or in_any_style("dstrike"),
-            ink=_ink(settings.get("color", Element("color"))),
+            ink=_ink(settings.get("color", Element("color")), self.theme) if fill is None else fill,
+            edged=is_edged(settings, self.theme),
             highlight=_HIGHLIGHTS.get(setting("highlight")),
-            ground=ground(settings.get("shd")),
+            ground=ground(settings.get("shd"), self.theme),
             capitals=is_on(settings.get("caps")),
             underlined=setting("u") not in ("", "none", "words"),
             script=setting("vertAlign"),
@@ -120,12 +129,14 @@ def value_in(layers: Iterable[Element | None], path: str, default: str = "") -> 
     return value(first(layers, path), ".", default)
 
 
-def ground(shading: Element | None) -> str | None:
+def ground(shading: Element | None, theme: Theme) -> str | None:
     """Its colour, or None if what lies behind it shows through."""
     if shading is None:
         return None
     pattern = shading.get("val", "nil")
-    fill, lines = (colour(shading.get(name, _AUTO)) for name in ("fill", "color"))
+    fill, lines = (
+        theme.chosen(shading, kind) or colour(shading.get(kind.lower(), _AUTO)) for kind in ("Fill", "Color")
+    )
     if pattern == "solid":
         return BLACK if lines == _AUTO else lines
     if pattern in ("clear", "nil") or (lines == WHITE and fill in (WHITE, _AUTO)):
@@ -133,11 +144,11 @@ def ground(shading: Element | None) -> str | None:
     return LIGHT if pattern in _THIN_PATTERNS and (fill == _AUTO or _is_light(fill)) else MIXED
 
 
-def _ink(setting: Element) -> str:
+def _ink(setting: Element, theme: Theme) -> str:
     """Some programs write black beside any colour of the theme, which is the one that Word shows."""
     ink = colour(setting.get("val", _AUTO))
     themed = setting.get("themeColor", "none") not in ("none", "text1", "dark1")
-    return "" if themed and ink in (BLACK, _AUTO) else ink
+    return theme.chosen(setting) or ("" if themed and ink in (BLACK, _AUTO) else ink)
 
 
 def _is_light(shade: str) -> bool:

@@ -6,6 +6,7 @@ from xml.etree.ElementTree import Element
 
 from enbanc.documents.word.package import is_on, number, value
 from enbanc.documents.word.styles import first, ground, nearest, value_in
+from enbanc.documents.word.theme import Theme
 
 _FLAGS = {"firstRow": 0x20, "lastRow": 0x40, "firstColumn": 0x80, "lastColumn": 0x100}
 _FLAGS |= {"noHBand": 0x200, "noVBand": 0x400}
@@ -18,7 +19,7 @@ class Cell(NamedTuple):
     ground: str | None = None
 
 
-def cells(table: Element, styles: list[Element]) -> dict[Element, Cell]:
+def cells(table: Element, styles: list[Element], theme: Theme) -> dict[Element, Cell]:
     """`styles` are the table's, and each on which it is based."""
     on, rows, found = _flags(table.find("tblPr/tblLook")), list(_within(table, "tr")), {}
     sizes = (value_in([table, *styles], f"tblPr/tblStyle{way}BandSize") for way in ("Row", "Col"))
@@ -48,7 +49,8 @@ def cells(table: Element, styles: list[Element]) -> dict[Element, Cell]:
             layers = [*(part for kind in applies if applies[kind] for part in parts.get(kind, ())), *styles]
             grounds = [cell.find("tcPr/shd"), row.find("tblPrEx/shd"), first(layers, "tcPr/shd")]
             behind = first([table, *layers], "tblPr/shd")
-            shaded = nearest(ground(first(layers, "pPr/shd")), *map(ground, (first(grounds, "."), behind)))
+            shadings = first(layers, "pPr/shd"), first(grounds, "."), behind
+            shaded = nearest(*(ground(each, theme) for each in shadings))
             found[cell] = Cell(tuple(each for layer in layers for each in layer.iterfind("rPr")), shaded)
     return found
 
