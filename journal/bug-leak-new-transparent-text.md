@@ -10,6 +10,6 @@
 
 **Test.** `tests/documents/test_paint.py`.
 
-**Cost.** White text with a shadow or an outline is now read, with a remark, even if the effect does not show it. Word was not at hand. Text that CSS moves off the page or clips is still read with no remark.
+**Cost.** White text with a shadow or an outline is now read, with a remark, even if the effect does not show it. Word was not at hand. Text that CSS clips or moves off the page is read, and the usual ways of doing so are remarked on.
 
 **Tried and dropped.** Letting an effect excuse any colour: a black redaction in a shadowed heading was then read. Taking a tinted fill for visible: nearly black text under a black highlight was then read.

@@ -8,7 +8,7 @@
 
 **Fix.** It applies once, and uses up those of the levels above. A restart takes the level's own start, as in steps 3 and 8 of [MS-DOC] 2.4.6.4. This reverses the reading of ECMA-376 in [the yardstick's entry](bug-wrong-10-yardstick.md). Where the values of other levels would change the numbers, there is a remark.
 
-**Test.** `test_a_numbering_value_is_set_once`. Its labels are LibreOffice's rule.
+**Test.** `test_a_numbering_value_is_set_once`.
 
 **Cost.** Word was not at hand. Ten of twelve sequences agree with LibreOffice. In the other two, a list sets 7 and 5 for two levels: we give 7.5 where it gives 7.1, or 1.5 at the start of a file.
 

@@ -119,3 +119,18 @@ BOX = new_box("<a:solidFill><a:schemeClr val='bg1'/></a:solidFill>")
 )
 def test_a_document_may_swap_its_themes_light_and_dark(tmp_path, body, seen):
     assert read_document(word_file(tmp_path / "a.docx", body, settings=DARK)).text == seen
+
+
+@pytest.mark.parametrize(
+    ("style", "remark"),
+    [
+        ("position: absolute; left: -9999px", "DISPLACED"),
+        ("max-height: 0; overflow: hidden", "DISPLACED"),
+        ("clip-path: inset(50%)", "DISPLACED"),
+        ("transform: scale(0)", "DISPLACED"),
+        ("text-indent: -36.0pt; height: 0.5em; transform: scale(0.9); clip: auto", ""),
+    ],
+)
+def test_text_that_may_lie_out_of_sight_is_remarked_on(tmp_path, style, remark):
+    (tmp_path / "a.md").write_text(f"<style>div {{{style}}}</style>\n\n<div>90</div>")
+    assert read_document(tmp_path / "a.md") == ("90", [Remark[remark].value] if remark else [])

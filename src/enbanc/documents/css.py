@@ -20,6 +20,17 @@ _LONG_FORMS = {
 COLOURS = {"color", "background", "background-image", "background-clip", "text-shadow"}
 COLOURS |= {"-webkit-text-fill-color", "-webkit-text-stroke"}
 _TELLING = {"display", "visibility", "mso-hide", "font-size", "opacity", "text-decoration", *COLOURS}
+_DISPLACING = {
+    **dict.fromkeys(("left", "right", "top", "margin-left", "margin-top", "text-indent"), r"-\d{3}"),
+    **dict.fromkeys(("width", "height", "max-width", "max-height"), r"[01](?:px)?$|0[a-z%]+$"),
+    **dict.fromkeys(("clip", "clip-path"), r"\w+\("),
+    "transform": r"scale[xy]?\(0[,)]|translate[xy]?\(-\d{3}",
+}
+
+
+def may_displace(style: dict[str, str]) -> bool:
+    """Whether it may clip its content or move it off the page. Only laying out the page would tell."""
+    return any(re.match(_DISPLACING[name], style[name]) for name in style.keys() & _DISPLACING.keys())
 
 
 class _Declaration(NamedTuple):
@@ -56,7 +67,11 @@ class Sheet:
     def _add(self, selector: str, body: str, order: int) -> None:
         parts = [each if each[0] in ".#" else each.lower() for each in _SELECTOR_PART.findall(selector)]
         weight = (0, selector.count("#"), selector.count("."), len(parts))
-        found = [each for each in _declarations(body, weight, order) if each.name in _TELLING]
+        found = [
+            each
+            for each in _declarations(body, weight, order)
+            if each.name in _TELLING or may_displace({each.name: each.value})
+        ]
         if _SIMPLE_SELECTOR.fullmatch(selector):
             self._rules.setdefault(frozenset(parts), []).extend(found)
         else:

@@ -29,6 +29,7 @@ class Remark(Enum):
     FAINT = (
         "Text is read that may be invisible: that depends on a shadow, outline, picture or unusual colour."
     )
+    DISPLACED = "Text is read that its style may clip or move off the page."
     RESTART = "A numbering value is set for several levels at once, so check the clause numbers after it."
     FRONT_MATTER = "The block between the first two rules is taken for settings, and left out."
     CHANGES = "Tracked changes are read as accepted."

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from markdown_it import MarkdownIt
 from selectolax.lexbor import LexborHTMLParser, LexborNode
 
-from enbanc.documents.css import COLOURS, Sheet
+from enbanc.documents.css import COLOURS, Sheet, may_displace
 from enbanc.documents.document import Document, Remark, finished
 from enbanc.documents.numerals import numeral
 from enbanc.documents.paint import Paint
@@ -165,6 +165,8 @@ class _Page:
         remark = Remark.HIDDEN if hidden else Remark.STRUCK if element.struck else _REMARKS.get(tag)
         if remark and not (outer.absent or outer.struck):
             self.remarks.add(remark)
+        if may_displace(style) and not element.absent:
+            self.remarks.add(Remark.DISPLACED)
         if tag == "link" and (given.get("rel") or "").lower() == "stylesheet":
             self.remarks.add(Remark.STYLE_SHEET)
         if not element.absent:  # An item that is struck out still takes its number.
