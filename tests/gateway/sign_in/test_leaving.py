@@ -1,8 +1,6 @@
 """Once a lawyer has left a browser, the next person there does not get her drafts."""
 
-import re
 import time
-from urllib.parse import urljoin
 
 import pytest
 from playwright.async_api import Page, expect
@@ -114,78 +112,6 @@ async def test_a_refused_try_does_not_admit_a_login_for_ever(page: Page, careles
     async with page.expect_response("**/finish") as answer:
         await button(page, "Continue with your firm").click()
     assert (await answer.value).status == 401
-
-
-async def depart_and_stay(page: Page, careless: Careless) -> str:
-    """Leaves the tab at the provider, which answers later requests. Returns that address."""
-    await page.goto(careless.site)
-    await page.route(
-        re.compile("/authorization_endpoint"), lambda route: route.fulfill(body="Log in"), times=1
-    )
-    await button(page, "Continue with your firm").click()
-    await expect(page.locator("body")).to_have_text("Log in")
-    careless.claims["auth_time"] = int(time.time())
-    return page.url
-
-
-async def is_kept_out(page: Page) -> None:
-    assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "sign-in"
-
-
-async def test_a_sign_out_ends_a_sign_in_that_another_tab_began(page: Page, careless: Careless) -> None:
-    provider = await depart_and_stay(page, careless)
-    other = await page.context.new_page()
-    await other.goto(careless.site)
-    careless.claims["auth_time"] = int(time.time()) + 60
-    await button(other, "Continue with your firm").click()
-    await button(other, "Sign out").click()
-    await is_kept_out(other)
-    await page.evaluate("(url) => location.assign(url + '&again')", provider)
-    await is_kept_out(page)
-
-
-async def test_a_providers_waiting_page_may_reload_itself(page: Page, careless: Careless) -> None:
-    await depart_and_stay(page, careless)
-    await page.evaluate("location.reload()")
-    assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "app"
-
-
-_LIKE_A_PROVIDER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a provider's page may do the same"
-)
-
-
-@pytest.mark.parametrize("way", ["reload", pytest.param("assign", marks=_LIKE_A_PROVIDER)])
-async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
-    page: Page, careless: Careless, way: str
-) -> None:
-    answer = await page.request.get(await depart_and_stay(page, careless), max_redirects=0)
-    await page.route(re.compile("/sign-in/a"), lambda route: route.fulfill(status=502, body="Away"), times=1)
-    await page.evaluate("(url) => location.assign(url)", answer.headers["location"])
-    await expect(page.locator("body")).to_have_text("Away")
-    await page.evaluate(f"location.{way}(location.href)")  # The error page's own button is like the second.
-    await is_kept_out(page)
-
-
-@pytest.mark.parametrize("way", [pytest.param("reload", marks=_LIKE_A_PROVIDER), "back"])
-async def test_whoever_finds_an_unfinished_sign_in_cannot_finish_it(
-    page: Page, careless: Careless, way: str
-) -> None:
-    provider = await depart_and_stay(page, careless)
-    if way == "back":
-        await page.route("**/elsewhere", lambda route: route.fulfill(body="Another site"))
-        await page.goto(urljoin(provider, "/elsewhere"))
-    await page.route("**/nothing", lambda route: route.abort())  # Any route turns the browser's cache off.
-    await (page.go_back() if way == "back" else page.reload())
-    await is_kept_out(page)
-
-
-async def test_a_tab_left_at_the_provider_admits_no_login_of_long_ago(page: Page, careless: Careless) -> None:
-    provider = await depart_and_stay(page, careless)
-    await page.context.clock.set_system_time(time.time() + 3600)
-    careless.claims["auth_time"] = int(time.time()) - 1800
-    await page.evaluate("(url) => location.assign(url + '&again')", provider)
-    await is_kept_out(page)
 
 
 async def test_a_provider_that_reports_no_login_admits_nobody_on_any_try(

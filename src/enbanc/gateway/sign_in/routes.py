@@ -80,7 +80,10 @@ async def come_back(request: web.Request) -> web.Response:
     """The provider sends the browser here. The page gets the answer in a fragment, which no log records."""
     if "error" in request.query and (party := request.app[_PARTIES].get(request.match_info["firm"])):
         party.log_refusal(request.query)
-    answer = {name: request.query.get(name, "") for name in ("code", "state", "error")}
+    answer = {name: request.query.get(name, "") for name in ("code", "state", "error", "returned_at")}
+    # A page cannot see who began its navigation. These are the browser's words, which no provider can set.
+    answer["pressed"] = request.headers.get("Sec-Fetch-User", "")
+    answer["from"] = request.headers.get("Sec-Fetch-Site", "")
     fragment = urlencode({"firm": request.match_info["firm"], **answer}, errors="replace")
     return web.Response(status=303, headers={"Location": f"../#sign-in?{fragment}"})
 

@@ -4,11 +4,11 @@ import { ALWAYS, Api, persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
 import { dropAll, holdsWork, keep, recall } from "./kept.js";
 import { mountKeys } from "./keys.js";
+import { beganBefore } from "./navigation.js";
 import { retrying } from "./refusals.js";
 import { endSso, finishSso, offerSso, revokeEnded } from "./sso.js";
 
 const SLOW_MS = 1000;
-const CLOCKS_MS = 500;
 const ERASES =
   "This tab holds unsent text from another account, which this one may not see. Sign in and erase that text? " +
   "To keep it, cancel, and sign in with a key of the account that wrote it.";
@@ -118,7 +118,7 @@ export async function signIn({ admin }) {
 
   // A browser gives a closed tab its storage back when anybody reopens it. A reload differs in that it begins
   // before the old page goes. A tab that the browser only put to sleep was never closed.
-  const reloaded = performance.timeOrigin < Number(sessionStorage.getItem(left)) + CLOCKS_MS;
+  const reloaded = beganBefore(sessionStorage.getItem(left));
   if (!reloaded && !document.wasDiscarded) sessionStorage.removeItem(slot);
   const noteLeaving = () => sessionStorage.getItem(slot) && sessionStorage.setItem(left, Date.now());
   addEventListener("pagehide", noteLeaving, { once: true });

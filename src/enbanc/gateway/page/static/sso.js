@@ -2,6 +2,7 @@
 
 import { ALWAYS, Api, persist } from "./api.js";
 import { element } from "./dom.js";
+import { isByHand, isRepeat, stampReturns } from "./navigation.js";
 
 const PENDING = "enbanc.signing-in";
 const LAST_FIRM = "enbanc.firm";
@@ -9,10 +10,16 @@ const LAST_FIRM = "enbanc.firm";
 const ISSUED = "enbanc.sign-in/";
 /** In a tab, when the try began that a provider answered with an old login. She is told to log in there first. */
 const REFUSED_AT = "enbanc.refused-at";
-/** A sign-in under way is good only while the browser has the mark that it began with. Signing out removes that. */
+/**
+ * A sign-in under way is good only while the browser has the mark that it began with. A sign-out removes that.
+ * So does a return in any tab, since a login made for one tab would admit whoever finds the other.
+ */
 const MARK = "enbanc.signing-in-mark";
 /** After this long, a login is no longer taken for hers. */
 const LOGGING_IN_MS = 5 * 60_000;
+/** The same after a reload by hand. A provider's form that reloads itself when she submits it looks like one. */
+const BY_HAND_MS = 10_000;
+const INTERRUPTED = "That sign-in was interrupted. Please start again.";
 const RETURN = "#sign-in?";
 const STILL_SIGNED_IN =
   "You may still be signed in at your firm's own sign-in service. If others use this computer, sign out there too.";
@@ -41,6 +48,7 @@ export async function offerSso(form, onProblem) {
 async function depart(firm, remember) {
   const refused = Number(sessionStorage.getItem(REFUSED_AT));
   const since = Date.now() - refused < LOGGING_IN_MS ? refused : Date.now();
+  await stampReturns();
   const { url, state, verifier } = await post(encodeURIComponent(firm));
   sessionStorage.removeItem(REFUSED_AT);
   localStorage.setItem(LAST_FIRM, firm);
@@ -55,7 +63,9 @@ export async function finishSso() {
   if (!location.hash.startsWith(RETURN)) return;
   const answer = Object.fromEntries(new URLSearchParams(location.hash.slice(RETURN.length)));
   const pending = JSON.parse(sessionStorage.getItem(PENDING));
+  const mark = localStorage.getItem(MARK);
   sessionStorage.removeItem(PENDING);
+  localStorage.removeItem(MARK);
   history.replaceState(null, "", location.pathname + (pending?.hash ?? ""));
   // Another state would sign her in as somebody else. Another firm would hand its code to this one's provider.
   if (!pending || answer.state !== pending.state || answer.firm !== pending.firm) {
@@ -63,17 +73,14 @@ export async function finishSso() {
   }
   if (answer.error || !answer.code) throw new Error("Your firm did not sign you in. Try again, or ask its help desk.");
   const { firm, verifier, remember, since } = pending;
-  // Back, or a reload of our own address, repeats what somebody left unfinished, with no login.
-  // A provider's waiting page may reload itself, and redirects from another site are not counted.
-  const { type, redirectCount } = performance.getEntriesByType("navigation")[0];
-  const repeated = type === "back_forward" || (type === "reload" && redirectCount > 0);
-  if (repeated || pending.mark !== localStorage.getItem(MARK)) {
-    throw new Error("That sign-in was interrupted. Please start again.");
-  }
-  const age = Math.min(Math.max(0, Date.now() - since), LOGGING_IN_MS);
+  if (isRepeat(answer) || mark !== pending.mark) throw new Error(INTERRUPTED);
+  const allowed = Math.min(Math.max(0, Date.now() - since), LOGGING_IN_MS);
+  const age = isByHand(answer) ? Math.min(allowed, BY_HAND_MS + performance.now()) : allowed;
   const body = { code: answer.code, verifier, max_age: age / 1000 };
   const user = await post(`${encodeURIComponent(firm)}/finish`, body).catch((error) => {
-    if (error.code === "still_signed_in") sessionStorage.setItem(REFUSED_AT, since);
+    if (error.code !== "still_signed_in") throw error;
+    if (isByHand(answer)) throw new Error(INTERRUPTED); // Or his next try would accept her login.
+    sessionStorage.setItem(REFUSED_AT, since);
     throw error;
   });
   localStorage.setItem(ISSUED + user.key_id, user.expires_at);

@@ -1,0 +1,33 @@
+// How the browser came to this page. Whoever uses it next must not be able to repeat what she left.
+
+const CLOCKS_MS = 500;
+const STAMP = "assets/stamp.js";
+const { type, redirectCount } = performance.getEntriesByType("navigation")[0] ?? {};
+const stampPolicy = window.trustedTypes?.createPolicy("stamp", { createScriptURL: () => STAMP });
+
+/** Whether this page had begun to load by that time, in Unix milliseconds. */
+export const beganBefore = (time) => performance.timeOrigin < Number(time) + CLOCKS_MS;
+
+/** Have the providers' returns stamped with their time, unless this browser allows no service worker. */
+export async function stampReturns() {
+  try {
+    const script = stampPolicy?.createScriptURL("") ?? STAMP;
+    const registration = await navigator.serviceWorker.register(script, { scope: "sign-in/" });
+    const worker = registration.installing ?? registration.waiting;
+    while (!registration.active && worker.state !== "redundant") {
+      await new Promise((resolve) => worker.addEventListener("statechange", resolve, { once: true }));
+    }
+  } catch (error) {
+    console.warn(error);
+  }
+}
+
+/** Whether a provider's return only repeats an earlier one. */
+export function isRepeat({ returned_at: returnedAt }) {
+  if (type === "back_forward") return true;
+  // With no stamp, a reload of our own address shows by its redirects: those from another site are not counted.
+  return returnedAt ? !beganBefore(returnedAt) : type === "reload" && redirectCount > 0;
+}
+
+/** Whether somebody brought a return about with Reload or the address bar. A waiting page reloads with no press. */
+export const isByHand = ({ pressed, from }) => from === "none" || (type === "reload" && Boolean(pressed));

@@ -1,0 +1,183 @@
+"""Nobody finishes a sign-in that she left, and no provider's way of sending her back is taken for that."""
+
+import re
+import time
+from urllib.parse import urljoin
+
+import pytest
+from playwright.async_api import Page, expect
+
+from enbanc.gateway.page import assets
+from enbanc.gateway.replies import ApiError
+from enbanc.gateway.sign_in import routes
+from tests.gateway.page.browser import NEEDS_BROWSER, button, sign_in
+from tests.gateway.rig import Rig
+from tests.gateway.sign_in.careless import Careless
+from tests.gateway.sign_in.test_leaving import sign_ins
+
+pytestmark = NEEDS_BROWSER
+RELOAD_UNPRESSED = """() => {
+  const poll = () => (navigator.userActivation.isActive ? setTimeout(poll, 50) : location.reload());
+  poll();
+}"""
+
+
+async def depart_and_stay(page: Page, careless: Careless, login_age_s: int = 0) -> str:
+    """Leaves the tab at the provider since two minutes ago. It answers later requests to that address."""
+    await page.goto(careless.site)
+    await page.route(
+        re.compile("/authorization_endpoint"), lambda route: route.fulfill(body="Log in"), times=1
+    )
+    await page.evaluate("() => { const now = Date.now; Date.now = () => now() - 120_000; }")
+    await button(page, "Continue with your firm").click()
+    await expect(page.locator("body")).to_have_text("Log in")
+    careless.login_age_s = login_age_s
+    return page.url
+
+
+async def reloads_itself(page: Page) -> None:
+    """Whatever Playwright runs in a page counts as a press for some seconds, so nothing runs meanwhile."""
+    async with page.expect_response(re.compile("/assets/drafting.js")):
+        await page.evaluate(RELOAD_UNPRESSED)
+
+
+async def outcome(page: Page) -> str | None:
+    return await page.locator("#sign-in:visible, #app:visible").get_attribute("id")
+
+
+async def is_kept_out(page: Page, rig: Rig, earlier_keys: int = 0) -> None:
+    assert await outcome(page) == "sign-in"
+    assert sum(key.origin == "sign_in" for key in await rig.store.accounts.keys()) == earlier_keys
+
+
+@pytest.mark.parametrize("signs_out", [False, True])
+async def test_a_sign_in_ends_one_that_another_tab_began(
+    page: Page, rig: Rig, careless: Careless, signs_out: bool
+) -> None:
+    provider = await depart_and_stay(page, careless)
+    other = await page.context.new_page()
+    await other.goto(careless.site)
+    await button(other, "Continue with your firm").click()
+    await expect(other.locator("#who")).to_have_text("Jo Li · a")
+    if signs_out:
+        await button(other, "Sign out").click()
+        await is_kept_out(other, rig, 1)
+    await page.evaluate("(url) => location.assign(url + '&again')", provider)
+    await is_kept_out(page, rig, 1)
+    assert len(await sign_ins(rig)) == (not signs_out)
+
+
+async def test_a_sign_out_ends_a_sign_in_that_another_tab_began(
+    page: Page, rig: Rig, careless: Careless
+) -> None:
+    provider = await depart_and_stay(page, careless)
+    other = await page.context.new_page()
+    await sign_in(other, careless.site, rig.user.key)
+    await button(other, "Sign out").click()
+    await is_kept_out(other, rig)
+    await page.evaluate("(url) => location.assign(url + '&again')", provider)
+    await is_kept_out(page, rig)
+
+
+@pytest.mark.parametrize("origin", ["its own", "the gateway's"])
+async def test_a_providers_waiting_page_may_reload_itself(
+    page: Page, careless: Careless, origin: str
+) -> None:
+    provider = await depart_and_stay(page, careless, 60)
+    if origin == "the gateway's":
+        back = (await page.request.get(provider, max_redirects=0)).headers["location"]
+        await page.route("**/waiting", lambda route: route.fulfill(body="Waiting"), times=1)
+        await page.goto(f"{careless.site}/waiting")
+        await page.route("**/waiting", lambda route: route.fulfill(status=303, headers={"Location": back}))
+    await reloads_itself(page)
+    assert await outcome(page) == "app"
+
+
+async def test_a_providers_form_may_reload_itself_when_she_submits_it(page: Page, careless: Careless) -> None:
+    await depart_and_stay(page, careless)
+    await page.evaluate("location.reload()")
+    assert await outcome(page) == "app"
+
+
+@pytest.mark.parametrize("workers", ["allowed", "refused"])
+async def test_a_provider_may_return_her_by_a_script(page: Page, careless: Careless, workers: str) -> None:
+    if workers == "refused":
+        await page.add_init_script("delete Navigator.prototype.serviceWorker")
+    answer = await page.request.get(await depart_and_stay(page, careless, 60), max_redirects=0)
+    await page.evaluate("(url) => location.assign(url)", answer.headers["location"])
+    assert await outcome(page) == "app"
+
+
+@pytest.mark.parametrize(
+    ("lost", "way", "workers"),
+    [
+        ("redirect", "reload", "refused"),
+        ("redirect", "reload", "allowed"),
+        ("redirect", "assign", "allowed"),  # The error page's own button is like this.
+        ("page", "reload", "allowed"),
+    ],
+)
+async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
+    page: Page,
+    rig: Rig,
+    careless: Careless,
+    monkeypatch: pytest.MonkeyPatch,
+    lost: str,
+    way: str,
+    workers: str,
+) -> None:
+    def bad_gateway(*_: object, **__: object) -> None:
+        """Playwright's routes see no request that follows a redirect."""
+        raise ApiError(502, "away", "Away")
+
+    if workers == "refused":
+        await page.add_init_script("delete Navigator.prototype.serviceWorker")
+    provider = await depart_and_stay(page, careless)
+    with monkeypatch.context() as outage:
+        outage.setattr(*((routes, "urlencode") if lost == "redirect" else (assets, "_serve")), bad_gateway)
+        await page.evaluate("(url) => location.assign(url + '&again')", provider)
+        await expect(page.locator("body")).to_contain_text("Away")
+    await page.wait_for_function("(then) => Date.now() - then > 2000", arg=time.time() * 1000)  # She leaves.
+    await page.evaluate(f"location.{way}(location.href)")
+    await is_kept_out(page, rig)
+
+
+@pytest.mark.parametrize("way", ["reload", "address bar", "back"])
+async def test_whoever_finds_an_unfinished_sign_in_cannot_finish_it(
+    page: Page, rig: Rig, careless: Careless, way: str
+) -> None:
+    provider = await depart_and_stay(page, careless, 0 if way == "back" else 115)
+    if way == "back":
+        await page.route("**/elsewhere", lambda route: route.fulfill(body="Another site"))
+        await page.goto(urljoin(provider, "/elsewhere"))
+    await page.route("**/nothing", lambda route: route.abort())  # Any route turns the browser's cache off.
+    await {"reload": page.reload, "address bar": lambda: page.goto(provider), "back": page.go_back}[way]()
+    await is_kept_out(page, rig)
+    careless.login_age_s = 115
+    async with page.expect_response("**/finish") as second_try:
+        await button(page, "Continue with your firm").click()
+    assert (await second_try.value).status == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks the same as her own slow login")
+async def test_a_reloaded_page_of_the_providers_does_not_return_a_colleague(
+    page: Page, rig: Rig, careless: Careless
+) -> None:
+    answer = await page.request.get(await depart_and_stay(page, careless, 60), max_redirects=0)
+    script = f"<script>location.replace({answer.headers['location']!r})</script>"
+    await page.route(
+        re.compile("/authorization_endpoint"),
+        lambda route: route.fulfill(body=script, content_type="text/html"),
+    )
+    await page.reload(wait_until="commit")
+    await is_kept_out(page, rig)
+
+
+async def test_a_tab_left_at_the_provider_admits_no_login_of_long_ago(
+    page: Page, rig: Rig, careless: Careless
+) -> None:
+    provider = await depart_and_stay(page, careless, 1800)
+    await page.add_init_script("{ const now = Date.now; Date.now = () => now() + 3600_000; }")
+    async with page.expect_response("**/finish"):
+        await page.evaluate("(url) => location.assign(url + '&again')", provider)
+    await is_kept_out(page, rig)
