@@ -15,6 +15,7 @@ SELECT = """([id, from, to]) => {
   const node = document.getElementById(id).firstChild;
   getSelection().setBaseAndExtent(node, from, node, to);
 }"""
+ANSWERED = "(path) => performance.getEntriesByType('resource').some(({ name }) => name.endsWith(path))"
 
 
 def button(page: Page, name: str) -> Locator:
@@ -60,7 +61,13 @@ async def hide(page: Page, term: str) -> None:
 async def sign_in(page: Page, url: str, key: str) -> None:
     await page.goto(url)
     await page.locator("[name=key]").fill(key)
-    await button(page, "Sign in").click()
+    await button(page, "Sign in").press("Enter")  # The list of firms may move it in the middle of a click.
+
+
+async def settled(page: Page) -> None:
+    """Wait for the page's first requests. If one of them meets a dead key, the page reloads itself."""
+    for path in ("v1/keys", "v1/matters"):
+        await page.wait_for_function(ANSWERED, arg=path)
 
 
 async def previewed(page: Page) -> None:

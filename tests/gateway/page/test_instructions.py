@@ -34,6 +34,9 @@ async def test_a_published_precedent_comes_before_the_instruction(
     await sign_in(page, rig.url, rig.user.key)
     await button(page, "Choose a published precedent").click()
     await page.locator("#published-list button").click()
+    await expect(page.locator("[name=precedent]")).to_have_value(
+        form
+    )  # Until then the dialog takes the keys.
     await page.get_by_label("What to draft").fill(words)
     session = await rig.store.sessions.get(await press(page, "Start drafting"))
     assert list(session.messages) == lay_out("instruct", form, words)

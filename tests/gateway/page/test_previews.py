@@ -23,6 +23,7 @@ async def test_a_second_term_never_takes_a_similar_one_back(page: Page, rig: Rig
     await page.get_by_label("Opening words").fill("Goods for r&d labs (code rd) cost $7,000 or $70.00 and")
     for term in ("r&d", "rd"):
         await hide(page, term)
+    await previewed(page)
     for amount in ("$7,000", "$70.00"):
         await page.locator("#masks .release", has_text=amount).click()
         await previewed(page)
@@ -89,7 +90,7 @@ async def test_another_seed_does_not_repeat_a_release_over_a_later_hide(
     assert await sent(rig, await press(page, "Try another seed")) == f"{NAME} shall pay"
     await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
     await button(page, "Try another seed").click()
-    await expect(page.locator("#would-get")).to_have_text("[Party 1] shall pay", timeout=30_000)
+    await expect(page.locator("#would-get")).to_have_text("[Party 1] shall pay")
     assert await sent(rig, await press(page, "Try another seed")) == "[Party 1] shall pay"
 
 
@@ -147,6 +148,7 @@ async def test_a_continuation_does_not_bring_back_details_that_she_removed(page:
 async def test_a_hide_outlasts_the_draft_that_made_it(page: Page, rig: Rig) -> None:
     await rig.user.create(NAME, matter="Sale", mask={"release": [NAME]})
     hiding = await rig.user.create(f"{NAME} shall", mask={"hide": [NAME]})
+    await rig.user.call("POST", f"/v1/sessions/{hiding}/cancel")  # Or its deletion may abort the last start.
     await sign_in(page, f"{rig.url}/#/edit/{hiding}", rig.user.key)
     await page.get_by_label("The clause so far").fill(f"{NAME} shall pay")
     await page.locator("[name=matter]").fill("Sale")

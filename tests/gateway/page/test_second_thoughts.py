@@ -165,7 +165,9 @@ async def test_an_alternative_that_starts_anew_is_not_called_unsent(page: Page, 
     await expect(page.locator("#composer-problem")).to_contain_text("may have started")
     await page.unroute("**/v1/sessions")
     _, first = (await rig.user.get("/v1/sessions"))["data"]
+    await expect(page.locator("#drafts li")).to_have_count(2)
     await rig.user.call("DELETE", f"/v1/sessions/{first['id']}")
+    await expect(page.locator("#drafts li")).to_have_count(1)  # Noticed later, it would abort the next start.
     await page.get_by_label("Opening words").fill("The Buyer")
     await previewed(page)
     await button(page, "Three alternatives").click()

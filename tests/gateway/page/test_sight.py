@@ -70,6 +70,7 @@ async def test_refusals_say_what_to_do(page: Page, rig: Rig) -> None:
 
     await button(page, "Edit and continue").click()
     await page.get_by_label("The clause so far").fill("The Licensee must")
+    await expect(page.locator("#drafts .badge")).to_have_text("Stopped")  # The list no longer watches it.
     await rig.user.call("DELETE", f"/v1/sessions/{session}")
     await button(page, "Continue drafting").click()
     await seen(problem, "has been deleted")
@@ -183,6 +184,7 @@ async def test_precedents_from_a_file_and_the_consortium(page: Page, rig: Rig, t
         await rig.admin.call("POST", "/v1/admin/precedents", 201, json={"title": title, "text": text})
     await sign_in(page, rig.url, rig.user.key)
     precedent = page.locator("[name=precedent]")
+    await expect(precedent).to_be_visible()  # Setting a file waits for nothing.
     for content in (b"%PDF-1.7", file.getvalue()):
         (tmp_path / "a.docx").write_bytes(content)
         await page.locator("#file").set_input_files(tmp_path / "a.docx")

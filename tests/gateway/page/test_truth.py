@@ -11,6 +11,7 @@ pytestmark = NEEDS_BROWSER
 async def test_a_deleted_drafts_words_are_not_credited_to_her(page: Page, rig: Rig) -> None:
     first = await rig.user.create()
     await rig.puppet.commit(first, rig.spell("shall pay"))
+    await rig.user.call("POST", f"/v1/sessions/{first}/cancel")  # Or the list may notice its deletion first.
     child = await rig.user.create("The Licensee shall pay", parent=first)
     await sign_in(page, f"{rig.url}/#/edit/{first}", rig.user.key)
     await expect(page.locator("#outgoing")).to_have_text("The Licensee shall pay")

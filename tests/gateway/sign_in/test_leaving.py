@@ -6,7 +6,7 @@ import pytest
 from playwright.async_api import Page, expect
 
 from tests.client.line import line_to
-from tests.gateway.page.browser import NEEDS_BROWSER, button, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, button, settled, sign_in
 from tests.gateway.rig import Rig, until
 from tests.gateway.sign_in.careless import Careless
 
@@ -54,6 +54,7 @@ async def test_revoking_the_key_in_use_signs_out(page: Page, site: str) -> None:
 
 async def test_a_key_revoked_from_elsewhere_is_not_renewed_unasked(page: Page, rig: Rig, site: str) -> None:
     await enter(page, site)
+    await settled(page)
     await rig.store.accounts.revoke(*await sign_ins(rig))
     await page.reload()
     await expect(button(page, "Sign in")).to_be_visible()
@@ -241,6 +242,7 @@ async def test_an_expired_key_does_not_stay_signed_in(
     await page.get_by_label("Your key").fill(await rig.store.accounts.add_key(user, expires_at=now() + 3600))
     await button(page, "Sign in").click()
     await expect(page.locator("#history-note")).to_contain_text("will appear here")
+    await settled(page)
     monkeypatch.setattr(time, "time", lambda: now() + 3601)
     await page.get_by_role("searchbox").fill("anything")
     await expect(button(page, "Sign in")).to_be_visible()
