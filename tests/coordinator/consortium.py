@@ -80,6 +80,12 @@ class Consortium:
         self.nodes[name].terminate()
         assert await self.nodes.pop(name).wait() == 0
 
+    async def kill(self) -> None:
+        for node in self.nodes.values():
+            if node.returncode is None:
+                node.kill()
+            await node.wait()
+
     async def restart_worker(self, firm: str, *flags: object) -> None:
         await self.stop(firm)
         before = self.log(firm).count("event=attached")
@@ -154,7 +160,4 @@ async def installed(folder: Path) -> AsyncIterator[Consortium]:
             await consortium.install(relayed)
             yield consortium
         finally:
-            for node in consortium.nodes.values():
-                if node.returncode is None:
-                    node.kill()
-                await node.wait()
+            await consortium.kill()

@@ -9,12 +9,17 @@ import asyncpg
 import pytest
 from asyncpg import connect_utils
 
+from enbanc.lab.ports import Ports
 from enbanc.store import Store, Unavailable, backups, open_store
 from enbanc.store.database import Database, Statement, closing
 from enbanc.store.opening import connect
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.ordinary import OrdinaryServers
 from enbanc.store.postgres.servers import Connection
+from enbanc.wire.authority import Authority
+from enbanc.wire.credentials import Role
+from tests.coordinator.consortium import Consortium
+from tests.coordinator.court import until
 from tests.store.server import Server
 
 ROOM = 20
@@ -66,6 +71,41 @@ async def test_a_coordinator_can_beat_however_many_gateways_want_connections(lim
                 assert [each.name for each in await coordinator.registry.coordinators()] == ["healthy"]
                 await load
             assert len(served) > 2
+
+
+@pytest.mark.heavy
+async def test_real_nodes_leave_the_last_tenth_to_a_coordinator_and_its_heartbeat(tmp_path: Path) -> None:
+    """The tenth is the four connections that a coordinator needs. Its other statements wait for a lock."""
+    beats = "SELECT coalesce(max(beats), 0) FROM enbanc.coordinators"
+    stuck = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    async with contextlib.AsyncExitStack() as stack:
+        server = stack.enter_context(Server())
+        nodes = Consortium(tmp_path, stack.enter_context(contextlib.closing(Ports())))
+        stack.push_async_callback(nodes.kill)
+        nodes.store = server.address(query="promotes=none")
+        await (await open_store(nodes.store)).close()
+        authority = Authority.create(tmp_path / "ca")
+        for name, role in ("east", Role.COORDINATOR), ("gateway", Role.GATEWAY):
+            authority.issue(role, name, tmp_path / name)
+        server.sql("ALTER ROLE drafting CONNECTION LIMIT 40")
+        others = [await OrdinaryServers(nodes.store).dial(server.host) for _ in range(36)]
+        for each in others:
+            stack.callback(each.terminate)
+
+        await nodes.start_node("gateway")
+        await nodes.logged("gateway", "kept for coordinators")
+        await nodes.start_node("east")
+        await nodes.logged("east", "event=listening")
+        async with others[0].transaction():
+            await others[0].execute("LOCK TABLE enbanc.documents")
+            await until(lambda: int(server.sql(stuck)) >= 1)
+            before = int(server.sql(beats))
+            await until(lambda: int(server.sql(beats)) >= before + 8)
+        assert "event=serving" not in nodes.log("gateway")
+
+        for each in others:
+            each.terminate()
+        await nodes.logged("gateway", "event=serving")
 
 
 @pytest.mark.heavy
