@@ -17,3 +17,17 @@ That tester also got two servers with different faults cleared, since a hearing 
 **Tried and dropped.** Unseating only the server that the pairs share, for the same reason: it may be the only sound one.
 
 **Cost.** One faulty server can stop the consortium until the operator runs `enbanc status --trust`.
+
+## Why no rule can seat a twin
+
+A rule sees only answers and their times. Take any run in which it seats B, whose answer differed from A's. Now let A's answers be the model's true ones, and let B, with every server that agreed with it, have the same wrong weights. The run looks the same, so the rule seats B there too, and its tokens are wrong.
+One bad copy of a model, or one bad library, rolled out to most servers, makes just that case.
+
+| Other evidence | Why it does not help |
+| --- | --- |
+| The pinned probes | The faulty server passed them, or it would have had no seat. Failing them later convicts one server, but acquits no other. |
+| Replaying committed tokens | They may have come from the faulty server. |
+| A server that then agrees with its twin | That shows a passing fault in it, but both may now be wrong. |
+| Ignoring comparisons with a server that is already out | That leaves C seated although it is known to differ from A, which may be the sound one. |
+
+Only the firm can say which weights are its model, and `--trust` passes that on.
