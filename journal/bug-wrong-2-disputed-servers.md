@@ -16,4 +16,4 @@ Letting both score everything until they disagree again needs twice the room, an
 `test_no_list_of_a_distrusted_server_decides_a_token_of_any_session` covers the lists already filed, and gets a wrong token if they are not discarded. The tester's script passes, but so it would with WRONG-1 mended.
 
 **Cost.** A firm with one or two servers stops the consortium until the operator acts, even after a passing fault. With three, [so can one fault](bug-stop-new-dispute-unseats-all.md).
-Other coordinators hear of a dispute up to a quarter of a second later, [even in an outage](bug-wrong-new-dispute-in-an-outage.md). It is lost only if all of them die before one has saved it.
+Other coordinators hear of a dispute up to a quarter of a second later, [even in an outage](bug-wrong-new-dispute-in-an-outage.md).

@@ -7,7 +7,7 @@ By the code, it could decide 512 tokens of each session with their lists, and co
 
 **Cause.** The store was the only path between coordinators.
 
-**Fix.** While a dispute is unsaved, its coordinator sends `Accused` to each server four times a second, and the worker passes it to its other coordinators. They unseat that server, and save the dispute themselves, since its finder may die first. A server can accuse only itself.
+**Fix.** While a dispute is unsaved, its coordinator sends `Accused` to the servers, and each passes it to its other coordinators. They unseat that server, and save the dispute themselves, since its finder may die first.
 
 At first they saved nothing, and believed the word for 2 s. With the finder killed in the outage, the other coordinator then seated the server again.
 
@@ -19,6 +19,16 @@ Not deciding during an outage was rejected: when the store returns, one coordina
 
 **Test.** `test_every_coordinator_unseats_them_while_the_store_takes_no_write` fails without the fix. It also caught the first version leaving a stale reason in the status. `test_a_dispute_outlives_coordinators_that_die_in_an_outage` failed on that version.
 
-**Cost.** One more message in protocol 4. Each `--trust` leaves an empty document for good.
+**Cost.** Two more messages in protocol 4, and a field in `Hello`. Each `--trust` leaves an empty document for good. A worker syncs one small file for each dispute, on its event loop.
 
-**Still open.** If every coordinator dies before the store returns, the dispute is lost. That case of the test is expected to fail.
+## When every coordinator dies
+
+**How it showed.** With all coordinators killed before the store returned, a restarted one seated the disputed server.
+
+**Fix.** The firm's servers hold the dispute until a coordinator says `Recorded`, in memory and as a file in the identity folder, and list it in `Hello`, so that they are not seated first.
+The finder tells them at once, and not at its next quarter of a second. It tells all of the firm's servers, since a disputed one may have left. So a server can now accuse its twins, whose numbers it could claim anyway.
+A coordinator no longer ignores word of a server that it has out already: the operator may have settled that earlier dispute meanwhile.
+
+**Tests.** The second case of `test_a_dispute_outlives_coordinators_that_die_in_an_outage` now kills the server too, and failed without the fix. `tests/coordinator/test_vetting.py` has the smaller cases.
+
+**What remains.** A finder that dies before its word has reached the store or any server of the firm. Only a disk of its own could help, and a coordinator keeps nothing there.

@@ -8,16 +8,19 @@ import sqlite3
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+import psutil
 import pytest
 
 from enbanc.store import open_store
 from enbanc.store.database import closing
 from enbanc.store.standing import ServerId, Standings
 from tests.coordinator.consortium import COORDINATORS, FIRMS, Consortium, installed
+from tests.coordinator.court import until
 from tests.promises.witness import PATIENCE_S, Transcript, Witness, request
 
 pytestmark = pytest.mark.heavy
 ABEL, MULLER = FIRMS
+TWINS = {ServerId(MULLER, 0), ServerId(MULLER, 1)}
 FAULTS = '''
 """Faults of a worker that its probes do not show."""
 import os
@@ -55,6 +58,11 @@ async def seat_faulty_twin(consortium: Consortium) -> None:
     await start_faulty(consortium, ABEL, 0, "hang")
     await consortium.logged("twin", "event=attached", len(COORDINATORS))
     await consortium.logged(ABEL, "event=attached", 2 * len(COORDINATORS))
+
+
+def held(consortium: Consortium) -> list[Path]:
+    """The disputes that the sound twin keeps on its disk."""
+    return list((consortium.folder / MULLER).rglob("dispute-*"))
 
 
 async def assert_paused(consortium: Consortium, ada: Witness, session: Transcript, refusals: int) -> None:
@@ -125,23 +133,22 @@ async def test_every_coordinator_unseats_them_while_the_store_takes_no_write(tmp
         consortium.assert_right(session)
 
 
-_UNSAVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their memory had the dispute")
-
-
-@pytest.mark.parametrize("dying", ["its finder", pytest.param("all", marks=_UNSAVED)])
+@pytest.mark.parametrize("dying", ["its finder", "all, and the servers"])
 async def test_a_dispute_outlives_coordinators_that_die_in_an_outage(tmp_path: Path, dying: str) -> None:
     async with installed(tmp_path) as consortium, Witness(consortium) as ada:
         async with disputed_in_an_outage(consortium, ada):
             await consortium.stop("twin")  # so that the dispute cannot arise again
+            await until(lambda: len(held(consortium)) >= len(TWINS))
             seated = consortium.log(MULLER).count("event=attached")
             finders = [name for name in COORDINATORS if "servers are in dispute" in consortium.log(name)]
-            for name in (dead := COORDINATORS if dying == "all" else finders[:1]):
+            for name in finders[:1] if dying == "its finder" else (*COORDINATORS, MULLER):
                 consortium.nodes[name].kill()
                 await consortium.nodes.pop(name).wait()
         async with closing(await open_store(consortium.store)) as store, asyncio.timeout(PATIENCE_S):
-            if dying == "all":
-                await consortium.start_node(dead[0])
-            while ServerId(MULLER, 0) not in (await Standings(store).read()).disputes:
+            if dying != "its finder":
+                await consortium.start(MULLER, "worker", "--config", f"{MULLER}/worker.toml")
+                await consortium.start_node(COORDINATORS[0])
+            while (await Standings(store).read()).disputes.keys() != TWINS or held(consortium):
                 assert consortium.log(MULLER).count("event=attached") == seated
                 await asyncio.sleep(0.05)
 
@@ -157,14 +164,51 @@ async def test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust(t
                 while len((await Standings(store).read()).disputes) < 2:
                     assert all(node.returncode is None for node in consortium.nodes.values())
                     await asyncio.sleep(0.05)
-                await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
+                for server in TWINS:  # Its SQLite process, which is not frozen, may have saved either.
+                    await consortium.run("status", "--trust", server, expect=None)
                 seated = consortium.log(MULLER).count(f"event=attached to={late}")
                 consortium.nodes[late].send_signal(signal.SIGCONT)
                 while consortium.log(MULLER).count(f"event=attached to={late}") == seated:
-                    assert ServerId(MULLER, 0) not in (await Standings(store).read()).disputes
+                    assert not (await Standings(store).read()).disputes
                     await asyncio.sleep(0.05)
+                assert not (await Standings(store).read()).disputes
         finally:
             consortium.nodes[late].send_signal(signal.SIGCONT)
         (tmp_path / "hang").unlink()
+        await ada.finish()
+        consortium.assert_right(session)
+
+
+async def test_a_coordinator_that_cannot_read_of_a_dispute_commits_nothing_from_it(tmp_path: Path) -> None:
+    owner, other = COORDINATORS
+    async with installed(tmp_path) as consortium, Witness(consortium) as ada:
+        (tmp_path / "sitecustomize.py").write_text(FAULTS)
+        for name in other, ABEL:
+            await consortium.stop(name)
+        seated = consortium.log(ABEL).count("event=attached")
+        await start_faulty(consortium, ABEL, 0, "hang")
+        await consortium.logged(ABEL, "event=attached", seated + 1)
+        (tmp_path / "hang").touch()
+        [session] = await ada.begin([request(1)])
+        async with closing(await open_store(consortium.store)) as store, asyncio.timeout(PATIENCE_S):
+            while (await ada.session(session))["waiting_for"] != [ABEL]:
+                pass
+            with contextlib.ExitStack() as frozen:
+                for child in psutil.Process(consortium.nodes[owner].pid).children():
+                    if "read" in child.cmdline():
+                        child.suspend()
+                        frozen.callback(child.resume)
+                await Standings(store).dispute(ServerId(MULLER, 0), "it disagreed", 1)
+                await asyncio.sleep(1.5)  # Any longer will do: a reading is good for a second.
+                waits = consortium.log(owner).count("commits wait")
+                (tmp_path / "hang").unlink()
+                while consortium.log(owner).count("commits wait") == waits:
+                    assert (await ada.session(session))["count"] == 0
+            await consortium.logged(owner, f'event="server refused" server={MULLER}/0')
+            while (await ada.session(session))["waiting_for"] != [MULLER]:
+                pass
+        assert (await ada.session(session))["count"] == 0
+
+        await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
         await ada.finish()
         consortium.assert_right(session)

@@ -15,6 +15,7 @@ from enbanc.domain.session import NewSession, Span
 from enbanc.domain.settings import Settings
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
+from enbanc.store.standing import ServerId
 from enbanc.wire.feed import Commit
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.work import Tagged, Work
@@ -105,6 +106,30 @@ async def test_a_fenced_owner_tells_nobody_and_lets_go(desk: Desk) -> None:
     assert await desk.commit() == []
     assert not desk.sessions.held
     assert (await desk.store.sessions.get(desk.id)).count == 0
+
+
+@pytest.mark.parametrize("batched", [False, True])
+@pytest.mark.parametrize(("server", "kept"), [(("b", 1), False), (("a", 1), True), (("c", 0), True)])
+async def test_unsaved_tokens_of_a_disputed_server_are_decided_again(
+    desk: Desk, server, kept, batched
+) -> None:
+    await desk.start()
+    desk.decide(0, 2, b"\0\1")
+    appends = desk.sessions.appends() if batched else []
+    desk.sessions.distrust(ServerId(*server))
+    appends += desk.sessions.appends()
+    assert desk.sessions.trusted(appends) == (appends if kept else [])
+    await desk.adopt()
+    assert desk.sessions.held[desk.id].tokens == (WORDS[:2] if kept else [])
+
+
+async def test_a_waiting_append_does_not_outlive_its_draft(desk: Desk) -> None:
+    await desk.start()
+    desk.decide(0, 2)
+    appends = desk.sessions.appends()
+    desk.sessions.surrender([desk.id])
+    await desk.adopt()
+    assert desk.sessions.trusted(appends) == []
 
 
 async def test_a_contradiction_pauses_then_retries_from_the_last_decided_token(desk: Desk) -> None:

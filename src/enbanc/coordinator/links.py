@@ -5,7 +5,7 @@ import itertools
 import shlex
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from typing import Any
 
 import msgspec
@@ -65,7 +65,8 @@ class Links:
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
         self.on_dispute: Callable[[dict[ServerId, str]], None] = lambda _reasons: None
-        self.on_accused: Callable[[ServerId, int], None] = lambda _server, _dispute: None
+        self.on_accused: Callable[[str, Iterable[Accused]], None] = lambda _firm, _accused: None
+        self.on_distrust: Callable[[ServerId], None] = lambda _server: None
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
@@ -135,6 +136,8 @@ class Links:
             for panel in self.panels.values():
                 if server in disputed and server.firm in panel.firms:
                     panel.engine.distrust(panel.firms.index(server.firm), server.number)
+            if server in disputed:
+                self.on_distrust(server)
             if server in self.servers:
                 self.servers[server].review()
             self.on_change()
@@ -188,8 +191,8 @@ class Downlink(Channel[FromWorker]):
                 self._links.on_reuse(self.hello.firm, message)
             case Evaluated() if self.hello:
                 self._links.on_evaluated(self, message)
-            case Accused(dispute) if self.hello:
-                self._links.on_accused(ServerId(self.hello.firm, self.hello.server), dispute)
+            case Accused() if self.hello:
+                self._links.on_accused(self.hello.firm, [message])
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)
             case Offers(offers) if self.hello:
@@ -330,6 +333,7 @@ class Downlink(Channel[FromWorker]):
         _log.info("server joined", server=name)
         self.hello, self.ponged_at = hello, self.heard_at
         self._links.servers[hello.firm, hello.server] = self
+        self._links.on_accused(hello.firm, hello.accused)
         self._renew()
         self.review()
 

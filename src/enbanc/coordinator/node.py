@@ -66,6 +66,7 @@ class Coordinator:
         self._links = links = Links(self._notary, config.link_timeout_s, self._work.set, self._change)
         self._audience = Audience(credentials, self._change, self._request)
         self._vetting = vetting.Vetting(store, links)
+        links.on_distrust = sessions.distrust
         self._audits = Audits(store, links, self._work.set)
         self._evaluations = Evaluations(links)
         self._intake = Intake(name, config, store, links, sessions, self._work.set)
@@ -174,6 +175,8 @@ class Coordinator:
             await self._unsaved.wait()
             self._unsaved.clear()
             if appends := self._sessions.appends():
+                await self._vetting.catch_up()
+            if appends := self._sessions.trusted(appends):
                 receipt = await self._store.ledger.append(appends)
                 if commits := self._sessions.saved(receipt):
                     self._audience.tell(Commits(commits))

@@ -18,6 +18,7 @@ from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
+from enbanc.store.standing import ServerId
 from enbanc.wire.feed import SILENCE_S, Commit, Queued
 from enbanc.wire.reuse import handle_of
 
@@ -43,6 +44,10 @@ class _Draft:
     tokens: list[int]
     sent: int
     servers: bytearray = field(default_factory=bytearray)
+    waiting: bytes | None = None
+    """The `servers` of its append, until that goes to the store."""
+    tainted: bool = False
+    """Whether a server that is now in dispute has had a part in its unsaved tokens."""
     dropped: float = 0.0
     finish_reason: FinishReason | None = None
     failure: str | None = None
@@ -168,13 +173,14 @@ class Sessions:
             self.counters["cached_tokens"] += cached_tokens
             if cached_tokens:
                 draft.panel.engine.fairness.refund(handle_of(draft.session.user), cached_tokens)
+            draft.waiting = bytes(draft.servers)
             appends.append(
                 Append(
                     session=name,
                     epoch=draft.session.epoch,
                     start=start,
                     tokens=draft.tokens[start:],
-                    servers=bytes(draft.servers),
+                    servers=draft.waiting,
                     dropped=draft.dropped,
                     finish_reason=draft.finish_reason,
                     failure=draft.failure,
@@ -186,6 +192,24 @@ class Sessions:
             draft.panel.engine.notify(name, Event.STORE_CAUGHT_UP)
         self.unsaved.clear()
         return appends
+
+    def distrust(self, server: ServerId) -> None:
+        for draft in self.held.values():
+            if server.firm in (firms := draft.panel.firms):
+                givers = ((draft.waiting or b"") + draft.servers)[firms.index(server.firm) :: len(firms)]
+                draft.tainted |= server.number in givers
+
+    def trusted(self, appends: list[Append]) -> list[Append]:
+        """Those that may go to the store now. A tainted session is let go, and so is read from it anew."""
+        fit = set()
+        for name in self._still_held(appends):
+            draft = self.held[name]
+            if draft.tainted:
+                self.surrender([name])
+            elif draft.waiting is not None:
+                fit.add(name)
+            draft.waiting = None
+        return [append for append in appends if append.session in fit]
 
     def saved(self, receipt: Receipt) -> list[Commit]:
         """What clients may now be told. It comes from the store's receipt and from nowhere else."""

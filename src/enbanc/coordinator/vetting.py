@@ -1,18 +1,29 @@
 """Shares, through the store, which servers are in dispute and how much each one discloses.
 
-Until the store has a dispute, word of it goes through the server, which reaches all who could use it.
+Until the store has a dispute, the firm's servers hold it, and tell every coordinator that could use them.
 """
 
 import asyncio
+import math
 import secrets
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+import structlog
 
 from enbanc.coordinator.links import Links
 from enbanc.store import Store
 from enbanc.store.standing import Cap, ServerId, Standings
-from enbanc.wire.link import Accused
+from enbanc.wire.link import Accused, Recorded
 
 PERIOD_S = 0.25
+_FRESH_S = 1.0
+_MOST_HEARD = 64
+"""Of a server that is out already, so that a firm cannot fill the store with them."""
 _HEARSAY = "a coordinator has found this server in dispute, and its log says why"
+_log = structlog.get_logger()
 
 
 class Vetting:
@@ -22,23 +33,40 @@ class Vetting:
         """Set once the store has been read. No server may be seated before that."""
         self._standings = Standings(store)
         self._links = links
-        self._unsaved: dict[ServerId, tuple[str, int]] = {}
-        """Each one's reason, and its dispute's number."""
-        self._known: set[tuple[ServerId, int]] = set()
+        self._unsaved: dict[tuple[ServerId, int], str] = {}
+        """The reasons, by server and dispute."""
+        self._known: defaultdict[ServerId, set[int]] = defaultdict(set)
+        self._read_at = -math.inf
+        """When the latest reading that has ended was begun."""
+        self._read = asyncio.Event()
         links.on_dispute, links.on_accused = self._dispute, self._accuse
 
     async def announce(self) -> None:
-        """Apart from `review`, which waits for the store."""
-        for server in self._unsaved.keys() & self._links.servers.keys():
-            self._links.servers[server].send(Accused(self._unsaved[server][1]))
+        """For servers that have connected since. It is apart from `review`, which waits for the store."""
+        for server, number in self._unsaved:
+            self._tell(server.firm, Accused(server.number, number))
+
+    async def catch_up(self) -> None:
+        """Returns once we know every dispute that the store had a second before the call."""
+        since = time.monotonic() - _FRESH_S
+        if self._read_at < since:
+            _log.info("commits wait until the disputes have been read")
+        while self._read_at < since:
+            self.hurry.set()
+            self._read.clear()
+            await self._read.wait()
 
     async def review(self) -> None:
         links = self._links
-        for server, (reason, number) in list(self._unsaved.items()):
+        for (server, number), reason in list(self._unsaved.items()):
             await self._standings.dispute(server, reason, number, overrule=reason != _HEARSAY)
-            del self._unsaved[server]
+            del self._unsaved[server, number]
+            self._tell(server.firm, Recorded(Accused(server.number, number)))
+        began = time.monotonic()
         stored = await self._standings.read()
-        links.suspend(stored.disputes | {server: reason for server, (reason, _) in self._unsaved.items()})
+        links.suspend(self._reasons() | stored.disputes)
+        self._read_at = began
+        self._read.set()
         present = {
             ServerId(*server): Cap(hello.max_entries, hello.audits, frozenset(x.model for x in hello.offers))
             for server, link in links.servers.items()
@@ -51,15 +79,29 @@ class Vetting:
 
     def _dispute(self, reasons: dict[ServerId, str]) -> None:
         for server, reason in reasons.items():
-            self._note(server, reason, secrets.randbits(63))
+            self._note(server, secrets.randbits(63), reason)
 
-    def _accuse(self, server: ServerId, number: int) -> None:
-        """Whoever hears of it saves it too, since its finder may die first."""
-        if (server, number) not in self._known and server not in self._links.disputed:
-            self._note(server, _HEARSAY, number)
-            self._links.suspend(self._links.disputed | {server: _HEARSAY})
+    def _accuse(self, firm: str, accusations: Iterable[Accused]) -> None:
+        """Whoever hears of one saves it too, since its finder may die first."""
+        for accused in accusations:
+            server, number = ServerId(firm, accused.server), accused.dispute
+            if number in self._known[server]:
+                if (server, number) not in self._unsaved:
+                    self._tell(firm, Recorded(accused))
+            elif len(self._known[server]) < _MOST_HEARD or server not in self._links.disputed:
+                self._note(server, number, _HEARSAY)
+        self._links.suspend(self._reasons() | self._links.disputed)
 
-    def _note(self, server: ServerId, reason: str, number: int) -> None:
-        self._unsaved[server] = reason, number
-        self._known.add((server, number))
+    def _note(self, server: ServerId, number: int, reason: str) -> None:
+        self._unsaved[server, number] = reason
+        self._known[server].add(number)
+        self._tell(server.firm, Accused(server.number, number))
         self.hurry.set()
+
+    def _reasons(self) -> dict[ServerId, str]:
+        return {server: reason for (server, _), reason in self._unsaved.items()}
+
+    def _tell(self, firm: str, message: msgspec.Struct) -> None:
+        for (its_firm, _), server in self._links.servers.items():
+            if its_firm == firm:
+                server.send(message)

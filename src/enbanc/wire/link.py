@@ -21,6 +21,7 @@ MAX_QUEUE = 1 << 30
 
 _Name = Annotated[str, Meta(min_length=1, max_length=256)]
 _Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+_Server = Annotated[int, Meta(ge=0, le=255)]
 _Seconds = Annotated[float, Meta(ge=0, le=3600)]
 _Lane = Annotated[int, Meta(ge=LANES[0], le=LANES[-1])]
 
@@ -42,15 +43,25 @@ class Offer(msgspec.Struct, frozen=True):
 _Offers = Annotated[list[Offer], Meta(max_length=2 * MAX_MODELS)]
 
 
+class Accused(msgspec.Struct, tag=42, frozen=True):
+    """A server of this firm is in a dispute that the store may not have. Its servers pass this on."""
+
+    server: _Server
+    dispute: _Count
+    """Chosen at random by the coordinator that found it."""
+
+
 class Hello(msgspec.Struct, tag=1):
     """A server's first message."""
 
     firm: _Name
-    server: Annotated[int, Meta(ge=0, le=255)]
+    server: _Server
     offers: _Offers
     max_entries: Annotated[int, Meta(ge=1, le=2**31 - 1)]
     audits: bool
     evaluations: Stance = "blended"
+    accused: tuple[Accused, ...] = ()
+    """Those that it holds. They come with it, so that it is not seated first."""
 
 
 class Load(msgspec.Struct, frozen=True, array_like=True):
@@ -146,11 +157,10 @@ class Needed(msgspec.Struct, tag=19):
     models: frozenset[str]
 
 
-class Accused(msgspec.Struct, tag=42):
-    """This server is in a dispute that the store does not yet have. It tells its other coordinators."""
+class Recorded(msgspec.Struct, tag=43):
+    """The store has this dispute, or the operator has settled it, so no server need hold it."""
 
-    dispute: int
-    """Chosen at random by the coordinator that found it."""
+    accused: Accused
 
 
 FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused
@@ -167,4 +177,5 @@ ToWorker = (
     | Evaluate
     | Claim
     | Accused
+    | Recorded
 )

@@ -35,6 +35,7 @@ from enbanc.wire.link import (
     Needed,
     Notice,
     Offers,
+    Recorded,
     Release,
     Report,
     Revocations,
@@ -42,6 +43,7 @@ from enbanc.wire.link import (
     ToWorker,
 )
 from enbanc.wire.reuse import Erased, Published, Reused
+from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.drain import Drain
 from enbanc.worker.evaluations import Evaluations
@@ -91,6 +93,7 @@ class Worker:
         self.claims: dict[int, Claim] = {}
         """By feed."""
         self.notices: dict[str, str] = {}
+        self.accusations = Accusations(credentials.folder)
         self.asked = asyncio.Event()
         self._pacer = Pacer(config)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
@@ -269,7 +272,8 @@ class Uplink(Channel[ToWorker]):
         worker, config = self._worker, self._worker.config
         worker.connections.add(self)
         limits = config.max_entries, config.audits, config.evaluations
-        self.send(Hello(config.firm, config.server, worker.holdings.offers, *limits))
+        accused = tuple(worker.accusations.held)
+        self.send(Hello(config.firm, config.server, worker.holdings.offers, *limits, accused))
 
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
@@ -303,8 +307,12 @@ class Uplink(Channel[ToWorker]):
                     _log.error("not in use", by=self.identity.name, reason=reason)
                 worker.notices[self.identity.name] = reason
             case Accused():
-                for uplink in worker.connections - {self}:
-                    uplink.send(message)
+                if worker.accusations.is_news(message):
+                    for uplink in worker.connections - {self}:
+                        uplink.send(message)
+                    worker.accusations.hold(message)
+            case Recorded(accused):
+                worker.accusations.drop(accused)
             case Revocations(pem):
                 worker.credentials.learn(pem)
             case Certificate(pem):

@@ -1,0 +1,47 @@
+"""The firm's disputes that the store may not have yet. A server holds them, since coordinators can die."""
+
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from enbanc.files import write_private
+from enbanc.wire.link import Accused
+
+_log = structlog.get_logger()
+
+
+class Accusations:
+    """Each is also a file in `folder`, for a power cut. Servers of one firm may share the folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self.held: set[Accused] = set()
+        self._recorded: set[Accused] = set()
+        self._folder = folder
+        for file in folder.glob("dispute-*.json"):
+            try:
+                self.held.add(msgspec.json.decode(file.read_bytes(), type=Accused))
+            except (OSError, msgspec.DecodeError) as error:
+                _log.error("a dispute cannot be read", file=str(file), reason=str(error))
+
+    def is_news(self, accused: Accused) -> bool:
+        return accused not in self.held and accused not in self._recorded
+
+    def hold(self, accused: Accused) -> None:
+        self.held.add(accused)
+        try:
+            write_private(self._file(accused), msgspec.json.encode(accused))
+        except OSError as error:
+            _log.error("a dispute is held in memory only", reason=str(error))
+
+    def drop(self, accused: Accused) -> None:
+        """A coordinator that cannot reach the store may go on repeating it, which is no news."""
+        self._recorded.add(accused)
+        self.held.discard(accused)
+        try:
+            self._file(accused).unlink(missing_ok=True)
+        except OSError as error:
+            _log.error("a recorded dispute cannot be removed", reason=str(error))
+
+    def _file(self, accused: Accused) -> Path:
+        return self._folder / f"dispute-{accused.server}-{accused.dispute}.json"

@@ -1,0 +1,72 @@
+"""What coordinators and a firm's servers tell each other of disputes."""
+
+import pytest
+from msgspec.structs import replace
+
+from enbanc.coordinator.vetting import Vetting
+from enbanc.store.standing import ServerId, Standings
+from enbanc.wire.link import Accused, Recorded, Serve
+from enbanc.worker.accusations import Accusations
+from tests.coordinator.court import HELLO, Court, Server, until
+
+SERVER, TWIN = ServerId("a", 0), ServerId("a", 1)
+
+
+async def before(server: Server, last: type) -> list[object]:
+    """All that it is sent, up to the next message of a kind."""
+    got = [await server.got.get()]
+    while not isinstance(got[-1], last):
+        got.append(await server.got.get())
+    return got
+
+
+async def test_a_server_hears_at_once_of_its_twins_dispute_and_then_that_it_is_recorded(court: Court) -> None:
+    vetting, server = Vetting(court.store, court.links), await court.join(HELLO)
+    await before(server, Serve)
+    court.links.on_dispute({TWIN: "it disagreed"})
+    await vetting.review()
+    *_, accused, recorded = await before(server, Recorded)
+    assert (accused.server, recorded) == (1, Recorded(accused))
+
+
+async def test_a_settled_dispute_that_a_server_still_holds_is_not_opened_again(court: Court) -> None:
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    await standings.dispute(SERVER, "it disagreed", 7)
+    await standings.settle(SERVER)
+    server = await court.join(replace(HELLO, accused=(Accused(0, 7),)))
+    await until(lambda: SERVER in court.links.disputed)
+    await vetting.review()
+    assert Recorded(Accused(0, 7)) in await before(server, Serve)
+    assert not (await standings.read()).disputes
+
+
+async def test_a_new_dispute_is_saved_by_one_that_missed_the_end_of_the_last(court: Court) -> None:
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    await standings.dispute(SERVER, "it disagreed", 7)
+    await vetting.review()
+    await standings.settle(SERVER)
+    court.links.on_accused("a", [Accused(0, 8)])
+    await vetting.review()
+    assert SERVER in (await standings.read()).disputes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store keeps only one number")
+@pytest.mark.parametrize("overrule", [False, True])
+async def test_trust_settles_every_dispute_that_was_saved(court: Court, overrule: bool) -> None:
+    standings = Standings(court.store)
+    for number in 7, 8:
+        await standings.dispute(SERVER, f"reason {number}", number, overrule=overrule)
+    assert (await standings.read()).disputes == {SERVER: "reason 8" if overrule else "reason 7"}
+    await standings.settle(SERVER)
+    for number in 7, 8:
+        await standings.dispute(SERVER, "late", number)
+    assert not (await standings.read()).disputes
+
+
+def test_a_server_that_cannot_write_holds_a_dispute_until_it_is_recorded(tmp_path) -> None:
+    (tmp_path / "file").touch()
+    accusations, accused = Accusations(tmp_path / "file"), Accused(0, 7)
+    accusations.hold(accused)
+    assert accusations.held == {accused}
+    accusations.drop(accused)
+    assert (accusations.held, accusations.is_news(accused)) == (set(), False)
