@@ -123,7 +123,8 @@ async def me(request: web.Request) -> web.Response:
         else views.Panel(roster.id, roster.firms, roster.context, roster.vocabulary.chat)
     )
     days = (await retention.load(gateway.store)).days
-    return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, gateway.intake.limits))
+    limits, now = gateway.intake.limits, await gateway.store.terms.now()
+    return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, limits, now))
 
 
 async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:
