@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import json
 import math
 import shutil
 import signal
@@ -271,6 +272,52 @@ async def test_a_refused_release_that_a_backup_caught_stays_undone(old: Store, a
     async with await open_store(address) as store:
         kept = (await store.terms.get("ann", matter_key("Sale"))).choices.values()
     assert [(each.kind, each.by) for each in kept] == [("hide", ""), ("release", "confirmed")]
+
+
+async def set_period_as_of_old(store: Store, days: int | None) -> None:
+    """As 0.2.0 did, with no mark."""
+    await store.registry.put("retention", json.dumps({"days": days}).encode())
+
+
+@pytest.mark.parametrize("route", ["restored", "put back"])
+@pytest.mark.parametrize(
+    ("first", "second", "kept", "in_doubt"),
+    [(30, None, None, True), (30, 90, 90, True), (30, 7, 30, True), ("unset", 7, 7, False)],
+)
+async def test_a_restore_does_not_shorten_a_period_that_an_earlier_release_set(
+    old: Store, route: str, first: int | str, second: int | None, kept: int | None, in_doubt: bool
+) -> None:
+    if isinstance(first, int):
+        await set_period_as_of_old(old, first)
+    await backups.back_up("old.db", Path("monday"))
+    if route == "put back":
+        image("old.db", "stale.db")
+    await set_period_as_of_old(old, second)
+    await backups.back_up("old.db", Path("tuesday"))
+    if route == "restored":
+        await backups.restore(Path("monday"), "stale.db", removals=None)
+    done = await backups.restore(Path("tuesday"), "new.db", removals="stale.db")
+    async with await open_store("new.db") as store:
+        assert (await retention.load(store)).days == kept
+    assert done.period_in_doubt == in_doubt
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+async def test_a_restore_repeats_a_later_shortening_of_the_period(upgraded: bool) -> None:
+    async with Store(connect("early.db")) as early:
+        await migrate(early.database, MIGRATIONS[:5])
+        await set_period_as_of_old(early, 30)
+        if upgraded:
+            await migrate(early.database)
+        await backups.back_up("early.db", Path("backup"))
+        await (
+            retention.save(early, retention.Retention(7), "id")
+            if upgraded
+            else set_period_as_of_old(early, 7)
+        )
+    done = await backups.restore(Path("backup"), "new.db", removals="early.db")
+    async with await open_store("new.db") as store:
+        assert ((await retention.load(store)).days, done.period_in_doubt) == (7, False)
 
 
 async def test_a_store_that_changes_and_drops_things_itself_replaces_its_backups(old: Store) -> None:

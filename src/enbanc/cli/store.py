@@ -108,6 +108,8 @@ def restore(
         f"Tell the lawyers: a term that was hidden after {_when(done.terms_at)} may be forgotten, "
         "and is then sent to the firms until it is hidden again."
     )
+    if done.period_in_doubt:
+        typer.echo("The backup and --removals differ in the retention period. The longer was kept: check it.")
     if done.lost_precedents:
         typer.echo(f"Publish again the {done.lost_precedents:,} precedents that are newer than the backup.")
     for roster in done.reopened_rosters:

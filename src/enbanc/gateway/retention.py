@@ -8,8 +8,8 @@ import msgspec
 import structlog
 
 from enbanc.store import Store, StoreError
+from enbanc.store.periods import DOCUMENT, Period, decode
 
-_DOCUMENT = "retention"
 _CHANGES_KEPT = 100
 _MINUTE_S = 60.0
 _RETRY_S = 1.0
@@ -24,25 +24,16 @@ class Retention(msgspec.Struct, forbid_unknown_fields=True):
     days: Annotated[int, msgspec.Meta(ge=1, le=36_500)] | None = None
 
 
-class _Stored(Retention):
-    changes: tuple[str, ...] = ()
-    """The ids of the latest."""
-
-
 async def load(store: Store) -> Retention:
-    return Retention(_decode(await store.registry.get(_DOCUMENT)).days)
+    return Retention(decode(await store.registry.get(DOCUMENT)).days)
 
 
 async def save(store: Store, retention: Retention, change: str) -> None:
     """The change with this id is made once. A write that is repeated, or lands late, spares a later one."""
-    while change not in (stored := _decode(old := await store.registry.get(_DOCUMENT))).changes:
-        new = _Stored(retention.days, (*stored.changes, change)[-_CHANGES_KEPT:])
-        await store.registry.replace(_DOCUMENT, old, msgspec.json.encode(new))
+    while change not in (stored := decode(old := await store.registry.get(DOCUMENT))).changes:
+        new = Period(retention.days, (*stored.changes, change)[-_CHANGES_KEPT:])
+        await store.registry.replace(DOCUMENT, old, msgspec.json.encode(new))
     await store.registry.note_change()
-
-
-def _decode(document: bytes | None) -> _Stored:
-    return msgspec.json.decode(document or b"{}", type=_Stored)
 
 
 async def expire(store: Store) -> int:

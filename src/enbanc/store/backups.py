@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from enbanc.files import sync_folder
-from enbanc.store import copying, fence, seal
+from enbanc.store import copying, fence, periods, seal
 from enbanc.store.address import shown, sqlite_path
 from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term, lost_text
 from enbanc.store.copying import Progress
@@ -63,6 +63,8 @@ class Restored(NamedTuple):
     """Retired rosters on which sessions are open."""
     unsealed: list[str]
     """The backups that are too old to have a digest."""
+    period_in_doubt: bool
+    """The two states had different retention periods in no known order, and the longer was kept."""
 
 
 class _Source(NamedTuple):
@@ -70,6 +72,8 @@ class _Source(NamedTuple):
     """One moment, in the newest schema."""
     stamp: Stamp
     sealed: bool
+    migrated: bool
+    """It has an older schema itself."""
 
 
 def _unwatched(sessions: int) -> None:
@@ -178,6 +182,9 @@ async def restore(
                 later.database, target, tables, has_texts=has_texts
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
+        in_doubt = False
+        if not (knows_all and backup.migrated):  # Else an unmarked change is a later one.
+            in_doubt = await periods.keep_longer(backup.database, later.database, target)
         await MatterTerms(target).erase_orphans()
         await MatterTerms(target).erase_refused()
         [(sessions, keys)] = await target.read(
@@ -203,6 +210,7 @@ async def restore(
             for name, source in ((file, backup), (removals, later))
             if name and source.stamp.closed in (FULL, REMOVALS) and not source.sealed
         ],
+        in_doubt,
     )
 
 
@@ -338,4 +346,4 @@ async def _checked(address: str | Path) -> AsyncIterator[_Source]:
             await copying.copy_all(database, copy, layout(migrations), _unwatched)
             await migrate(copy, MIGRATIONS)
             database = copy
-        yield _Source(database, stamp, sealed)
+        yield _Source(database, stamp, sealed, len(migrations) < len(MIGRATIONS))

@@ -1,0 +1,17 @@
+# A restore undid a retention period that 0.2.0 had set
+
+**Found by** a tester of 0.3.0's fixes, a model, from reading. A test then showed it.
+
+**How it showed.** Under 0.2.0 the period went from 30 days to for ever, and a backup was taken. It was restored with `--removals` naming a store from before that change: a disk image, or a restore of an earlier backup. The period was 30 days again, so sessions would have been deleted.
+
+**Cause.** The settings of `--removals` overrule the backup's. A state that lacks a change is refused by [that change's mark](bug-loss-4-settings-terms-and-precedents.md), and 0.2.0 left none.
+
+**Fix.** A period with no mark overrules the backup's only if the backup too has an earlier release's schema, and the later state is known to have gone on from it. Otherwise the longer of the two is kept, and the command says so (`store/periods.py`). A state with no period never removes the backup's.
+
+**Tests.** `test_a_restore_does_not_shorten_a_period_that_an_earlier_release_set` in `tests/store/test_restores.py` got the wrong period in five of its eight cases without the fix. `test_a_restore_repeats_a_later_shortening_of_the_period` guards the ordinary case. Both write the document as 0.2.0 did, and do not run that release.
+
+**Cost.** Where the order is unknown and the shorter period was the later, sessions are kept until the operator sets it again.
+
+**Not mended.** A backup with 0.2.0's schema, and a disk image that lacks nothing of it but that change. It holds the same as a store whose operator changed the period back, and that change must be repeated.
+
+**Tried and dropped.** Weighed: a migration that marks the period by its value. It would refuse every restore across a real change.
