@@ -108,6 +108,10 @@ def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
         "https://\nrooms.lexvault.law/kestrel",
         "https:\n//rooms.lexvault.law/kestrel",
         "www.\nkestrel.law",
+        *(
+            f"https://deals.example.com/br\n{rest}"
+            for rest in ("and/or/kestrel", "and/or\n/kestrel", "(acme)the", "(ii)kestrel")
+        ),
         "deals.example.com/\nkestrel",
         "deals.example.com\n> /kestrel",
         pytest.param("https://example.com/" + "a1/" * 1500 + "kestrel", id="long"),
@@ -129,6 +133,8 @@ async def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
         ("(see www.example.com/terms).\nNon-payment is", "(see [Website 1]).\nNon-payment is"),
         ("at www.example.com/terms,\n365 days on", "at [Website 1],\n365 days on"),
         ("at www.example.com/terms;\nBuyer's fee", "at [Website 1];\nBuyer's fee"),
+        ("see www.example.com/terms\nand/or the fee", "see [Website 1]\nand/or the fee"),
+        ("see www.example.com/terms;\n(ii)the fee", "see [Website 1];\n(ii)the fee"),
         ("it starts with https://\nand is safe", "it starts with https://\nand is safe"),
         ("see www.example.com/\n2.1 The fee", "see [Website 1]\n2.1 The fee"),
         ("see www.example.com/\n\nkestrels nest", "see [Website 1]\n\nkestrels nest"),

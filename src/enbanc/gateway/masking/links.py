@@ -17,6 +17,7 @@ _NEXT_LINE = re.compile(
 )
 _INNER_SIGN = re.compile(r"[/=&%_#?]|\.[a-z]{2,5}\Z")
 _NUMBERING = re.compile(r"\d{1,2}(?:\.\d{1,2})*|\(\w{1,4}")
+_ITEM = re.compile(r"\A\((?:[ivx]{1,4}|[a-z]|\d{1,2})\)")
 _ENDS_A_CLAUSE = re.compile("[,;)]")
 _JOINED_WORDS = re.compile(r"[^\W\d_]+[-'\u2019][^\W\d_]+")
 _HAS_PATH = re.compile(r"[^/]/(?!/)(?<!:/)|[?#]")
@@ -37,9 +38,16 @@ def _goes_on(line: re.Match[str], has_path: bool, ordinary: Ordinary) -> bool:
     piece, last = line["piece"], line.string[line.end("edge") - 1]
     if LINK.match(piece) or _NUMBERING.fullmatch(piece) or piece.lower() in GRAMMAR:
         return False
+    if _is_grammar(piece) and not _NEXT_LINE.match(line.string, line.end()):
+        return False
     if _INNER_SIGN.search(piece) or plain(last).text in "/-_&=#%+~":  # A soft hyphen becomes nothing.
         return True
     if _ENDS_A_CLAUSE.search(line["edge"]) and (piece.isdigit() or _JOINED_WORDS.fullmatch(piece)):
         return False
     is_word = piece.isalpha() and (piece.istitle() or piece.isupper() or ordinary(piece))
     return has_path and not is_word
+
+
+def _is_grammar(piece: str) -> bool:
+    """Such as and/or, or (ii)the. These tell nothing even if a link does end in them."""
+    return all(word in GRAMMAR for word in _ITEM.sub("", piece.lower()).split("/"))
