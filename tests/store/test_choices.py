@@ -301,22 +301,26 @@ async def test_a_confirmed_release_passes_down_a_line_of_drafts(rig: Rig) -> Non
         assert "elk" in await sent(rig, parent=draft)
 
 
+@pytest.mark.parametrize("wrong", ["hide", "release"])
 @pytest.mark.parametrize("error_s", [-3600, 3600])
 async def test_a_gateways_wrong_clock_does_not_put_a_hide_before_a_release(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch, error_s: int
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, error_s: int, wrong: str
 ) -> None:
+    def turn_to(gateway: str) -> None:
+        clock = Mock(wraps=time, time=lambda: time.time() + error_s * (gateway == wrong))
+        for module in "app", "masking.masker":
+            monkeypatch.setattr(f"enbanc.gateway.{module}.time", clock)
+
     body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": ["elk"]}}
     asked = {"json": body, "headers": {"Idempotency-Key": "once"}}
     cut = await rig.client("Ada", await rig.gateway(store_wait_s=0))
+    turn_to("release")
     with monkeypatch.context() as away:
         away.setattr(rig.store.sessions, "create", AsyncMock(side_effect=Unavailable("cut")))
         await cut.call("POST", "/v1/sessions", 504, **asked)
-    with monkeypatch.context() as wrong:
-        for module in "app", "masking.masker":
-            wrong.setattr(
-                f"enbanc.gateway.{module}.time", Mock(wraps=time, time=lambda: time.time() + error_s)
-            )
-        await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
+    turn_to("hide")
+    await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
+    turn_to("release")
     await cut.call("POST", "/v1/sessions", 201, **asked)
     assert "elk" not in await sent(rig, matter="Sale")
     await rig.user.call("POST", "/v1/sessions", 201, json=body)
