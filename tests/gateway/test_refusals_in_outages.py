@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import socket
 import time
+from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock, Mock
 
@@ -13,10 +16,12 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 import enbanc.client
+from enbanc.files import locked
 from enbanc.gateway import outage
+from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.replies import StoreAway
-from enbanc.store import Unavailable
+from enbanc.store import Unavailable, open_store
 from tests.gateway.rig import Client, Rig, until
 
 
@@ -62,6 +67,42 @@ async def test_a_refused_session_is_erased_though_its_gateway_stops(
     monkeypatch.undo()
     await rig.gateway()
     assert (await rig.user.get("/v1/sessions"))["data"] == []
+
+
+@pytest.mark.parametrize("fate", ["cancelled", "erased"])
+async def test_a_stopping_gateway_leaves_all_its_tidying_with_a_busy_sqlite(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, fate: str
+) -> None:
+    """Three choices are given up while another node has the turn to write, until their gateway is gone."""
+    own, made = await open_store(tmp_path / "store.db"), []
+    create, turn = own.sessions.create, contextlib.ExitStack()
+
+    async def then_stall(*arguments: Any, **options: Any) -> Any:
+        made.append(await create(*arguments, **options))
+        if len(made) == 3:
+            await asyncio.to_thread(turn.enter_context, locked(tmp_path / "store.db-lock", fcntl.LOCK_EX))
+            if fate == "erased":
+                raise Unavailable("cut")
+        return made[-1]
+
+    monkeypatch.setattr(own.sessions, "create", then_stall)
+    monkeypatch.setattr(Isolation, "beat", lambda _: None)
+    write = AsyncMock(wraps=own.database.write)
+    monkeypatch.setattr(own.database, "write", write)
+    body = {"model": "enbanc", "prompt": "The", "n": 3, "stream": True}
+    with turn:
+        async with contextlib.AsyncExitStack() as short_lived:
+            url = await replace(rig, store=own, stack=short_lived).gateway(store_wait_s=0)
+            leaving = Client(rig.http, url, rig.user.key)
+            async with leaving.request("POST", "/v1/completions", json=body) as answer:
+                assert answer.status == (504 if fate == "erased" else 200)
+            if fate == "cancelled":
+                await until(lambda: sum("'cancelled'" in call.args[0] for call in write.call_args_list) == 3)
+        closing = asyncio.create_task(own.close())
+        await until(lambda: own.database._writer._transport is None)
+    await closing
+    left = [each["finish_reason"] for each in (await rig.user.get("/v1/sessions"))["data"]]
+    assert left == ([] if fate == "erased" else ["cancelled"] * 3)
 
 
 @pytest.fixture

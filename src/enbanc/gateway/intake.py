@@ -176,9 +176,10 @@ class Intake:
                     began = time.monotonic()
         except BaseException as error:
             if writes and not asker.idempotency_key:  # Nobody will ever ask for these sessions.
-                undoing = self._errand(self._undo(list(writes.values())))
+                # All at once, since a gateway that stops can leave behind only what it has sent.
+                undoing = [self._errand(self._undo(write)) for write in reversed(writes.values())]
                 if isinstance(error, Exception) and not isinstance(error, StoreAway):
-                    await asyncio.wait([undoing], timeout=self._config.store_wait_s)
+                    await asyncio.wait(undoing, timeout=self._config.store_wait_s)
             raise
         return started
 
@@ -233,11 +234,10 @@ class Intake:
         self._coordinators.feeds.nudge(session, new=created)
         return session, created
 
-    async def _undo(self, writes: list[_Write]) -> None:
-        for write in reversed(writes):
-            barring = partial(self._store.sessions.bar, write.id, write.new, write.conditions.change)
-            await outwait(barring, math.inf)
-            self._sessions.closed(write.id, deleted=True)
+    async def _undo(self, write: _Write) -> None:
+        barring = partial(self._store.sessions.bar, write.id, write.new, write.conditions.change)
+        await outwait(barring, math.inf)
+        self._sessions.closed(write.id, deleted=True)
 
     def _errand(self, work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         """Work that must outlive its request."""

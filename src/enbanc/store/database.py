@@ -30,8 +30,9 @@ class Statement(NamedTuple):
     """If it returns no row, the whole transaction is undone."""
 
 
-EVEN_IF_LATE = Statement("SELECT 1")
-"""Marks a transaction that only undoes, and so is still wanted when it is held up until its node has gone."""
+EVEN_IF_LATE = "/* even if late */"
+"""Ends the SQL of a write that only undoes or stops. It, with its whole transaction, is then still wanted
+when it is held up until its node has gone."""
 
 
 class Trigger(NamedTuple):

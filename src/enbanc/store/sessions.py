@@ -109,15 +109,16 @@ class Sessions:
     async def bar(self, session: str, new: NewSession, change: terms.Change | None) -> None:
         """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
         now, lock = time.time(), _lock(session, new.user, new.matter, None)
-        sql = """INSERT INTO tombstones (id, number, deleted_at)
+        sql = f"""INSERT INTO tombstones (id, number, deleted_at)
                  SELECT $1, 0, $2
-                 WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1) ON CONFLICT DO NOTHING"""
+                 WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1)
+                 ON CONFLICT DO NOTHING {EVEN_IF_LATE}"""
         statements = [Statement(sql, (session, now)), *_burying([session])]
         if change and change.by:
             statements.append(Statement(sql, (change.by, now)))
         if change and new.matter:
             statements.append(terms.taking_back(new.user, terms.matter_key(new.matter), change))
-        await self._database.transact(*statements, EVEN_IF_LATE, lock=lock)
+        await self._database.transact(*statements, lock=lock)
 
     async def get(self, session: str) -> Session | None:
         return next(iter(await self._find("s.id = $1", session)), None)
@@ -206,7 +207,8 @@ class Sessions:
 
     async def cancel(self, session: str) -> Session | None:
         """Ends the session if it is open, whoever owns it."""
-        await self._database.write("UPDATE live SET finish_reason = 'cancelled' WHERE id = $1", session)
+        sql = f"UPDATE live SET finish_reason = 'cancelled' WHERE id = $1 {EVEN_IF_LATE}"
+        await self._database.write(sql, session)
         return await self.get(session)
 
     async def delete(self, session: str) -> bool:

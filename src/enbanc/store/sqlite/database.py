@@ -176,7 +176,7 @@ async def transact(
     for sql, arguments, batch, guard in statements:
         request += _statements(sql, arguments, batch) + [executor.GUARD] * guard
         places.append(len(request) - 1)
-    results = await ask(request + [executor.LATE] * (EVEN_IF_LATE in statements))
+    results = await ask(request)
     return None if results is None else [results[place] for place in places]
 
 
@@ -185,11 +185,13 @@ def _last(results: Results) -> Sequence[Row]:
 
 
 def _statements(sql: str, arguments: Sequence[Value], batch: Batch | None) -> list[executor.Statement]:
+    late = [executor.LATE] * sql.endswith(EVEN_IF_LATE)
     if batch is None:
-        return [(_translate(sql), arguments, False)]
+        return [*late, (_translate(sql), arguments, False)]
     table = f"batch_{zlib.crc32(batch.columns.encode())}"
     places = ", ".join("?" for _ in batch.columns.split(","))
     return [
+        *late,
         (_translate(f"CREATE TEMP TABLE IF NOT EXISTS {table} ({batch.columns})"), (), False),
         (f"DELETE FROM {table}", (), False),
         (f"INSERT INTO {table} VALUES ({places})", batch.rows, True),
