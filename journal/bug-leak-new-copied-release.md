@@ -12,4 +12,6 @@
 
 **Cost.** One more read in a continuation that inherits a release. A draft keeps only as many releases as it needs. If it kept the refused one, and she confirmed another, a continuation outside that matter may hide the term again. A draft that had the term while the release stood has sent it.
 
+**While a continuation waits.** A model saw from reading that the tombstones were read only when the request came. If the release was undone while it waited, it still sent the term. The write is now refused if one has appeared, and the request is masked again. `test_a_release_that_is_undone_while_a_continuation_waits_frees_nothing` failed without that. It costs one more statement in such a write.
+
 **Tried and dropped.** Not copying a matter's releases at all was weighed. A line of drafts outside the matter would lose the confirmed ones.

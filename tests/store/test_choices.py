@@ -293,6 +293,27 @@ async def test_no_copy_of_a_refused_release_frees_its_term(
         assert masking["terms"]["release"] == ["kite"]
 
 
+@pytest.mark.parametrize("matter", ["", "Lease"])
+async def test_a_release_that_is_undone_while_a_continuation_waits_frees_nothing(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, matter: str
+) -> None:
+    began, go_on, create = asyncio.Event(), asyncio.Event(), rig.store.sessions.create
+
+    async def held_up(*arguments: Any, **options: Any) -> Any:
+        began.set()
+        await go_on.wait()
+        return await create(*arguments, **options)
+
+    first = await rig.user.create("A fee", matter="Sale", mask={"hide": ["elk"]})
+    async with refusing(rig, monkeypatch, "elk"):
+        copy = await rig.user.create("A fee", parent=first)
+        monkeypatch.setattr(rig.store.sessions, "create", held_up)
+        waiting = asyncio.create_task(rig.user.create(PROMPT, parent=copy, matter=matter))
+        await began.wait()
+    go_on.set()
+    assert "elk" not in (await rig.user.get(f"/v1/sessions/{await waiting}"))["masking"]["prompt"]
+
+
 async def test_a_confirmed_release_passes_down_a_line_of_drafts(rig: Rig) -> None:
     for kind in "hide", "release":
         draft = await rig.user.create(PROMPT, matter="Sale", mask={kind: ["elk"]})

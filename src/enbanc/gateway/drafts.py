@@ -99,7 +99,7 @@ class Drafts:
 
         async def finish() -> Finished:
             nonlocal last
-            if context and detected and not (last[1] and last[1].read == context.read):
+            if context and detected and not (last[1] and context.agrees_with(last[1])):
                 last = await self.masker.mask(new, request, context, detected, tokenize)
             previews.require(request.preview, last[0])
             return last

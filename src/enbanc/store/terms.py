@@ -17,6 +17,7 @@ from enbanc.store.database import Batch, Database, Statement
 _MOST_DETECTED = 2000
 _CHOSEN = f"kind IN ('{HIDE}', '{RELEASE}')"
 _OF_MATTER = "user_id = $1 AND matter = $2"
+_REFUSED = "SELECT id FROM tombstones WHERE id IN (SELECT id FROM {batch})"
 _UNKEYED = "matter <> '' AND matter_key IS NULL"
 
 
@@ -47,6 +48,8 @@ class Change(NamedTuple):
     detected: Mapping[str, str]
     by: str = ""
     """Its request, if that releases anything."""
+    inherited: Collection[str] = ()
+    """The requests whose releases it has from other sessions. None of them may have been undone."""
 
 
 def choice_of(term: str, kind: str, stamps: str) -> Choice:
@@ -97,8 +100,8 @@ class MatterTerms:
 
     async def refused(self, requests: Collection[str]) -> set[str]:
         """Those whose releases were undone. Each left a tombstone, since sessions may have copied them."""
-        sql = "SELECT id FROM tombstones WHERE id IN (SELECT id FROM {batch})"
-        return {by for (by,) in await self._database.read(sql, batch=_ids(requests))} if requests else set()
+        rows = await self._database.read(_REFUSED, batch=_ids(requests)) if requests else ()
+        return {by for (by,) in rows}
 
     async def give_keys(self, user: str) -> None:
         """Gathers what an older release stored under each label. It must precede a `get` or a deletion."""
@@ -165,6 +168,9 @@ def changing(user: str, key: str | None, change: Change) -> list[Statement]:
         )
         for matter, remembered in change.read.items()
     ]
+    if change.inherited:
+        sql = f"SELECT 1 WHERE NOT EXISTS ({_REFUSED})"
+        statements.append(Statement(sql, (), _ids(change.inherited), guard=True))
     if key is None:
         return statements
     before, after = change.read[key], set(change.choices)

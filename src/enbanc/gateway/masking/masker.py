@@ -49,6 +49,10 @@ class Context:
     read: dict[str, Remembered] = field(default_factory=dict)
     """Its own matter and those of its sources, as they last were."""
 
+    def agrees_with(self, change: Change) -> bool:
+        """Whether nothing new has been read since that was drawn up."""
+        return change.read == self.read and change.inherited == self.sources.requests()
+
 
 class Masked(NamedTuple):
     new: NewSession
@@ -80,7 +84,6 @@ class Masker:
         if context.key or context.sources.matters:
             await self._store.terms.give_keys(context.user)
         await self.refresh(context)
-        context.sources.pass_over(await self._store.terms.refused(context.sources.requests()))
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
         first_sent += skew
@@ -96,6 +99,7 @@ class Masker:
     async def refresh(self, context: Context) -> None:
         keys = filter(None, {context.key, *map(matter_key, context.sources.matters)})
         context.read = {key: await self._store.terms.get(context.user, key) for key in keys}
+        context.sources.pass_over(await self._store.terms.refused(context.sources.requests()))
 
     async def detect(self, new: NewSession, request: SessionRequest) -> tuple[dict[str, str], list[int]]:
         """The terms in its texts, and how many characters at the start of each are published."""
@@ -177,7 +181,8 @@ class Masker:
         absent = tuple(each for each in (known | sources.found).items() if each[0] not in shown)[-MAX_MASKS:]
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
         new = replace(new, choices=tuple(settled.carried), absent_hides=tuple(unused))
-        return Masked(new, Change(read, settled.matter, found, context.id if context.asked.release else ""))
+        by = context.id if context.asked.release else ""
+        return Masked(new, Change(read, settled.matter, found, by, sources.requests()))
 
     def _unsaved(self, context: Context) -> list[Choice]:
         return list(
