@@ -15,3 +15,5 @@
 **Left open.** A draft with no matter, or another, that inherited the forgotten Hide still hides the term again, until she releases it once more: `test_a_release_holds_against_an_old_copy_of_a_hide_outside_its_matter` is an expected failure. A stamp does not say where it was made, so that Hide looks like one that the matter never saw. Stamps that name their matter would mend it, and were not built.
 
 **Tried and dropped.** Two ideas were weighed. With no limit, a program that sends its Hides with every request makes each slower than the last. A release of everything older than its stamps would free a Hide from another matter.
+
+A later model weighed two more, and built neither. If a stamp names its matter, a matter that is deleted and made again under that label speaks for Hides that it never saw, and a release there frees them. That trades a needless Hide for a leak. Keeping each forgotten stamp in a table that is only looked up would be exact, but needs a migration, and a place in backups, restores and deletions.

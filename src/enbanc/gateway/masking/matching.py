@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs
+from enbanc.gateway.masking.runs import FORMS
 from enbanc.gateway.masking.words import CALENDAR, GRAMMAR, Ordinary
 
 MOST_MATCHES = 200_000
@@ -124,7 +125,8 @@ class Haystack:
     def _is_inside_odd_word(self, start: int, end: int, telling: bool) -> bool:
         """Heron shows in heronry and myheron. Grant does not in granted, nor Heron in "her onboarding".
 
-        A term that is not `telling` shows only beside a word: BP does in bpbid, and not in subpoena.
+        A term that is not `telling` shows only beside a word or a legal form: BP does in bpbid and bpplc,
+        and not in subpoena.
         """
         text = self._plain.text
         if " " in text[start:end] and end - start <= 2 * _TELLING:
@@ -136,6 +138,7 @@ class Haystack:
             last += 1
         rest = text[first:start] + text[end:last]
         compound = (first == start or last == end) and len(rest) > 2 and self._ordinary(rest)
+        compound |= first == start and bool(FORMS.fullmatch(f" {rest.title()}"))
         return (telling or compound) and not all(map(self._ordinary, _WORD.findall(text[first:last])))
 
     def _located(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:
