@@ -18,6 +18,6 @@
 
 That tester also found that matching had become quadratic: a link whose letters repeat has thousands of places, and each costs its length. A 120 KB preview had no answer in 45 s. A place now counts against the request's limit once for each 50 letters, so that prompt gets 400 (`test_a_long_link_that_overlaps_itself_is_refused_before_it_is_looked_at_everywhere`).
 
-A later tester, a model, showed that a link before `,`, `;` or `)` took in a next word such as `Non-payment` or `365`. After those signs, a number or two joined words now end the link. Three cases of `test_a_link_does_not_take_in_the_prose_below_it` failed before.
+A later tester, a model, showed that a link before `,`, `;` or `)` took in a next word such as `Non-payment` or `365`. Ending the link there at a number or two joined words was tried and undone: the clients tester, a model, showed that the tails of `?ids=4471,` and `(2024)` were then sent. Nothing tells those from prose, and hiding too much is the safe side. The three cases of prose gave way to three of links in the first test, which failed with that rule.
 
 `and/or` and `(ii)the` looked like more of a link, and were hidden with it. A word that is only words of grammar joined by `/`, with or without an item's number, now ends the link, unless it fills its line and more follows. If a link did end so, the firms read only those words. Two more cases of that test failed before, and four of the first test show what stays hidden. `buyer/seller` and `(ii)payment` still go with the link, since a path may hold such words and a name may be one.

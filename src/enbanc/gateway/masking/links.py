@@ -18,8 +18,6 @@ _NEXT_LINE = re.compile(
 _INNER_SIGN = re.compile(r"[/=&%_#?]|\.[a-z]{2,5}\Z")
 _NUMBERING = re.compile(r"\d{1,2}(?:\.\d{1,2})*|\(\w{1,4}")
 _ITEM = re.compile(r"\A\((?:[ivx]{1,4}|[a-z]|\d{1,2})\)")
-_ENDS_A_CLAUSE = re.compile("[,;)]")
-_JOINED_WORDS = re.compile(r"[^\W\d_]+[-'\u2019][^\W\d_]+")
 _HAS_PATH = re.compile(r"[^/]/(?!/)(?<!:/)|[?#]")
 
 
@@ -42,8 +40,6 @@ def _goes_on(line: re.Match[str], has_path: bool, ordinary: Ordinary) -> bool:
         return False
     if _INNER_SIGN.search(piece) or plain(last).text in "/-_&=#%+~":  # A soft hyphen becomes nothing.
         return True
-    if _ENDS_A_CLAUSE.search(line["edge"]) and (piece.isdigit() or _JOINED_WORDS.fullmatch(piece)):
-        return False
     is_word = piece.isalpha() and (piece.istitle() or piece.isupper() or ordinary(piece))
     return has_path and not is_word
 
