@@ -189,6 +189,26 @@ async def test_what_any_referred_response_hid_stays_hidden(rig: Rig) -> None:
     assert "kite" not in masked
 
 
+@pytest.mark.parametrize("matter", ["", "Sale"])
+async def test_the_same_choices_in_every_turn_do_not_use_up_the_limit_on_terms(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, matter: str
+) -> None:
+    monkeypatch.setattr("enbanc.gateway.masking.sources.MOST_INHERITED", 12)
+    items: list[dict[str, str]] = [{"role": "user", "content": PROMPT}]
+
+    async def turn(**mask: list[str]) -> str:
+        body = {"model": "enbanc", "input": items, "background": True, "matter": matter, "mask": mask or True}
+        session = (await rig.user.call("POST", "/v1/responses", json=body))["id"]
+        await rig.store.sessions.cancel(session)
+        items.insert(-1, {"id": f"msg_{session}", "role": "assistant", "content": "So"})
+        return (await rig.user.get(f"/v1/sessions/{session}"))["masking"]["prompt"]
+
+    for _ in range(15):
+        await turn(hide=["elk"], release=["kite"])
+    assert "elk" not in await turn()
+    assert "elk" in await turn(release=["elk"])
+
+
 async def test_a_continuation_cannot_reveal_a_name_that_it_lacks(rig: Rig) -> None:
     parent = await rig.user.create(PROMPT, mask={"hide": ["elk", "kite"]})
     child = await rig.user.create("The kite and", parent=parent)

@@ -18,9 +18,9 @@ from enbanc.domain.session import Session
 from enbanc.domain.spelling import term_key
 from enbanc.store.terms import matter_key, old_stamp
 
-_MOST_STAMPS = 32
+MOST_STAMPS = 32
 """Of one term. A release that has forgotten a stamp no longer takes it back, which errs towards hiding."""
-_MOST_RELEASES = 8
+MOST_RELEASES = 8
 """Of one term in a matter. The term is hidden again if all that are kept turn out to have been refused."""
 
 
@@ -73,7 +73,7 @@ def unforgotten(inherited: Iterable[Choice], their_matter: Iterable[Choice]) -> 
 
     The matter took that session's Hides in, and has them still or has later ones, so it speaks for them.
     """
-    full = {term_key(each.term) for each in their_matter if len(each.stamps) >= _MOST_STAMPS}
+    full = {term_key(each.term) for each in their_matter if len(each.stamps) >= MOST_STAMPS}
     return [
         each
         for each in inherited
@@ -113,7 +113,7 @@ def settled(
             rest = [each for each in releases if not (mine and each.by == mine[0].by)]
             hidden = _stamped(kept[key])
             rest.sort(key=lambda each: -len(hidden.intersection(each.stamps)))
-            result.matter.extend([*_only(HIDE, kept[key]), *(rest[: _MOST_RELEASES - 1] if mine else rest)])
+            result.matter.extend([*_only(HIDE, kept[key]), *(rest[: MOST_RELEASES - 1] if mine else rest)])
             result.matter.extend(dict.fromkeys(mine))
             if ended := tuple(filter(_stamped(earlier).__contains__, stamps)):
                 result.carried.extend(_spelt(_only(HIDE, earlier), HIDE, ended))
@@ -145,7 +145,7 @@ def _enough(releases: Iterable[Choice], stamps: Collection[float]) -> list[Choic
 
 
 def _capped(known: Set[float], needed: Set[float]) -> tuple[float, ...]:
-    return (*sorted(known - needed), *sorted(needed))[-_MOST_STAMPS:]
+    return (*sorted(known - needed), *sorted(needed))[-MOST_STAMPS:]
 
 
 def _spelt(choices: Iterable[Choice], kind: str, stamps: tuple[float, ...]) -> list[Choice]:

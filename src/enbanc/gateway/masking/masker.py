@@ -204,9 +204,9 @@ class Masker:
 
 
 def _inherited(sources: Sources, read: dict[str, Remembered]) -> list[Choice]:
-    found = []
-    for label in dict.fromkeys(sources.choices.values()):
-        own = [choice for choice, matter in sources.choices.items() if matter == label]
+    found, copies = [], list(sources.choices.labelled())
+    for label in dict.fromkeys(matter for matter, _ in copies):
+        own = [choice for matter, choice in copies if matter == label]
         found += choices.unforgotten(own, read[matter_key(label)].choices.values()) if label else own
     return found
 

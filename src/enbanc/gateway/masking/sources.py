@@ -3,11 +3,12 @@
 import re
 from dataclasses import dataclass, field
 
-from enbanc.domain.masks import LABEL, Choice, Mask
+from enbanc.domain.masks import LABEL, Mask
 from enbanc.domain.request import RequestError
 from enbanc.domain.session import Transcript
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.masking import choices
+from enbanc.gateway.masking.copies import Copies
 from enbanc.gateway.masking.hiding import kind_of
 
 MOST_INHERITED = 10_000
@@ -24,9 +25,8 @@ class Sources:
     """Of the first that is masked. The new session keeps those placeholders."""
     found: dict[str, str] = field(default_factory=dict)
     """The kind of each term that any of them hid."""
-    choices: dict[Choice, str] = field(default_factory=dict)
-    """Each with the label of its session's matter."""
-    absent_hides: dict[Choice, None] = field(default_factory=dict)
+    choices: Copies = field(default_factory=Copies)
+    absent_hides: Copies = field(default_factory=Copies)
     matters: set[str] = field(default_factory=set)
 
     def add(self, draft: Transcript, tokenizer: Tokenizer) -> None:
@@ -35,8 +35,8 @@ class Sources:
         if masking := session.masking:
             if not self.masked:
                 self.masked, self.masks = True, masking.masks
-            self.choices |= dict.fromkeys(choices.of(session), session.matter)
-            self.absent_hides |= dict.fromkeys(session.absent_hides)
+            self.choices.add(choices.of(session), session.matter)
+            self.absent_hides.add(session.absent_hides)
             # The words that its models built on a placeholder. [Person 1]ian was shown as Idaian.
             written = tokenizer.decode([*session.prompt[-_SEAM:], *draft.tokens])
             self.found |= {
@@ -50,14 +50,14 @@ class Sources:
 
     def requests(self) -> set[str]:
         """Those that made its releases."""
-        return {each.by for each in (*self.choices, *self.absent_hides)} - {""}
+        return self.choices.requests() | self.absent_hides.requests()
 
     def pass_over(self, refused: set[str]) -> None:
-        self.choices = {each: matter for each, matter in self.choices.items() if each.by not in refused}
-        self.absent_hides = {each: None for each in self.absent_hides if each.by not in refused}
+        self.choices.pass_over(refused)
+        self.absent_hides.pass_over(refused)
 
     def require_few(self) -> None:
-        terms = len(self.found) + len(self.choices) + len(self.absent_hides)
+        terms = len(self.found) + self.choices.size() + self.absent_hides.size()
         if terms > MOST_INHERITED or len(self.matters) > _MOST_MATTERS:
             limit = f"{MOST_INHERITED:,} masked terms, in {_MOST_MATTERS} matters"
             raise RequestError(f"the sessions that this one takes its words from can have {limit}", "mask")

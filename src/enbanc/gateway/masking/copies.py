@@ -1,0 +1,44 @@
+"""The choices of many sessions, which are mostly copies of each other's, each kept once."""
+
+from collections.abc import Iterable, Iterator, Set
+
+from enbanc.domain.masks import HIDE, RELEASE, Choice
+from enbanc.gateway.masking.choices import MOST_RELEASES, MOST_STAMPS
+
+
+class Copies:
+    def __init__(self) -> None:
+        self._hides: dict[tuple[str, str, bool], set[float]] = {}
+        """The stamps by label and spelling. Those from before 0.3.0 stay apart, for `unforgotten`."""
+        self._releases: dict[tuple[str, str, tuple[float, ...]], dict[str, None]] = {}
+        """The first few requests that took back the same stamps. One that was not refused is enough."""
+
+    def add(self, choices: Iterable[Choice], label: str = "") -> None:
+        """`label` is that of their session's matter."""
+        for each in choices:
+            if each.kind == HIDE:
+                name = label, each.term, max(each.stamps, default=0) > 0
+                self._hides.setdefault(name, set()).update(each.stamps)
+            elif len(made := self._releases.setdefault((label, each.term, each.stamps), {})) < MOST_RELEASES:
+                made[each.by] = None
+
+    def __iter__(self) -> Iterator[Choice]:
+        return (choice for _, choice in self.labelled())
+
+    def labelled(self) -> Iterator[tuple[str, Choice]]:
+        for (label, term, _), stamps in self._hides.items():
+            yield label, Choice(term, HIDE, tuple(sorted(stamps)))
+        for (label, term, taken), requests in self._releases.items():
+            yield from ((label, Choice(term, RELEASE, taken, by)) for by in requests)
+
+    def requests(self) -> set[str]:
+        return {by for made in self._releases.values() for by in made} - {""}
+
+    def pass_over(self, refused: Set[str]) -> None:
+        for made in self._releases.values():
+            for by in made.keys() & refused:
+                del made[by]
+
+    def size(self) -> int:
+        """In terms. One with more stamps than a session keeps counts as several."""
+        return len(self._releases) + sum(-(-len(each) // MOST_STAMPS) for each in self._hides.values())
