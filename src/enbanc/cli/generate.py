@@ -177,7 +177,7 @@ def _precedent(client: Client, file: Path | None, published: str | None) -> str:
         return ""
     from enbanc.documents import read_document  # It takes longer to import than the rest of the command.
 
-    text, remarks = read_document(file)
+    text, remarks = read_document(file, may_be_masked=True)
     for remark in remarks:
         remote.note(f"{file}: {remark}")
     if not text:

@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from enbanc.documents.document import Document, DocumentError, finished
+from enbanc.documents.document import Document, DocumentError, finished, unwrap
 from enbanc.documents.markdown import read_markdown
 from enbanc.documents.word import read_word
 
@@ -35,13 +35,15 @@ def is_document(path: Path) -> bool:
     return path.suffix.lower() in _READERS
 
 
-def read_document(path: Path) -> Document:
+def read_document(path: Path, *, may_be_masked: bool = False) -> Document:
+    """Each paragraph is one line, except where masking needs to see that a link or an email wraps."""
     if not is_document(path):
         raise DocumentError(f"{path} is not a .txt, .md or .docx file: save it again as one")
     try:
-        return _READERS[path.suffix.lower()](path)
+        text, remarks = _READERS[path.suffix.lower()](path)
     except OSError as error:
         raise DocumentError(f"cannot read {path}: {error.strerror}") from None
+    return Document(text if may_be_masked else unwrap(text), remarks)
 
 
 def files_under(folder: Path) -> Iterator[Path]:

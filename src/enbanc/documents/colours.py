@@ -1,6 +1,7 @@
 """When text cannot be told from what lies behind it. A colour is six hex digits, or else a word."""
 
 import re
+from collections.abc import Iterable
 
 from enbanc.documents.document import Remark
 
@@ -8,7 +9,7 @@ WHITE, BLACK = "FFFFFF", "000000"
 CLEAR = "TRANSPARENT"
 _HEX = re.compile("#?([0-9A-F]{6}|[0-9A-F]{3})")
 _RGB = re.compile(r"RGBA?\((\d{1,3}),(\d{1,3}),(\d{1,3})(?:,1(?:\.0*)?)?\)")
-_NAMED = {"WHITE": WHITE, "BLACK": BLACK, "WINDOWTEXT": BLACK}
+_NAMED = {"WHITE": WHITE, "BLACK": BLACK, "WINDOW": WHITE, "WINDOWTEXT": BLACK}
 _NEARLY_BLACK, _NEARLY_WHITE = 0x28, 0xFC
 """Text that was pasted from a PDF or an email is often 231F20 or 222222."""
 
@@ -25,6 +26,11 @@ def colour(written: str) -> str:
     if max(channels) <= _NEARLY_BLACK:
         return BLACK
     return WHITE if min(channels) >= _NEARLY_WHITE else bytes(channels).hex().upper()
+
+
+def of_channels(channels: Iterable[float]) -> str:
+    """The colour of red, green and blue from 0 to 1."""
+    return colour(bytes(round(255 * min(max(each, 0), 1)) for each in channels).hex())
 
 
 def brightness(shade: str) -> float | None:

@@ -4,10 +4,14 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from selectolax.lexbor import LexborHTMLParser, LexborNode, SelectolaxError
+
 _COMMENT = re.compile(r"/\*.*?(?:\*/|\Z)|<!--|-->", re.DOTALL)
 _SHEET_PIECE = re.compile(r"([^{}]*)([{}]|\Z)")
 _SIMPLE_SELECTOR = re.compile(r"(?:\*|[A-Za-z][\w-]*|[.#][\w-]+)(?:[.#][\w-]+)*")
 _SELECTOR_PART = re.compile(r"[.#]?[\w-]+")
+_BESIDE_THE_TEXT = re.compile(r"::(?!first-)|:(?:before|after)\b")
+_CONDITION = re.compile(r"(?<![^\s>+~])(?=:)|::?[\w-]+(?:\([^()]*\))?")
 _IMPORTANT = re.compile(r"!\s*important")
 _PICTURE = re.compile(r"(?:url|gradient|image-set)\(")
 _LONG_FORMS = {
@@ -19,7 +23,9 @@ _LONG_FORMS = {
 }
 COLOURS = {"color", "background", "background-image", "background-clip", "text-shadow"}
 COLOURS |= {"-webkit-text-fill-color", "-webkit-text-stroke"}
-_TELLING = {"display", "visibility", "mso-hide", "font-size", "opacity", "text-decoration", *COLOURS}
+_PASSED_ON = {"visibility", "font-size", *COLOURS}
+_TELLING = {"display", "mso-hide", "opacity", "text-decoration", *_PASSED_ON}
+_ABOVE_ANY_RULE = (0, 1 << 30)
 _DISPLACING = {
     **dict.fromkeys(("left", "right", "top", "margin-left", "margin-top", "text-indent"), r"-\d{3}"),
     **dict.fromkeys(("width", "height", "max-width", "max-height"), r"[01](?:px)?$|0[a-z%]+$"),
@@ -46,25 +52,26 @@ class _Declaration(NamedTuple):
 class Sheet:
     """Rules for a tag, classes and an id are applied.
 
-    Any other rule might overrule those, so a property that it sets is `doubted`, and taken from no rule.
+    Any other rule might overrule those. What it sets is unknown in the elements that it may select,
+    unless their `style` attribute overrules it in turn.
     """
 
-    def __init__(self, source: str) -> None:
-        self.doubted: set[str] = set()
+    def __init__(self, source: str, page: LexborHTMLParser) -> None:
+        self._page = page
         self._rules: dict[frozenset[str], list[_Declaration]] = {}
+        self.doubts: dict[int, list[_Declaration]] = {}
+        """By element."""
         opened: list[str] = []
         for piece in _SHEET_PIECE.finditer(_COMMENT.sub("", source)):
             body, _, selectors = piece[1].rpartition(";") if piece[2] == "{" else (piece[1], "", "")
             for selector in opened[-1].split(",") if opened else ():
-                self._add(selector.strip() if len(opened) == 1 else "", body, piece.start())
+                self._add(selector.strip().replace(":root", "html"), body, piece.start(), len(opened) > 1)
             if piece[2] == "{":
                 opened.append(selectors)
             else:
                 del opened[-1:]
-        if self.doubted & COLOURS:
-            self.doubted |= COLOURS
 
-    def _add(self, selector: str, body: str, order: int) -> None:
+    def _add(self, selector: str, body: str, order: int, nested: bool) -> None:
         parts = [each if each[0] in ".#" else each.lower() for each in _SELECTOR_PART.findall(selector)]
         weight = (0, selector.count("#"), selector.count("."), len(parts))
         found = [
@@ -72,22 +79,41 @@ class Sheet:
             for each in _declarations(body, weight, order)
             if each.name in _TELLING or may_displace({each.name: each.value})
         ]
-        if _SIMPLE_SELECTOR.fullmatch(selector):
+        if _SIMPLE_SELECTOR.fullmatch(selector) and not nested:
             self._rules.setdefault(frozenset(parts), []).extend(found)
-        else:
-            self.doubted |= {each.name for each in found}
+        elif found and (nested or not selector.startswith("@")) and not _BESIDE_THE_TEXT.search(selector):
+            unknown = list(map(_unknown, found))
+            for element in self._within_reach(selector):
+                self.doubts.setdefault(element.mem_id, []).extend(unknown)
 
-    def style(self, tag: str, given: dict[str, str | None]) -> dict[str, str]:
-        """What these rules and its `style` attribute set for an element, in lower case."""
+    def _within_reach(self, selector: str) -> list[LexborNode]:
+        """What it would select if conditions such as `:hover` held."""
+        try:
+            return self._page.css(_CONDITION.sub(lambda found: "" if found[0] else "*", selector) or "*")
+        except SelectolaxError:
+            return self._page.css("*")
+
+    def style(self, element: LexborNode) -> dict[str, str]:
+        """What these rules and its `style` attribute set for it, in lower case."""
+        tag, given = element.tag or "", element.attributes
         names = {
             tag,
             f"#{given.get('id') or ''}",
             *(f".{each}" for each in (given.get("class") or "").split()),
         }
-        ruled = (each for parts, rule in self._rules.items() if parts <= names for each in rule)
-        found = [each for each in ruled if each.name not in self.doubted]
+        found = [each for parts, rule in self._rules.items() if parts <= names for each in rule]
+        found += self.doubts.get(element.mem_id, ())
         found += _declarations(_COMMENT.sub("", given.get("style") or ""), (1,), 0)
-        return {each.name: each.value for each in sorted(found)}
+        strongest = {each.name: each.value for each in sorted(found)}
+        return {name: value for name, value in strongest.items() if value}
+
+
+def _unknown(stated: _Declaration) -> _Declaration:
+    """A value that only a browser could tell, or else none. Pictures and clipping count as stated."""
+    value = f"var({stated.name})" if stated.name in _PASSED_ON else ""
+    if stated.name in ("background-image", "background-clip"):
+        value = stated.value
+    return stated._replace(weight=_ABOVE_ANY_RULE, value=value)
 
 
 def _declarations(body: str, weight: tuple[int, ...], order: int) -> Iterator[_Declaration]:

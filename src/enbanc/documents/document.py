@@ -9,6 +9,12 @@ from enbanc.domain.prompts import tidy
 from enbanc.errors import Explained
 
 _BLANK_LINES = re.compile(r"\n\s*\n")
+_GAP = "\x1e"
+"""White space that stands for text that is left out, though it takes up room."""
+_NEEDLESS_GAP = re.compile(
+    rf"(?<=[(\[\u201c\u2018]){_GAP}+|(?<!{_GAP}){_GAP}++(?=[.,;:!?)\]'\u2019\u201d](?!\d))"
+)
+_ADDRESS = re.compile(r"@|https?:|://|www\.|\w\.[a-z]{2}", re.IGNORECASE)
 UNKNOWN = "\ufffd"
 """Stands where something is shown that could not be read, so that the words around it do not close up."""
 
@@ -21,17 +27,21 @@ class Remark(Enum):
     """Those that are likeliest to change a clause's meaning come first."""
 
     UNENDED_FIELD = "A field is damaged, and all the text after it is left out."
+    UNENDED_TAG = "A tag or comment is never closed, so text after it may be left out."
     SYMBOL = f"Symbols of an unknown font are replaced by {UNKNOWN}."
     FIELD = f"Fields whose value is not saved in the file are replaced by {UNKNOWN}."
     NUMERALS = "Numbers in an unsupported style are given as 1, 2, 3."
     INSERTED_FILE = "Text that is inserted from another file is left out."
-    STYLE_SHEET = "Part of a style sheet is ignored, so text that it hides or strikes out may be read."
+    STYLE_SHEET = (
+        "Part of a style sheet is ignored, so text that is hidden, blacked out or struck out may be read."
+    )
     FAINT = (
         "Text is read that may be invisible: that depends on a shadow, outline, picture or unusual colour."
     )
     DISPLACED = "Text is read that its style may clip or move off the page."
     RESTART = "A numbering value is set for several levels at once, so check the clause numbers after it."
     FRONT_MATTER = "The block between the first two rules is taken for settings, and left out."
+    DEFINITION = "Lines such as `[Name]: word` are taken for the addresses of links, and left out."
     CHANGES = "Tracked changes are read as accepted."
     STRUCK = "Struck-out text is left out."
     HIDDEN = "Hidden text is left out."
@@ -51,8 +61,29 @@ class Document(NamedTuple):
     """Sentences for whoever uses the text, on what was left out or rearranged."""
 
 
+def gap(unseen: Remark, text: str) -> str:
+    """What keeps apart the neighbours of text that is left out, though it takes up room.
+
+    A stroke may take letters out of a word.
+    """
+    if unseen is Remark.STRUCK and text == text.strip():
+        return ""
+    return " " if unseen is Remark.BLACKED_OUT else _GAP
+
+
 def finished(text: str, remarks: Collection[Remark] = ()) -> Document:
-    return Document(unwrap(tidy(text)), [remark.value for remark in Remark if remark in remarks])
+    paragraphs = map(_joined, _BLANK_LINES.split(tidy(_NEEDLESS_GAP.sub("", text))))
+    return Document("\n\n".join(filter(None, paragraphs)), [each.value for each in Remark if each in remarks])
+
+
+def _joined(paragraph: str) -> str:
+    """A line break stays where it may lie inside a link or an email, since masking follows no space."""
+    pieces, in_address = [], False
+    for words in filter(None, map(str.split, paragraph.split("\n"))):
+        unquoted = [word for word in words if word.strip(">")] or words
+        pieces += ["\n" if in_address or "@" in unquoted[0] else " ", " ".join(words)]
+        in_address = bool(_ADDRESS.search(words[-1])) or (in_address and len(unquoted) == 1)
+    return "".join(pieces[1:])
 
 
 def unwrap(text: str) -> str:

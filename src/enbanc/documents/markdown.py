@@ -8,8 +8,9 @@ from typing import NamedTuple
 from markdown_it import MarkdownIt
 from selectolax.lexbor import LexborHTMLParser, LexborNode
 
+from enbanc.documents.blanks import LITERAL_BRACKET, definition, protect_blanks
 from enbanc.documents.css import COLOURS, Sheet, may_displace
-from enbanc.documents.document import Document, Remark, finished
+from enbanc.documents.document import Document, Remark, finished, gap
 from enbanc.documents.numerals import numeral
 from enbanc.documents.paint import Paint
 from enbanc.documents.scripts import subscript, superscript
@@ -22,21 +23,22 @@ _FRONT_MATTER = re.compile(
     re.VERBOSE,
 )
 """After a blank line, `---` is a rule unless a key follows."""
-_ATTRIBUTE = re.compile(r"""\w=|=\s*["']""")
-_START_TAG = re.compile(r"(?<!\]\()<(?P<name>[A-Za-z][A-Za-z0-9-]*)(?P<rest>[\s/][^<>]*)?>")
-_END_TAG = re.compile(r"</([A-Za-z][A-Za-z0-9-]*)\s*>")
 _SELF_CLOSED = re.compile(
-    r"<(?P<name>iframe|textarea|script|style|title|template|xmp|noembed|noframes)(?:\s[^<>]*)?/>",
-    re.IGNORECASE,
+    r"<(?P<name>iframe|textarea|script|style|title|template|xmp|noembed|noframes)(?:\s[^<>]*)?/>"
+    r"|<(?P<frame>iframe)\b[^<>]*>(?!(?:(?!<iframe).)*?</iframe)",
+    re.IGNORECASE | re.DOTALL,
 )
 """A browser would take the rest of the file for the content of one of these."""
-_LITERAL_BRACKET = "\ufdd0"
-"""A noncharacter that stands for the `<` of a placeholder while the text is parsed."""
+_END = "enbanc-end"
+"""An element that is put last. It is missing if something before it was never closed."""
+_BREAK = "\x1d"
+"""White space that stands for `<br>`, which makes no blank line with a line end beside it."""
+_SPACE = re.compile(r"\s+")
+_OLD_COLOUR = re.compile("#([0-9a-f]{4,9})")
 _ZERO = re.compile(r"0(?![.\d]*[1-9])")
 _RELATIVE_SIZE = re.compile(r"[\d.]+(?:em|%)|inherit|smaller|larger")
 _LIST_STYLE = re.compile(r"list-style(?:-type)?\s*:(?:\s*(?:in|out)side)?\s*([\w-]+)", re.IGNORECASE)
 
-_NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _UNSEEN = {"script", "style", "template", "head", "title", "iframe", "noembed", "noframes"}
 _STRUCK = {"del", "s", "strike"}
 _SCRIPTS = {"sup": superscript, "sub": subscript}
@@ -50,7 +52,7 @@ _LIST_STYLES |= {
     "decimal-leading-zero": "decimalZero",
 }
 _LIST_STYLES |= dict.fromkeys(("none", "disc", "circle", "square"), "")
-_REMARKS = {"img": Remark.PICTURE, "table": Remark.TABLE}
+_REMARKS = {"img": Remark.PICTURE, "iframe": Remark.PICTURE, "table": Remark.TABLE}
 _BLOCKS = {
     *("address", "article", "aside", "blockquote", "caption", "center", "dd", "details", "div", "dl", "dt"),
     *("figcaption", "figure", "footer", "h1", "h2", "h3", "h4", "h5", "h6", "header", "hr", "li", "main"),
@@ -61,33 +63,28 @@ _BLOCKS = {
 def read_markdown(source: str) -> Document:
     """The numbers of a list stay as they were typed, since they number clauses."""
     parser = MarkdownIt().enable(["table", "strikethrough"])
-    blocks = parser.parse(_protect_placeholders(_FRONT_MATTER.sub("", source)))
+    parser.block.ruler.at("reference", definition)
+    defined: dict[str, object] = {}
+    blocks = parser.parse(protect_blanks(_FRONT_MATTER.sub("", source)), defined)
     for block in blocks:
         if block.type == "list_item_open" and block.info:
             block.attrSet("data-number", f"{block.info}{block.markup} ")
-    html = _SELF_CLOSED.sub(r"\g<0></\g<name>>", parser.renderer.render(blocks, parser.options, {}))
-    tree = LexborHTMLParser(f"<!doctype html>{html}")
-    page = _Page(Sheet("".join(map(_rules, tree.css("style")))))
+    html = _SELF_CLOSED.sub(r"\g<0></\g<name>\g<frame>>", parser.renderer.render(blocks, parser.options, {}))
+    tree = LexborHTMLParser(f"<!doctype html>{html}<{_END}>")
+    page = _Page(Sheet("".join(map(_rules, tree.css("style"))), tree))
+    if not tree.css(_END):
+        page.remarks.add(Remark.UNENDED_TAG)
+    if defined.get("references"):
+        page.remarks.add(Remark.DEFINITION)
     if _FRONT_MATTER.match(source):
         page.remarks.add(Remark.FRONT_MATTER)
     page.read(tree.css("html"))
-    return finished("".join(page.parts).replace(_LITERAL_BRACKET, "<"), page.remarks)
+    text = "".join(page.parts).replace(LITERAL_BRACKET, "<").replace(f"<{_END}>", "")
+    return finished(_SPACE.sub(_with_break, text), page.remarks)
 
 
-def _protect_placeholders(source: str) -> str:
-    """`<Company Name>` and `<address>` are blanks to fill in. Real tags are closed, or set an attribute."""
-    closed = {name.lower() for name in _END_TAG.findall(source)} | _NEVER_CLOSED
-
-    def protect(tag: re.Match[str]) -> str:
-        rest = (tag["rest"] or "").strip().lower()
-        real = (
-            _ATTRIBUTE.search(rest)
-            or rest == "/"
-            or (tag["name"].lower() in closed and rest in ("", "hidden", "open", "reversed"))
-        )
-        return tag[0] if real else _LITERAL_BRACKET + tag[0][1:]
-
-    return _START_TAG.sub(protect, source)
+def _with_break(space: re.Match[str]) -> str:
+    return "\n" if _BREAK in space[0] and "\n" not in space[0] else space[0]
 
 
 @dataclass
@@ -115,7 +112,9 @@ class _Open(NamedTuple):
     absent: bool = False
     struck: bool = False
     invisible: bool = False
+    clear: bool = False
     sizeless: bool = False
+    displaced: bool = False
     script: str = ""
 
     def child(self, tag: str, style: dict[str, str], lists: int) -> "_Open":
@@ -124,7 +123,9 @@ class _Open(NamedTuple):
         return _Open(
             *(tag, self.paint.within(style), lists),
             script=self.script or (tag if tag in _SCRIPTS else ""),
-            absent=self.absent or absent or bool(_ZERO.match(style.get("opacity", ""))),
+            absent=self.absent or absent,
+            clear=self.clear or bool(_ZERO.match(style.get("opacity", ""))),
+            displaced=self.displaced or may_displace(style),
             struck=self.struck or "line-through" in style.get("text-decoration", ""),
             invisible=self.invisible if visibility == "inherit" else visibility == "hidden",
             sizeless=bool(_ZERO.match(size) or (self.sizeless and _RELATIVE_SIZE.fullmatch(size))),
@@ -134,7 +135,7 @@ class _Open(NamedTuple):
 class _Page:
     def __init__(self, sheet: Sheet) -> None:
         self.parts: list[str] = []
-        self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubted else set()
+        self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubts else set()
         self._sheet = sheet
         self._open = [_Open("", Paint())]
         self._lists: list[_List] = []
@@ -153,25 +154,24 @@ class _Page:
             elif node.is_comment_node:
                 self.remarks.add(Remark.COMMENT)
             else:
-                self._begin(node.tag or "", node.attributes)
+                self._begin(node)
                 unread.append(node.iter(include_text=True))
 
-    def _begin(self, tag: str, given: dict[str, str | None]) -> None:
-        outer, style = self._open[-1], _presumed(tag, given) | self._sheet.style(tag, given)
+    def _begin(self, node: LexborNode) -> None:
+        tag, given = node.tag or "", node.attributes
+        outer, style = self._open[-1], _presumed(tag, given) | self._sheet.style(node)
         if tag in ("html", "body"):  # Their colours count, but a script may well unhide a whole page.
             style = {name: value for name, value in style.items() if name in COLOURS}
         element = outer.child(tag, style, len(self._lists))
-        hidden = element.absent and tag not in _UNSEEN
+        hidden = (element.absent or element.clear) and tag not in _UNSEEN
         remark = Remark.HIDDEN if hidden else Remark.STRUCK if element.struck else _REMARKS.get(tag)
         if remark and not (outer.absent or outer.struck):
             self.remarks.add(remark)
-        if may_displace(style) and not element.absent:
-            self.remarks.add(Remark.DISPLACED)
         if tag == "link" and (given.get("rel") or "").lower() == "stylesheet":
             self.remarks.add(Remark.STYLE_SHEET)
         if not element.absent:  # An item that is struck out still takes its number.
             self._count(tag, given)
-            self.parts.append("\n\n" if tag in _BLOCKS else " " if tag == "br" else "")
+            self.parts.append("\n\n" if tag in _BLOCKS else _BREAK if tag == "br" else "")
         self._open.append(element)
 
     def _end(self) -> None:
@@ -198,17 +198,17 @@ class _Page:
 
     def _text(self, data: str) -> None:
         element = self._open[-1]
-        if element.absent or element.struck:
+        if element.absent:
             return
-        doubted = self._sheet.doubted  # A rule that was not applied may show the text.
-        hidden = element.invisible and "visibility" not in doubted
-        hidden |= element.sizeless and "font-size" not in doubted
-        unseen = Remark.HIDDEN if hidden else None if "color" in doubted else element.paint.verdict()
+        hidden = element.invisible or element.clear or element.sizeless
+        unseen = Remark.STRUCK if element.struck else Remark.HIDDEN if hidden else element.paint.verdict()
         if data.strip() and unseen:
             self.remarks.add(unseen)
-        if data.strip() and unseen not in (None, Remark.FAINT):
-            self.parts.append(" " * (unseen is Remark.BLACKED_OUT))
+        if unseen and unseen is not Remark.FAINT and (data.strip() or element.struck):
+            self.parts.append("" if element.sizeless else gap(unseen, data))
             return
+        if data.strip() and element.displaced:
+            self.remarks.add(Remark.DISPLACED)
         if element.script:
             data = _SCRIPTS[element.script](data)
         for open_list in reversed(self._lists) if data.strip() else ():
@@ -228,6 +228,15 @@ def _whole(text: str | None) -> int | None:
     return int(text[:9]) if text and text.isdecimal() else None
 
 
+def _old_colour(stated: str | None) -> str:
+    """An attribute knows no opacity. Its digits are filled up with zeros, and cut in three."""
+    stated = (stated or "").strip().lower()
+    if not (found := _OLD_COLOUR.fullmatch(stated)):
+        return "" if stated == "transparent" else stated
+    size = -(-len(found[1]) // 3)
+    return "#" + "".join(found[1].ljust(3 * size, "0")[at * size :][:2] for at in range(3))
+
+
 def _presumed(tag: str, given: dict[str, str | None]) -> dict[str, str]:
     """The style that a tag and its attributes stand for, which any rule overrules."""
     stated = {
@@ -237,8 +246,8 @@ def _presumed(tag: str, given: dict[str, str | None]) -> dict[str, str]:
         if tag == "a" and "href" in given
         else "black"
         if tag == "mark"
-        else given.get("text" if tag == "body" else "color"),
-        "background": "yellow" if tag == "mark" else given.get("bgcolor"),
+        else _old_colour(given.get("text" if tag == "body" else "color")),
+        "background": "yellow" if tag == "mark" else _old_colour(given.get("bgcolor")),
         "background-image": given.get("background") if tag in ("body", "table", "tr", "td", "th") else None,
     }
     return {name: value.lower() for name, value in stated.items() if value}

@@ -4,7 +4,7 @@ import colorsys
 import re
 from typing import NamedTuple
 
-from enbanc.documents.colours import BLACK, CLEAR, WHITE, colour, why_unseen
+from enbanc.documents.colours import BLACK, CLEAR, WHITE, brightness, colour, of_channels, why_unseen
 from enbanc.documents.document import Remark
 
 _HEX_WITH_ALPHA = re.compile("(#[0-9a-f]{6})([0-9a-f]{2})|(#[0-9a-f]{3})([0-9a-f])")
@@ -13,9 +13,13 @@ _FUNCTION = re.compile(
     rf"(rgb|hsl)a?\(\s*{_NUMBER}[\s,]+{_NUMBER}[\s,]+{_NUMBER}(?:\s*[,/]\s*{_NUMBER})?\s*\)"
 )
 _UNDERSTOOD = re.compile("[A-Z]*|[0-9A-F]{6}")
-_NO_WIDTH = re.compile(r"0(?:px|pt|em)?(?:\s|$)")
+_WIDTH = re.compile(r"(?<![\w#.])(?=[\d.]*[1-9])[\d.]+[a-z]|thin|medium|thick|(?:var|calc)\(")
+_LAYOUT = re.compile(
+    r"(\(.*\))|(?<!\S)(?:none|(?:no-)?repeat\S*|scroll|fixed|left|right|top|bottom|center|\S+-box|0|[\d.]+(?:%|px))(?!\S)"
+)
+"""What a background may state beside its colour, outside of brackets."""
 _INHERITED = {"", "inherit", "unset", "revert"}
-_CURRENT, _PICTURE, _TINTED = "CURRENTCOLOR", "?", "TINTED"
+_CURRENT, _PICTURE = "CURRENTCOLOR", "?"
 _TRACE = 0.02
 """An opacity, or a transparency, that nobody notices."""
 
@@ -42,19 +46,24 @@ class Paint(NamedTuple):
             _letters(own.get("-webkit-text-fill-color"), self.fill, _CURRENT),
             self._ground(own, ink),
             shadowed=self.shadowed if shadow is None else _is_drawn(shadow),
-            stroked=self.stroked if stroke is None else _is_drawn(stroke) and not _NO_WIDTH.match(stroke),
+            stroked=self.stroked if stroke is None else bool(_WIDTH.search(stroke)),
             clipped=self.clipped or "text" in own.get("background-clip", ""),
         )
 
     def _ground(self, own: dict[str, str], ink: str) -> str:
         if _is_drawn(own.get("background-image", "none")):
             return _PICTURE
-        stated = own.get("background", "none")
+        stated = _LAYOUT.sub(r"\1", own.get("background", "")).strip() or "none"
         shade, opacity = _parsed(stated if _is_drawn(stated) else "transparent")
         shade = ink if shade == _CURRENT else shade
         if opacity <= _TRACE or shade in (CLEAR, self.ground):
             return self.ground
-        return shade if opacity >= 1 - _TRACE else _TINTED
+        if opacity >= 1 - _TRACE:
+            return shade
+        if brightness(shade) is None or brightness(self.ground) is None:
+            return _PICTURE
+        pairs = zip(bytes.fromhex(shade), bytes.fromhex(self.ground), strict=True)
+        return of_channels((over * opacity + under * (1 - opacity)) / 255 for over, under in pairs)
 
     def verdict(self) -> Remark | None:
         """Why its text is unseen, or `FAINT` if that cannot be told."""
@@ -87,4 +96,4 @@ def _parsed(value: str) -> tuple[str, float]:
         for number, unit, whole in zip(found.groups()[1::2], found.groups()[2::2], wholes, strict=True)
     )
     channels = (first, second, third) if found[1] == "rgb" else colorsys.hls_to_rgb(first, third, second)
-    return colour(bytes(round(255 * min(max(each, 0), 1)) for each in channels).hex()), opacity
+    return of_channels(channels), opacity

@@ -1,11 +1,12 @@
 """The words in a drawing, whether it is in DrawingML or in the older VML."""
 
+import colorsys
 from collections.abc import Iterator
 from xml.etree.ElementTree import Element
 
-from enbanc.documents.colours import brightness, colour
+from enbanc.documents.colours import brightness, colour, of_channels
 from enbanc.documents.document import Remark
-from enbanc.documents.word.package import alternative, is_on
+from enbanc.documents.word.package import alternative, is_on, number
 from enbanc.documents.word.styles import LIGHT, MIXED
 from enbanc.documents.word.theme import Theme
 
@@ -57,18 +58,21 @@ def _fill(shape: Element, theme: Theme) -> str | None:
 
 
 def _tinted(shade: str, changes: dict[str, str]) -> str:
-    """Only whether it is clearly light. Another kind of change, such as transparency, leaves that open."""
-    if changes.keys() - {"lumMod", "lumOff"} or not all(each[:9].isdecimal() for each in changes.values()):
+    """Only a change of lightness is worked out. Any other, such as transparency, leaves the colour open."""
+    shares = {name: number(stated[:9], -1) / 100_000 for name, stated in changes.items()}
+    factor, offset = shares.pop("lumMod", 1), shares.pop("lumOff", 0)
+    if brightness(shade) is None or factor < 0 or set(shares.values()) - {1} or shares.keys() - {"alpha"}:
         return MIXED
-    factor, offset = int(changes.get("lumMod", "100000")[:9]), int(changes.get("lumOff", "0")[:9])
-    return LIGHT if (brightness(shade) or 0) * factor + offset > 60_000 else MIXED
+    hue, lightness, saturation = colorsys.rgb_to_hls(*(each / 255 for each in bytes.fromhex(shade)))
+    return of_channels(colorsys.hls_to_rgb(hue, min(lightness * factor + offset, 1), saturation))
 
 
 def _old_fill(shape: Element) -> str:
     settings = shape.attrib | next((each.attrib for each in shape.iterfind("fill")), {})
     if {settings.get("filled"), settings.get("on")} & {"f", "false"}:
         return LIGHT
-    if "opacity" in settings or any(each.get("type", "solid") != "solid" for each in shape.iterfind("fill")):
+    opaque = settings.get("opacity", "1") in ("1", "1.0", "100%", "65536f")
+    if not opaque or any(each.get("type", "solid") != "solid" for each in shape.iterfind("fill")):
         return MIXED
     return colour(settings.get("color", settings.get("fillcolor", "white")).partition("[")[0])
 

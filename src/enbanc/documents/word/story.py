@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from xml.etree.ElementTree import Element
 
 from enbanc.documents.colours import why_unseen
-from enbanc.documents.document import UNKNOWN, Remark
+from enbanc.documents.document import UNKNOWN, Remark, gap
 from enbanc.documents.scripts import subscript, superscript
 from enbanc.documents.word.drawings import contents
 from enbanc.documents.word.equations import equation
@@ -201,10 +201,18 @@ class Story:
                     self._notes.cite(element, look.language, seen=False)
                 if (element.text or "").strip() or element.tag in ("sym", "drawing", "pict", "object"):
                     self._remarks.add(unseen)
-                if (
-                    unseen is Remark.BLACKED_OUT and element.tag != "rPr"
-                ):  # The bar keeps its neighbours apart.
-                    self._write(" ")
+                if not look.hidden:
+                    self._room(element, look, unseen)
+
+    def _room(self, element: Element, look: Look, unseen: Remark) -> None:
+        """A break breaks the line in any colour, and whatever else is unseen leaves a gap."""
+        if element.tag in ("br", "cr"):
+            self._content(element, look)
+        elif element.tag in ("tab", "ptab"):
+            del self._place.leaders[: element.tag == "tab"]
+            self._write(gap(unseen, "\t"))
+        elif element.text or element.tag in ("sym", "noBreakHyphen", "object"):
+            self._write(gap(unseen, element.text or UNKNOWN))
 
     def _content(self, element: Element, look: Look) -> None:
         match element.tag:
@@ -236,7 +244,8 @@ class Story:
                 self._write(self._unsaved())
 
     def _text(self, text: str, look: Look) -> None:
-        if look.edged and text.strip() and self._verdict(look):
+        behind = self._place.ground or self._place.behind
+        if text.strip() and ((look.edged and self._verdict(look)) or look.may_be_unseen(behind)):
             self._remarks.add(Remark.FAINT)
         before, self._place.rise = self._place.rise, look.rise if text[-1:].strip() else None
         raised = before is not None and look.rise >= max(before, 0) + _RAISED and text.strip().isdecimal()

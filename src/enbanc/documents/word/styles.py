@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
-from enbanc.documents.colours import BLACK, WHITE, brightness, colour
+from enbanc.documents.colours import BLACK, CLEAR, WHITE, brightness, colour
 from enbanc.documents.word.effects import filling, is_edged
 from enbanc.documents.word.package import find, is_on, number, value
 from enbanc.documents.word.theme import Theme
@@ -25,6 +25,8 @@ class Look(NamedTuple):
     hidden: bool
     struck: bool
     ink: str
+    fill: str | None
+    """That of its text effect. A stronger plain colour is taken to overrule it, but Word may differ."""
     edged: bool
     highlight: str | None
     ground: str | None
@@ -43,6 +45,12 @@ class Look(NamedTuple):
         shading = self.ground or behind
         ink = self.ink if self.ink != _AUTO else BLACK if _is_light(shading) else ""
         return ink, self.highlight or shading
+
+    def may_be_unseen(self, behind: str) -> bool:
+        """Under a black highlight, the automatic colour shows only if the shading is dark."""
+        ink, under = self.colours(behind)
+        unknown = (ink, under) == ("", BLACK) and brightness(self.ground or behind) is None
+        return unknown or self.fill in (CLEAR, under)
 
 
 class Styles:
@@ -104,11 +112,15 @@ class Styles:
         font = next(
             (each for each in fonts if each.get("ascii") or each.get("asciiTheme")), Element("rFonts")
         )
-        fill = filling(settings.get("textFill"), self.theme)
+        coloured = (
+            each for each in layers if each.find("color") is not None or each.find("textFill") is not None
+        )
+        fill = filling(find(next(coloured, None), "textFill"), self.theme)
         return Look(
             hidden=in_any_style("vanish"),
             struck=in_any_style("strike") or in_any_style("dstrike"),
             ink=_ink(settings.get("color", Element("color")), self.theme) if fill is None else fill,
+            fill=filling(settings.get("textFill"), self.theme),
             edged=is_edged(settings, self.theme),
             highlight=_HIGHLIGHTS.get(setting("highlight")),
             ground=ground(settings.get("shd"), self.theme),

@@ -1,0 +1,15 @@
+# A Markdown blank took other text with it
+
+**Found by** a tester of 0.3.0, a model.
+
+**How it showed.** The blank `<Title>` in a file with any `</title>` dropped all later clauses, and so did an `<iframe>` with no end. `<S>` struck them out. `[Tenant]: ____` and one-word footnotes vanished. None was remarked on.
+
+**Cause.** A tag was real if its name was closed anywhere. The other lines are link definitions to CommonMark.
+
+**Fix.** `documents/blanks.py` pairs each end tag with one start tag, and takes neither a blank nor a footnote for a definition. An `<iframe>` with no end is closed at once. Other definitions, and anything else that swallows the end of the file, are remarked on.
+
+**Test.** `test_mark_up_takes_no_visible_text_unremarked` in `tests/documents/test_left_out.py`.
+
+**Cost.** A bare tag whose end was forgotten is read as text. That changed one of about 700 Markdown files of installed software, which had `<sup>` for `</sup>`.
+
+**Tried and dropped.** Nothing else was tried.

@@ -1,0 +1,157 @@
+"""What is left out neither joins its neighbours nor takes them along, and nothing else brings it back."""
+
+import pytest
+
+from enbanc.documents import read_document
+from enbanc.documents.document import Remark
+from tests.documents.test_paint import solid
+from tests.documents.test_unseen import MARKER, ink, new_box, old_box
+from tests.documents.word_files import paragraph, run, word_file
+
+WHITE = ink("FFFFFF")
+
+
+def said(names):
+    return [Remark[name].value for name in names.split()]
+
+
+def markdown(tmp_path, source):
+    (tmp_path / "a.md").write_text(source)
+    return read_document(tmp_path / "a.md")
+
+
+@pytest.mark.parametrize("look", [WHITE, "<w:strike/>", solid("000000", "<e:alpha e:val='100000'/>")])
+@pytest.mark.parametrize(
+    ("content", "between"),
+    [
+        ("<w:t> </w:t>", " "),
+        ("<w:t> or </w:t>", " "),
+        ("<w:tab/>", " "),
+        ("<w:br/>", " "),
+        ("<w:br w:type='page'/>", "\n\n"),
+    ],
+)
+def test_unseen_space_keeps_words_apart(tmp_path, look, content, between):
+    body = paragraph(run("12"), f"<w:r><w:rPr>{look}</w:rPr>{content}</w:r>", run("30"))
+    assert read_document(word_file(tmp_path / "a.docx", body)).text == f"12{between}30"
+
+
+@pytest.mark.parametrize(
+    ("pieces", "look", "seen"),
+    [
+        ("12|x|30", WHITE, "12 30"),
+        ("12| or 90|.", WHITE, "12."),
+        ("(|or |12)", "<w:strike/>", "(12)"),
+        ("part|y|ies", "<w:strike/>", "parties"),
+        ("12| |30", "<w:vanish/>", "1230"),
+    ],
+)
+def test_a_gap_is_left_only_where_a_reader_sees_one(tmp_path, pieces, look, seen):
+    before, unseen, after = pieces.split("|")
+    body = paragraph(run(before), run(unseen, look), run(after))
+    assert read_document(word_file(tmp_path / "a.docx", body)).text == seen
+
+
+@pytest.mark.parametrize(
+    "style", ["color: white", "visibility: hidden", "opacity: 0", "text-decoration: line-through"]
+)
+def test_unseen_markdown_keeps_words_apart(tmp_path, style):
+    assert markdown(tmp_path, f"12<b style='{style}'> or </b>30").text == "12 30"
+
+
+def filled(name, change):
+    kind = "srgbClr" if len(name) == 6 else "schemeClr"
+    return new_box(f"<a:solidFill><a:{kind} val='{name}'><a:{change}/></a:{kind}></a:solidFill>")
+
+
+@pytest.mark.parametrize(
+    ("box", "remark"),
+    [
+        (filled("FFFFFF", "alpha val='100000'"), "BLACKED_OUT"),
+        (filled("bg1", "lumMod val='50000'"), "BLACKED_OUT"),
+        (old_box("", "<v:fill opacity='1'/>"), "BLACKED_OUT"),
+        (filled("FFFFFF", "alpha val='50000'"), "FAINT"),
+        (new_box("<a:gradFill/>"), "FAINT"),
+    ],
+)
+def test_a_redaction_in_a_box_is_left_out_or_remarked_on(tmp_path, box, remark):
+    content = box % f"<w:txbxContent>{paragraph(run('90', MARKER))}</w:txbxContent>"
+    document = read_document(word_file(tmp_path / "a.docx", paragraph(f"<w:r>{content}</w:r>")))
+    assert document == ("90" * (remark == "FAINT"), said(f"{remark} TEXT_BOX"))
+
+
+@pytest.mark.parametrize(
+    ("fill", "own", "seen", "remark"), [("tx1", "FFFFFF", "", "WHITE"), ("bg1", "FF0000", "90", "FAINT")]
+)
+def test_a_runs_colour_overrules_the_fill_of_its_style(tmp_path, fill, own, seen, remark):
+    style = f"<w:style w:type='paragraph' w:styleId='Body'><w:rPr>{solid(fill)}</w:rPr></w:style></w:styles>"
+    file = word_file(
+        tmp_path / "a.docx", paragraph(run("90", ink(own)), style="Body"), ("</w:styles>", style)
+    )
+    assert read_document(file) == (seen, said(remark))
+
+
+def test_a_theme_may_give_white_as_the_colour_of_a_window(tmp_path):
+    body = paragraph(run("90", "<w:color w:val='FFFFFF' w:themeColor='background1'/>"))
+    assert read_document(word_file(tmp_path / "a.docx", body, (' lastClr="FFFFFF"', ""))).text == ""
+
+
+@pytest.mark.parametrize(
+    ("rules", "style"),
+    [
+        ("a:hover {color: red}", "color: #000; background: #000"),
+        ("a:link, .Link {color: blue}", "background: black"),
+        ("a:hover {color: red} .cut {background: black}", ""),
+        ("table th {background: #eee}", "color: white"),
+        ("@media print {body {font: 12pt serif}}", "font-size: 0"),
+        ("p b {color: red; background: #eee}", "color: #000; background-color: #000"),
+        ("p b {text-shadow: 1px 1px #ccc}", "background: black"),
+        ("::selection {color: red} :root {color: #111}", "background: black"),
+        ("", "background: black none repeat scroll 0% 0%"),
+        ("", "background: rgba(0, 0, 0, .95)"),
+        ("", "color: white; -webkit-text-stroke: #ffffff"),
+    ],
+)
+def test_a_rule_that_cannot_show_text_does_not_bring_it_back(tmp_path, rules, style):
+    source = f"<style>{rules}</style>\n\nPay <b class='cut' style='{style}'>90</b> now"
+    assert markdown(tmp_path, source).text == "Pay now"
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        "p > b {color: red}",
+        ":not(i):hover {color: red}",
+        ":is(i, b) {color: red}",
+        "@media screen {p {color: red}}",
+        "p b {background: white !important}",
+    ],
+)
+def test_text_that_a_rule_may_show_is_read_with_a_remark(tmp_path, rules):
+    source = f"<style>{rules}</style>\n\nPay <b style='background: black'>90</b>"
+    assert markdown(tmp_path, source) == ("Pay 90", said("STYLE_SHEET FAINT"))
+
+
+@pytest.mark.parametrize(
+    ("source", "seen", "remarks"),
+    [
+        ("<title>NDA</title>\n\nTo <Title>.\n\nFees", "To <Title>.\n\nFees", ""),
+        ("To <title>.\n\nFees <svg><title>Logo</title></svg>", "To <title>.\n\nFees", ""),
+        ("To <Title>.\n\nEnd with `</title>`", "To <Title>.\n\nEnd with </title>", ""),
+        ("To <S> <s>or <S> not</s> now", "To <S> now", "STRUCK"),
+        ("To <S>not</s> pay", "To pay", "STRUCK"),
+        ("Plan\n\n<iframe src='a.pdf'>\n\nFees", "Plan\n\nFees", "PICTURE"),
+        ("Plan\n\n<script src='a.js'>\n\nFees", "Plan", "UNENDED_TAG"),
+        (
+            "[Tenant]: ______ (signature)\n\n[Tenant] pays",
+            "[Tenant]: ______ (signature)\n\n[Tenant] pays",
+            "",
+        ),
+        ("Fees[^1]\n\n[^1]: Ibid.", "Fees[^1]\n\n[^1]: Ibid.", ""),
+        ("Fees\n\n[Tenant]: Northwind", "Fees", "DEFINITION"),
+        ("It is <font color='#0000'>not</font> due", "It is not due", ""),
+        ("<hr style='height: 1px'>\n\n<style>p:after {height: 0}</style>\n\nFees", "Fees", ""),
+    ],
+)
+def test_mark_up_takes_no_visible_text_unremarked(tmp_path, source, seen, remarks):
+    assert markdown(tmp_path, source) == (seen, said(remarks))
