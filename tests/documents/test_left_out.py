@@ -40,6 +40,8 @@ def test_unseen_space_keeps_words_apart(tmp_path, look, content, between):
     ("pieces", "look", "seen"),
     [
         ("12|x|30", WHITE, "12 30"),
+        ("the| |'Fee'", WHITE, "the 'Fee'"),
+        ("Buyer| or Seller|'s", "<w:strike/>", "Buyer's"),
         ("12| or 90|.", WHITE, "12."),
         ("(|or |12)", "<w:strike/>", "(12)"),
         ("part|y|ies", "<w:strike/>", "parties"),

@@ -12,7 +12,7 @@ from tests.client.test_commands import run
 
 WRAPPED = (
     "The papers are\nat https://room.example.com/deals/\nheron-takeover\n2024/offer.pdf for review.\n\n"
-    "Write to tobiah-\nwrenfield@\nexample.com or to legal@quillon-\nwidgets.ch at\nonce."
+    "Write to tobiah-\nwrenfield\n@example.com or to legal@quillon-\nwidgets.ch at\nonce."
 )
 SECRETS = ("heron", "offer", "tobiah", "wrenfield", "quillon", "widgets")
 

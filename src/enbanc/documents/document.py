@@ -12,9 +12,10 @@ _BLANK_LINES = re.compile(r"\n\s*\n")
 _GAP = "\x1e"
 """White space that stands for text that is left out, though it takes up room."""
 _NEEDLESS_GAP = re.compile(
-    rf"(?<=[(\[\u201c\u2018]){_GAP}+|(?<!{_GAP}){_GAP}++(?=[.,;:!?)\]'\u2019\u201d](?!\d))"
+    rf"(?<=[(\[\u201c\u2018]){_GAP}+|(?<!{_GAP}){_GAP}++(?=[.,;:!?)\]'\u2019\u201d](?!\w)|['\u2019]s\b)"
 )
 _ADDRESS = re.compile(r"@|https?:|://|www\.|\w\.[a-z]{2}", re.IGNORECASE)
+_AT = re.compile("@")
 UNKNOWN = "\ufffd"
 """Stands where something is shown that could not be read, so that the words around it do not close up."""
 
@@ -78,12 +79,20 @@ def finished(text: str, remarks: Collection[Remark] = ()) -> Document:
 
 def _joined(paragraph: str) -> str:
     """A line break stays where it may lie inside a link or an email, since masking follows no space."""
-    pieces, in_address = [], False
-    for words in filter(None, map(str.split, paragraph.split("\n"))):
-        unquoted = [word for word in words if word.strip(">")] or words
-        pieces += ["\n" if in_address or "@" in unquoted[0] else " ", " ".join(words)]
-        in_address = bool(_ADDRESS.search(words[-1])) or (in_address and len(unquoted) == 1)
-    return "".join(pieces[1:])
+    lines = list(filter(None, map(str.split, paragraph.split("\n"))))
+    after = _runs_on(lines, _ADDRESS)[:-1]
+    before = _runs_on([words[::-1] for words in reversed(lines)], _AT)[::-1][1:]
+    joints = ["", *("\n" if any(kept) else " " for kept in zip(after, before, strict=True))]
+    return "".join(joint + " ".join(words) for joint, words in zip(joints, lines, strict=False))
+
+
+def _runs_on(lines: list[list[str]], sign: re.Pattern[str]) -> list[bool]:
+    """Whether each line's last word has the sign, or is all of its line and follows one that runs on."""
+    found = [False]
+    for line in lines:
+        words = [word for word in line if word.strip(">")] or line
+        found.append(bool(sign.search(words[-1])) or (found[-1] and len(words) == 1))
+    return found[1:]
 
 
 def unwrap(text: str) -> str:
