@@ -72,3 +72,15 @@ async def test_a_revoked_primary_is_replaced_and_returns_only_with_a_new_certifi
         trio.start(primary)
         await trio.healthy()
         assert await store.registry.get("later")
+
+
+@pytest.mark.heavy
+async def test_a_node_stops_when_its_certificate_expires(trio: Trio) -> None:
+    """It could no longer log in to its own database, to read the list or to throw anybody out."""
+    _, standby, _ = await trio.healthy()
+    name, since = member_name(standby), len(trio.log(standby))
+    trio.kill(standby)
+    trio.authority.issue(Role.STORE, name, trio.root / "identities" / name, hosts=[HOST], days=6 / 86400)
+    trio.start(standby)
+    await until(lambda: trio.ended(standby))
+    assert "has expired" in trio.log(standby)[since:]

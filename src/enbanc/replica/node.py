@@ -36,7 +36,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
     async with contextlib.AsyncExitStack() as stack:
         credentials = Credentials(identity, Role.STORE)
         shown = credentials.identity
-        revocations.require_unrevoked(credentials, shown)
+        revocations.require_valid(credentials, shown)
         client = await stack.enter_async_context(https(identity, 2 * config.failover_after_s))
         try:
             bind = config.bind or str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0])
@@ -54,9 +54,12 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
             raise StoreError(f"cannot start as {config.node} in {folder}: {error}") from None
         try:
             async with asyncio.TaskGroup() as tasks:
-                jobs = peers.poll(), node.run(credentials), node.tend(credentials, shown)
+                jobs = peers.poll(), node.run(credentials, stop), node.tend(credentials, shown)
                 running = [tasks.create_task(job) for job in jobs]
-                await stop.wait()
+                try:
+                    await stop.wait()
+                finally:
+                    stop.set()
                 for task in running:
                     task.cancel()
         except* StoreError as failure:
@@ -79,9 +82,12 @@ class Node:
         status = replace(status, expires_at=shown.expires_at, grant=(shown.name, f"{shown.grant:x}"))
         return replace(status, founders=self._seat.founders, promised=promised)
 
-    async def run(self, credentials: Credentials) -> None:
-        """Whatever goes wrong with etcd, the cure is to start afresh."""
-        while True:
+    async def run(self, credentials: Credentials, stop: asyncio.Event) -> None:
+        """Whatever goes wrong with etcd, the cure is to start afresh.
+
+        It looks at `stop` too, since a task group that is failing drops a cancellation.
+        """
+        while not stop.is_set():
             began = time.monotonic()
             try:
                 self._disk.prepare(credentials.folder)
@@ -94,9 +100,9 @@ class Node:
             await asyncio.sleep(began + 1 - time.monotonic())
 
     async def tend(self, credentials: Credentials, shown: Identity) -> None:
-        """Ends the node if it is revoked, or loses its hold on its programs or its folder."""
+        """Ends the node if it is revoked or expired, or loses its hold on its programs or its folder."""
         while not self._disk.swapped:
-            revocations.require_unrevoked(credentials, shown)
+            revocations.require_valid(credentials, shown)
             self._disk.programs.reap()
             await asyncio.sleep(POLL_S / 2)
         raise StoreError(f"{self._disk.data.parent} was emptied or mounted over; start the node again")

@@ -17,12 +17,13 @@ _PUBLISHED = f"SELECT (SELECT content FROM documents WHERE name = '{REVOCATIONS_
 _EJECT = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_ssl WHERE client_serial IN ({})"
 
 
-def require_unrevoked(credentials: Credentials, shown: Identity) -> None:
-    """`shown` is the certificate that the node started with, and still serves under."""
-    if credentials.is_revoked(shown) or credentials.is_revoked(credentials.identity):
-        raise StoreError(
-            f"the certificate of {shown.name} is revoked; get a new one with `enbanc ca issue store`"
-        )
+def require_valid(credentials: Credentials, shown: Identity) -> None:
+    """`shown` is the certificate that the node started with, and still serves under.
+
+    Once it has expired the node cannot log in to its own database, and so could shut nobody out.
+    """
+    if objection := credentials.objection(shown) or credentials.objection(credentials.identity):
+        raise StoreError(f"{objection}; start the node with a new one from `enbanc ca issue store`")
 
 
 async def enforce(node: str, credentials: Credentials, disk: Disk) -> None:
