@@ -44,6 +44,17 @@ its consistency check compares only the results.
 These were considered and not built. A standby that vets each record before replaying it needs a way to replay up to a given place and no further, which PostgreSQL has only at a start.
 A cache as large as the database does not hold for a large store, or for a file that is cut short. A library under PostgreSQL that never lets a zero page reach the disk would need compiling on every store machine.
 
+**Tried and failed: standbys that hold replay back and vet the log.** A pause of replay needs no restart, so it was tried on three real nodes, with the same blank page and one insert.
+
+| Step | Seen |
+| --- | --- |
+| Replay is paused on both standbys | Patroni resumes it, and both have 1,809 rows |
+| The same with Patroni held | Both keep 2,000 rows, and `pg_waldump` shows the record, as `INSERT+INIT`, in 7 ms. But the insert is confirmed, since a standby confirms what it has saved. |
+| One of them restarts | It replays the record before anybody can log in: 1,809 rows |
+
+So a standby can see the record coming, but only once later commits may rest on it, and it must replay all that it has saved in order to vote. Stopping before the record loses those commits, and going on loses the rows.
+The vetting would have to come before the saving, in a relay that decodes the log and waits for replay at each new page. That puts a decoder of PostgreSQL's private format into every commit, and the primary would still answer wrongly. It was not built.
+
 **Left open.** A page that goes blank on a running primary, and is read from the disk before the next check. `test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page` and
 `test_a_running_primary_does_not_pass_a_lost_page_on` are expected failures. `pg_xact` has [a check of its own](bug-loss-new-blank-outcomes.md), with the same gap. A database that 0.2.0 made lacks
 the extensions until a newer node has led it, so its first election is unchecked.

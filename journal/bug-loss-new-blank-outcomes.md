@@ -21,5 +21,11 @@ So was `track_commit_timestamp`, which has no checksums either.
 
 Two ways round the seal, [a missing file and a hidden extension](bug-loss-new-outcomes-unchecked.md), were closed later.
 
-**Left open.** A node that has no seal, or lacks the log since it, takes its record on trust and seals that: a new copy, or a node that took over a gigabyte of log between two checks.
+**A log that cannot be read.** A node that could not read the log since its seal took its record on trust, and sealed it again. So a wrong bit won an election if one sector of old log was bad too, and a copy took over its source's wrong bit for good.
+Now a copy is checked, and sealed, against its source's log before it is used. A wrong one counts as a bad page of the source. Every sound node then has the log since its seal, unless it is older than `wal_keep_size`, so a node that cannot read it is damaged.
+`test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` and `test_a_copy_does_not_take_over_a_wrong_outcome` failed without that.
+It costs a copy one reading of that log, and a node whose old log alone is bad now copies the database.
+
+**Left open.** A node that has no seal, or is over 768 MB of log past it and lacks some, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. `test_a_record_is_not_trusted_after_a_gigabyte_of_unchecked_log` is an expected failure.
+Condemning such a node was considered and not built: one large restore could condemn all three.
 Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).

@@ -9,7 +9,7 @@
 
 **Test.** In `tests/replica/test_blank_outcomes.py`, `test_a_standby_that_lost_its_newest_file_of_outcomes_is_condemned` uses real nodes, and
 `test_damage_that_hides_an_extension_does_not_end_the_check` a real standby, from which the extension's row is withheld.
-All three cases failed without the fix. `test_only_files_that_a_vacuum_removes_may_be_missing` covers several files, removed ones and wraparound, with a stand-in for PostgreSQL. No test has a real vacuum remove a file.
+All three cases failed without the fix. `test_only_files_that_a_vacuum_removes_may_be_missing` covers several files, removed ones and wraparound, with a stand-in for PostgreSQL. No test has a real vacuum remove a file. All three failed with the two fixes taken out.
 
 **Cost.** Two small queries for each check. A superuser who drops `pg_walinspect` makes every node count as damaged.
 

@@ -1,14 +1,22 @@
-# A power cut amid many subtransactions leaves the store down
+# A power cut amid many subtransactions left the store down
 
-**Found by** a tester of the store's disks, a model. **Not fixed.**
+**Found by** a tester of the store's disks, a model.
 
 **How it showed.** An outside SQL client had over 64 subtransactions open at the last checkpoint when all three nodes lost power. No primary was chosen. enbanc itself makes none in PostgreSQL.
 
 **Cause.** The checkpoint's list of running transactions has overflowed, and a standby then lets nobody in until its primary logs a complete one.
-The former primary recovers as a standby that follows nobody, so it waits for ever, and the election needs its vote.
+Every node recovers as a standby that follows nobody, so it waits for ever, and the election needs its vote. If the transaction outlasts the standbys' checkpoints, all three wait.
 
-**Fix.** None was tried, for lack of time. The node would have to vote, and be promoted, without a login, and so without the check of its pages.
-Recovering it as a primary would lengthen its log, which the election cannot allow. The manual states the limit, and a way out that worked in one trial: the former primary starts with an empty folder.
-By reading, that does not help if a standby restarts from the same checkpoint.
+**Fix.** Before a start, `replica/savepoints.py` reads the lists since the last checkpoint with `pg_waldump`. If none is complete, it finds an earlier checkpoint whose list is, and names it in a `backup_label`, as `pg_rewind` does.
+Replay must still reach the control file's minimum recovery point, so a former primary first replays once to get one. Nothing is added to the log, and the pages are checked as ever.
+The seal of `pg_xact` can then be ahead of the checkpoint, so its check asks for a restartpoint first.
 
-**Test.** `tests/replica/test_subtransactions.py` passes with 64 savepoints, and is an expected failure with 70.
+**Test.** `test_the_store_opens_after_a_power_cut_amid_savepoints` stops all three nodes in this way, under load. While the fix did not take effect, none opened in 120 s.
+It replaces a test that had only the primary in that state, and only read its log.
+
+**Cost.** One `pg_waldump` of the log since the last checkpoint at each start.
+
+**Tried and dropped.** Counting such a node as a lost disk was only considered: beside one old disk it would lose commits, and it does nothing for three such nodes.
+Recovering as a primary would lengthen the log, which the election cannot allow. The first version looked for "subxid overflowed", where PostgreSQL 15 prints "subxid ovf". Only 15 was run.
+
+**Left open.** The earlier checkpoint's log may be gone, if the transaction has lasted for a gigabyte of it.

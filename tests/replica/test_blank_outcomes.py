@@ -1,19 +1,22 @@
 """One node's record of which transactions committed is damaged."""
 
 import asyncio
+import contextlib
 import functools
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import asyncpg
 import pytest
 
 from enbanc.replica import disk, outcomes, pages
 from enbanc.store.postgres.servers import Connection, connect, dial, fetch, tls
 from enbanc.wire import address
+from tests.replica.test_copies import disks
 from tests.replica.test_pages import overwritten
-from tests.replica.test_rejoining import diverge, superuser
+from tests.replica.test_rejoining import diverge, outrun, replace_disk, superuser
 from tests.replica.trio import Trio, until
 
 SECTOR = 2048
@@ -103,7 +106,7 @@ async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, harm
     await burn(trio, victim, sector * SECTOR + (SECTOR if harm == "long blank" else 50))
     async with superuser(trio, victim) as admin:
         await admin.execute("CHECKPOINT")
-    await diverge(trio, victim)
+    victim, *_ = await diverge(trio)
     trio.kill()
     if harm == "one bit":
         flip(trio.folder(victim) / "postgres", xid, 1)
@@ -113,6 +116,65 @@ async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, harm
     trio.start()
     assert (await trio.healthy())[0] != victim
     assert condemned_since(trio, since) == [victim]
+
+
+@pytest.mark.heavy
+async def test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged(trio: Trio) -> None:
+    """Recovery does not read the damaged part, which is before the last checkpoint."""
+    victim, *_ = await trio.healthy()
+    data = trio.folder(victim) / "postgres"
+    await until((seal := data / "enbanc_outcomes").exists)
+    earlier = seal.read_bytes()
+    async with superuser(trio, victim) as admin:
+        xid = await admin.fetchval("SELECT txid_current()")
+        place = await admin.fetchval("SELECT pg_logical_emit_message(true, '', repeat('x', 100000))")
+        file, offset = await admin.fetchrow("SELECT * FROM pg_walfile_name_offset($1)", place - 50000)
+        await admin.execute("CHECKPOINT")
+    await outrun(trio, victim)
+    trio.kill()
+    seal.write_bytes(earlier)  # in case a check has come between
+    flip(data, xid, 1)
+    overwritten(offset, bytes(512))(data / "pg_wal" / file)
+    since = [len(trio.log(index)) for index in range(3)]
+    trio.start()
+    assert (await trio.healthy())[0] != victim
+    assert condemned_since(trio, since) == [victim]
+
+
+@pytest.mark.heavy
+async def test_a_copy_does_not_take_over_a_wrong_outcome(trio: Trio) -> None:
+    """The primary writes only its newest page of outcomes again, and this is on an earlier one."""
+    primary, standby, _ = await trio.healthy()
+    async with superuser(trio, primary) as admin:
+        xid = await admin.fetchval("SELECT txid_current()")
+        await burn(trio, primary, xid + 16 * SECTOR)
+        await admin.execute("CHECKPOINT")
+    with contextlib.ExitStack() as stack:  # or the primary's own check might make it a second lost disk
+        stack.callback((holder := await administrator(trio, primary)).terminate)
+        await holder.execute("BEGIN; LOCK pg_extension")
+        flip(trio.folder(primary) / "postgres", xid, 1)
+        await replace_disk(trio, standby)
+        await until((trio.folder(standby) / "postgres").exists)
+    await disks(trio, set())
+    for node in standby, primary:
+        assert (trio.folder(node) / "postgres/pg_xact/0000").read_bytes()[xid // 4] >> xid % 4 * 2 & 3 == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left to compare it with")
+async def test_a_record_is_not_trusted_after_a_gigabyte_of_unchecked_log(tmp_path: Path) -> None:
+    now = {outcomes._WRITTEN: 100, outcomes._END: 110, outcomes._OLDEST: 3}
+
+    async def ask(sql: str, *span: int) -> Sequence[Any]:
+        if span and span[0] < now[outcomes._END] - (1 << 30):
+            raise asyncpg.UndefinedFileError("requested WAL segment has already been removed")
+        return [(now[sql],) if sql in now else (None, None, None)]
+
+    (tmp_path / "pg_xact").mkdir()
+    (tmp_path / "pg_xact/0000").write_bytes(b"\0\1")
+    await outcomes.damage(ask, tmp_path)
+    now |= {outcomes._WRITTEN: 2 << 30, outcomes._END: 2 << 30}
+    flip(tmp_path, 4, 1)
+    assert await outcomes.damage(ask, tmp_path)
 
 
 @pytest.mark.heavy

@@ -101,8 +101,9 @@ async def test_damage_is_told_from_the_machines_troubles(trio: Trio, tmp_path: P
 
 @pytest.mark.parametrize(("harm", "victim"), [("empty control file", 0), ("no log", 1)])
 async def test_one_damaged_disk_is_set_aside_after_a_power_cut(trio: Trio, harm: str, victim: int) -> None:
-    roles = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        roles = await trio.healthy()
         await leave_behind(trio, load, roles[2])
         trio.kill()
         HARMS[harm](trio.folder(roles[victim]) / "postgres")
@@ -112,8 +113,9 @@ async def test_one_damaged_disk_is_set_aside_after_a_power_cut(trio: Trio, harm:
 
 
 async def test_two_damaged_disks_wait_for_the_operator(trio: Trio) -> None:
-    primary, witness, laggard = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        primary, witness, laggard = await trio.healthy()
         await leave_behind(trio, load, laggard)
         trio.kill()
         control = trio.folder(witness) / "postgres/global/pg_control"

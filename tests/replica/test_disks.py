@@ -33,8 +33,9 @@ async def leave_behind(trio: Trio, load: Load, standby: int) -> None:
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
 async def test_two_nodes_that_lack_a_commit_wait_for_the_third(trio: Trio, disk: str) -> None:
-    primary, witness, laggard = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        primary, witness, laggard = await trio.healthy()
         if disk == "old":
             primary, witness, laggard = await copy_primarys_disk(trio, load)
         await leave_behind(trio, load, laggard)

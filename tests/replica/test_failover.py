@@ -21,8 +21,9 @@ pytestmark = pytest.mark.heavy
 
 @pytest.mark.parametrize("role", [0, 1], ids=["primary", "standby"])
 async def test_commits_go_on_without_a_frozen_node(trio: Trio, role: int) -> None:
-    victim = (await trio.healthy())[role]
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        victim = (await trio.healthy())[role]
         trio.signal(victim, signal.SIGSTOP)
         await load.advance()
         trio.signal(victim, signal.SIGCONT)
@@ -44,8 +45,9 @@ async def test_a_deposed_primary_that_still_runs_can_commit_nothing(trio: Trio) 
 
 
 async def test_a_primary_that_returns_at_once_with_an_old_disk_does_not_resume(trio: Trio) -> None:
-    primary, *_ = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        primary, *_ = await trio.healthy()
         trio.snapshot(primary)
         await load.advance(30)
         await trio.healthy()
@@ -57,8 +59,9 @@ async def test_a_primary_that_returns_at_once_with_an_old_disk_does_not_resume(t
 
 
 async def test_a_crash_of_postgres_alone_is_survived(trio: Trio) -> None:
-    primary, *_ = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        primary, *_ = await trio.healthy()
         trio.program(primary, "bin/postgres").kill()
         await load.advance()
         await trio.healthy()
@@ -98,8 +101,9 @@ def _stuck_pulse(trio: Trio, index: int) -> Iterator[None]:
 
 
 async def test_a_primary_whose_disk_hangs_is_replaced_only_by_sounder_nodes(trio: Trio) -> None:
-    primary, standby, _ = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        primary, standby, _ = await trio.healthy()
         with _stuck_pulse(trio, standby), contextlib.ExitStack() as stack:
             await _ailing(trio, standby)
             stack.enter_context(_stuck_pulse(trio, primary))
@@ -123,8 +127,7 @@ async def test_a_rewind_whose_source_is_lost_is_given_up(trio: Trio) -> None:
     """The rewind never ends, as when its source vanishes without a word."""
     async with loaded(trio.address) as load:
         for _ in range(5):  # a node may copy instead, and a rewind may end between two looks
-            first, *_ = await trio.healthy()
-            second, _ = await depose(trio, first)
+            first, second = await depose(trio)
             await load.advance()
             trio.signal(first, signal.SIGCONT)
             if await hold_rewind(trio, first):

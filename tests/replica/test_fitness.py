@@ -8,11 +8,14 @@ import socket
 import time
 from pathlib import Path
 from typing import Any
+from unittest.mock import MagicMock
 
 import pytest
 
 from enbanc.replica import buffers, losses, scratch
+from enbanc.replica.election import Term
 from enbanc.replica.fitness import ailment, problems
+from enbanc.replica.member import Member
 from enbanc.replica.pulse import Pulse
 from enbanc.replica.status import Status
 
@@ -53,6 +56,16 @@ def test_only_the_node_at_fault_ails(case: str) -> None:
     statuses, kinds = CASES[case]
     assert [found.kind if (found := ailment(node, statuses)) else None for node in range(3)] == kinds
     assert len(problems(statuses)) == sum(map(bool, kinds))
+
+
+@pytest.mark.parametrize(("disk", "replaced"), [("full", True), ("stuck", True), ("damaged", False)])
+def test_a_standby_with_a_bad_page_helps_to_replace_a_primary_with_worse(disk: str, replaced: bool) -> None:
+    config = MagicMock(index=1, failover_after_s=600)
+    peers = MagicMock(nodes={}, current=lambda: nodes({"disk": disk, "leads": "reign"}, None, {}))
+    peers.led_at.return_value = 0.0
+    member = Member(config, MagicMock(edition="spoilt"), MagicMock(), peers)
+    member.term, member.bad_editions, member._proven = Term("reign", False, 0), {"spoilt"}, True
+    assert (member.status().disk, bool(member.status().suspects)) == ("damaged", replaced)
 
 
 def test_causes_come_before_their_effects() -> None:

@@ -52,8 +52,9 @@ async def test_a_machine_that_was_replaced_may_not_confirm_commits(trio: Trio) -
 
 async def test_a_node_whose_folder_is_swapped_stops(trio: Trio) -> None:
     """As when its disk is mounted late. It would otherwise vote with that one, as if it had caught up."""
-    _, standby, _ = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        _, standby, _ = await trio.healthy()
         trio.snapshot(standby)
         await load.advance()
         trio.signal(standby, signal.SIGSTOP)

@@ -50,8 +50,9 @@ HARMS = {
 
 async def settled(trio: Trio, relation: str) -> tuple[int, Path]:
     """The primary and the relation's file, in which no page would be rewritten by replaying the log."""
-    primary, *_ = await trio.healthy()
+    await trio.healthy()
     await (await open_store(trio.address)).close()
+    primary, *_ = await trio.healthy()
     owner = await dial(trio.nodes[primary], trio.identity)
     await owner.execute(
         "DROP TABLE IF EXISTS fragile;"
@@ -66,6 +67,14 @@ async def settled(trio: Trio, relation: str) -> tuple[int, Path]:
     async with superuser(trio, primary) as admin:
         await admin.execute("CHECKPOINT")
     return primary, trio.folder(primary) / "postgres" / file
+
+
+async def cut_off(trio: Trio, relation: str) -> tuple[int, Path]:
+    """The same after a power cut, for the node with the longest log."""
+    former, file = await settled(trio, relation)
+    primary, *_ = await diverge(trio)
+    trio.kill()
+    return primary, trio.folder(primary) / file.relative_to(trio.folder(former))
 
 
 async def rows(trio: Trio, index: int) -> int:
@@ -90,9 +99,7 @@ async def evict(trio: Trio, index: int) -> None:
 @pytest.mark.parametrize("name", HARMS)
 async def test_the_longest_log_does_not_win_with_a_damaged_page(trio: Trio, name: str) -> None:
     relation, harm = HARMS[name]
-    victim, file = await settled(trio, relation)
-    await diverge(trio, victim)
-    trio.kill()
+    victim, file = await cut_off(trio, relation)
     harm(file)
     since = [len(trio.log(index)) for index in range(3)]
     trio.start()
@@ -156,17 +163,16 @@ async def test_a_check_that_gets_no_answer_is_given_up(trio: Trio, monkeypatch: 
 
 async def test_unused_pages_are_no_damage(trio: Trio) -> None:
     """A crash leaves them where a file had just been extended."""
-    primary, file = await settled(trio, "fragile")
-    await diverge(trio, primary)
-    trio.kill()
+    primary, file = await cut_off(trio, "fragile")
     file.write_bytes(file.read_bytes() + bytes(3 * PAGE))
     trio.start()
     assert (await trio.healthy())[0] == primary
 
 
 async def test_a_standby_that_was_damaged_while_it_ran_does_not_stay_in_office(trio: Trio) -> None:
-    primary, victim, laggard = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        primary, victim, laggard = await trio.healthy()
         await leave_behind(trio, load, laggard)
         since = [len(trio.log(index)) for index in range(3)]
         newest = max((trio.folder(victim) / "postgres/base").glob("[0-9]*"), key=lambda path: int(path.name))

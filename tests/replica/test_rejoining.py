@@ -8,9 +8,10 @@ import signal
 import psutil
 import pytest
 
+from enbanc.lab import processes
 from enbanc.replica.status import survey
 from enbanc.store import open_store
-from enbanc.store.postgres.servers import Connection, dial
+from enbanc.store.postgres.servers import LOST, Connection, dial
 from enbanc.wire.credentials import Role
 from tests.replica.load import loaded
 from tests.replica.test_disks import leave_behind
@@ -37,20 +38,31 @@ def named(trio: Trio, index: int, part_of_command: str) -> list[psutil.Process]:
     return found
 
 
-async def diverge(trio: Trio, primary: int) -> None:
-    """Freezes the primary with some log that no other node has."""
-    for sender in named(trio, primary, "walsender"):
-        sender.suspend()
+async def outrun(trio: Trio, primary: int) -> None:
+    """Gives the primary some log that no other node has."""
     async with superuser(trio, primary) as admin:
+        processes.send(named(trio, primary, "walsender"), signal.SIGSTOP)
         await admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 100000)); CHECKPOINT")
+
+
+async def diverge(trio: Trio) -> tuple[int, ...]:
+    """The same for whichever node is primary now. Returns the roles. A busy machine can change them."""
+    for _ in range(2):
+        roles = await trio.healthy()
+        with contextlib.suppress(*LOST):
+            await outrun(trio, roles[0])
+            return roles
+        trio.signal(roles[0], signal.SIGCONT)
+    await outrun(trio, (roles := await trio.healthy())[0])
+    return roles
+
+
+async def depose(trio: Trio) -> tuple[int, int]:
+    """Leaves the primary frozen and diverged. Returns it and its successor."""
+    primary, *_ = await diverge(trio)
     trio.signal(primary, signal.SIGSTOP)
-
-
-async def depose(trio: Trio, primary: int) -> tuple[int, int]:
-    """Leaves it frozen and diverged. Returns the new primary and its standby."""
-    await diverge(trio, primary)
     roles = await trio.wait_for(lambda roles: {"primary", "standby"} <= set(roles))
-    return roles.index("primary"), roles.index("standby")
+    return primary, roles.index("primary")
 
 
 async def hold_rewind(trio: Trio, index: int) -> bool:
@@ -76,10 +88,14 @@ async def replace_disk(trio: Trio, index: int) -> None:
 
 
 async def test_one_of_only_two_copies_is_not_rewound(trio: Trio) -> None:
-    first, second, laggard = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
+        first, second, laggard = await trio.healthy()
         await leave_behind(trio, load, laggard)
-        await diverge(trio, first)
+        roles = await trio.wait_for(lambda roles: {roles[first], roles[second]} == {"primary", "standby"})
+        first, second = sorted((first, second), key=roles.__getitem__)
+        await outrun(trio, first)
+        trio.signal(first, signal.SIGSTOP)
         since, receiver = len(trio.log(laggard)), trio.program(laggard, "walreceiver")
         receiver.kill()
         await trio.logged(laggard, "enbanc-recess-", since)
@@ -98,9 +114,9 @@ async def test_one_of_only_two_copies_is_not_rewound(trio: Trio) -> None:
 
 
 async def test_a_disk_that_is_lost_during_a_rewind_heals_unaided(trio: Trio) -> None:
-    first, *_ = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
-        second, _ = await depose(trio, first)
+        first, second = await depose(trio)
         await load.advance()
         trio.signal(first, signal.SIGCONT)
         await hold_rewind(trio, first)
@@ -112,9 +128,9 @@ async def test_a_disk_that_is_lost_during_a_rewind_heals_unaided(trio: Trio) -> 
 
 
 async def test_a_power_cut_before_the_rewind_is_no_damage(trio: Trio) -> None:
-    first, *_ = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address):
-        second, _ = await depose(trio, first)
+        first, second = await depose(trio)
         trio.kill()
         history = max((trio.folder(second) / "postgres/pg_wal").glob("*.history"))
         # As the former primary would have fetched it, on meeting its successor.
@@ -129,9 +145,9 @@ async def test_a_power_cut_before_the_rewind_is_no_damage(trio: Trio) -> None:
 
 async def test_a_timeline_that_nobody_followed_keeps_its_number(trio: Trio) -> None:
     """Its disk is away while the others go on, and then it comes back."""
-    first, *others = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load:
-        await diverge(trio, first)
+        first, *others = await diverge(trio)
         with contextlib.ExitStack() as stack:
             trio.kill()
             for log in (trio.folder(other) / "postgres/pg_wal" for other in others):
@@ -154,8 +170,7 @@ async def test_a_timeline_that_nobody_followed_keeps_its_number(trio: Trio) -> N
 
 
 async def test_a_former_primary_whose_log_is_gone_copies_at_once(trio: Trio) -> None:
-    first, *_ = await trio.healthy()
-    second, _ = await depose(trio, first)
+    first, second = await depose(trio)
     async with superuser(trio, second) as admin:
         await admin.execute("SELECT pg_switch_wal(); CHECKPOINT")
         needed = await admin.fetchval("SELECT pg_walfile_name(redo_lsn) FROM pg_control_checkpoint()")

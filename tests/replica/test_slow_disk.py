@@ -55,8 +55,9 @@ async def relayed(trio: Trio, node: int) -> None:
 
 async def test_it_saves_a_backlog_in_a_few_flushes_and_still_joins_an_election(slowable) -> None:
     trio, disks = slowable
-    primary, slow, fit = await trio.healthy()
+    await trio.healthy()
     async with loaded(trio.address) as load, await open_store(trio.address) as store:
+        primary, slow, fit = await trio.healthy()
         disks[slow].set(FLUSH_NS)
         await relayed(trio, slow)
         flushed = "SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint"

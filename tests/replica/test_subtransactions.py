@@ -3,34 +3,31 @@
 import pytest
 
 from enbanc.store.postgres.servers import dial
+from tests.replica.load import loaded
+from tests.replica.test_blank_outcomes import condemned_since, restartpoint
 from tests.replica.test_rejoining import superuser
-from tests.replica.trio import Trio, until
-
-SHUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL lets nobody in")
+from tests.replica.trio import Trio
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("savepoints", [64, pytest.param(70, marks=SHUT)])
-async def test_a_primary_opens_after_a_power_cut_amid_savepoints(
-    tmp_path_factory: pytest.TempPathFactory, savepoints: int
-) -> None:
-    with Trio(tmp_path_factory.mktemp("store")) as trio:
-        primary, *_ = await trio.healthy()
+async def test_the_store_opens_after_a_power_cut_amid_savepoints(trio: Trio) -> None:
+    """On all three nodes the last checkpoint has met them, and the last sound one is files of log away."""
+    await trio.healthy()
+    async with loaded(trio.address) as load:
+        primary, *standbys = await trio.healthy()
         outsider = await dial(trio.nodes[primary], trio.identity)
-        await outsider.execute("CREATE TEMPORARY TABLE marks (n int)")
-        await outsider.execute("BEGIN")
-        for number in range(savepoints):
-            await outsider.execute(f"SAVEPOINT step; INSERT INTO marks VALUES ({number})")
-        async with superuser(trio, primary) as admin:
-            await admin.execute("CHECKPOINT")
+        await outsider.execute("CREATE TABLE marks (n int)")
+        await outsider.execute("BEGIN" + "; SAVEPOINT step; INSERT INTO marks VALUES (1)" * 70)
+        for standby in standbys:
+            async with superuser(trio, primary) as admin:
+                await admin.execute("SELECT pg_switch_wal()")
+            await restartpoint(trio, primary, standby)
+        await load.advance()
         trio.kill()
         outsider.terminate()
-        since = len(trio.log(primary))
         trio.start()
-        opened, refused = "ready to accept read-only connections", "not yet accepting connections"
-
-        def after_replay() -> str:
-            return trio.log(primary)[since:].partition("waiting for WAL to become available")[2]
-
-        await until(lambda: opened in trio.log(primary)[since:] or after_replay().count(refused) > 100)
-        assert opened in trio.log(primary)[since:]
+        primary, *_ = await trio.healthy()
+    owner = await dial(trio.nodes[primary], trio.identity)
+    assert await owner.fetchval("SELECT count(*) FROM marks") == 0
+    owner.terminate()
+    assert condemned_since(trio, [0, 0, 0]) == []

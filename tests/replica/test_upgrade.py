@@ -22,7 +22,7 @@ async def test_folders_of_the_last_release_open_whole(
         roles = await trio.healthy()
         async with loaded(trio.address) as load:
             if order == "all at once":
-                await depose(trio, roles[0])
+                await depose(trio)
                 await load.advance()
             for indexes in [roles] if order == "all at once" else [[index] for index in reversed(roles)]:
                 trio.kill(*indexes)

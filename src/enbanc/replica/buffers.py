@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from enbanc.replica.probe import Reading
+from enbanc.replica.timelines import file_name
 
 _EVERY_S = 0.5
 _FILES_AHEAD = 6
@@ -31,7 +32,7 @@ async def keep_ready(data: Path, latest: Callable[[], Reading | None]) -> None:
 
 def coming_files(data: Path, timeline: int, lsn: int) -> list[Path]:
     """The file of log that is being written, and the spare ones that will be next."""
-    current = f"{timeline:08X}{lsn >> 32:08X}{lsn >> 24 & 0xFF:08X}"
+    current = file_name(timeline, lsn)
     files = sorted(data.glob(f"pg_wal/{timeline:08X}{'?' * 16}"))
     return [file for file in files if file.name >= current][:_FILES_AHEAD]
 

@@ -6,19 +6,23 @@ import os
 import re
 import shlex
 import shutil
-from collections.abc import AsyncIterator
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 
+import structlog
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from enbanc.files import sync_folder
+from enbanc.files import sync_folder, write_private
+from enbanc.replica import savepoints
 from enbanc.replica.installed import postgres_for
 from enbanc.replica.programs import Process, ProgramFailed, Programs
 from enbanc.replica.timelines import Timelines
 from enbanc.wire import address
 
+_POLL_S = 0.1
 _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
 """Left alone, a program that only reads takes two hours to learn that its server has gone."""
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
@@ -27,12 +31,14 @@ _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
 _HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
 """The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
 
+log = structlog.get_logger()
+
 
 class BadSource(ProgramFailed):
     """The disk that was being copied has pages whose checksums are wrong."""
 
     def __init__(self, files: set[str]) -> None:
-        super().__init__(f"checksum verification failed in the source's {', '.join(sorted(files))}")
+        super().__init__(f"verification failed in the source's {', '.join(sorted(files))}")
         self.harmless = bool(files) and all(map(_HOLDS_NO_DATA.fullmatch, files))
 
 
@@ -172,8 +178,12 @@ class Disk:
         self.data.chmod(0o700)
         (self.data / "postmaster.pid").unlink(missing_ok=True)
         await self.forget_unentered_timelines()
-        was_primary = _LEFT_BY_A_PRIMARY.search(await self._postgres("pg_controldata", self.data))
+        control = await self._control()
         await self.programs.run("touch", self.data / "standby.signal")
+        if await savepoints.shut_out(self.programs, self.data, control):
+            await self._start_earlier()
+            control = await self._control()
+        was_primary = _LEFT_BY_A_PRIMARY.search(control)
         start = "start", "-D", self.data, "-t", "3600" if was_primary else "5", "-o", shlex.quote(self.config)
         try:
             await self.programs.run(self.programs.postgres / "pg_ctl", "--silent", *start, capture=False)
@@ -185,10 +195,29 @@ class Disk:
             if "FATAL" in (refusal := await self.refusal(node)) and "the database system is" not in refusal:
                 raise ProgramFailed(refusal)
 
+    async def _start_earlier(self) -> None:
+        """The control file must first say how far replay has to go. A primary's does so after one replay."""
+        if _LEFT_BY_A_PRIMARY.search(await self._control()):
+            server = self.programs.start(self.programs.postgres / "postgres", "-D", self.data, self.config)
+            while _LEFT_BY_A_PRIMARY.search(await self._control()):
+                if server.poll() is not None:
+                    raise ProgramFailed("postgres failed: see above")
+                await asyncio.sleep(_POLL_S)
+            server.send_signal(signal.SIGQUIT)
+            while server.poll() is None:  # noqa: ASYNC110
+                await asyncio.sleep(_POLL_S)
+        if label := await savepoints.earlier_start(self.programs, self.timelines, await self._control()):
+            log.info("replaying from an earlier checkpoint, since the last met too many savepoints")
+            write_private(self.data / "backup_label", label.encode())
+            self.programs.hand_over(self.data / "backup_label")
+
+    async def _control(self) -> str:
+        return await self._postgres("pg_controldata", self.data)
+
     async def lineage(self) -> Lineage | None:
         """What the control file says, if it can be believed."""
         try:
-            text = await self._postgres("pg_controldata", self.data)
+            text = await self._control()
         except ProgramFailed:
             return None
         system, timelines = re.search(r"system identifier:\s+(\d+)", text), _TIMELINES.findall(text)
@@ -241,13 +270,16 @@ class Disk:
             await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
             await self._postgres("initdb", "--sync-only", folder)
 
-    async def copy(self, source: str, *, keep: bool, verify: bool = True) -> None:
-        """`keep` sets the old database aside."""
+    async def copy(
+        self, source: str, vet: Callable[[str, Path], Awaitable[None]], *, keep: bool, verify: bool = True
+    ) -> None:
+        """`vet` sees the copy before it is used. `keep` sets the old database aside."""
         options = ["--checkpoint=fast", "--no-manifest", "--no-password"]
         options += [] if verify else ["--no-verify-checksums"]
         try:
             async with self._replacing(keep=keep) as folder:
                 await self._postgres("pg_basebackup", *options, "-d", self.login(source), "-D", folder)
+                await vet(source, folder)
         except ProgramFailed as error:
             if "checksum error occurred" in error.output:  # so it got to the end, and has named every file
                 raise BadSource(set(_BAD_CHECKSUM.findall(error.output))) from error

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Coroutine
+from pathlib import Path
 from typing import Literal
 
 import structlog
 
-from enbanc.replica import damage, patroni
+from enbanc.replica import damage, pages, patroni
 from enbanc.replica.config import NODES, StoreConfig
 from enbanc.replica.disk import BadSource, Disk
 from enbanc.replica.election import Term
@@ -18,6 +19,7 @@ from enbanc.replica.probe import Probe
 from enbanc.replica.programs import Process, ProgramFailed
 from enbanc.replica.settings import Settings
 from enbanc.replica.status import POLL_S
+from enbanc.store.postgres.servers import LOST
 
 _STUCK_S = 20.0
 """How long a running standby may neither receive nor replay, while there is a primary."""
@@ -189,15 +191,22 @@ class Keeper:
                     return await self._copy_verified(third, keep=keep)
             if not bad.harmless:
                 raise
-            await self._disk.copy(nodes[primary], keep=keep, verify=False)
+            await self._disk.copy(nodes[primary], self._vet, keep=keep, verify=False)
 
     async def _copy_verified(self, source: int, *, keep: bool) -> None:
         edition = self._member.edition_of(source)
         try:
-            await self._disk.copy(self._config.nodes[source], keep=keep)
+            await self._disk.copy(self._config.nodes[source], self._vet, keep=keep)
         except BadSource:
             self._member.bad_editions |= {edition} - {""}
             raise
+
+    async def _vet(self, source: str, copy: Path) -> None:
+        try:
+            if self._config.check_pages and await pages.wrong_outcomes(source, self._disk, copy):
+                raise BadSource({"pg_xact"})
+        except LOST as error:
+            raise ProgramFailed(f"the copy could not be checked: {error}") from error
 
     async def _during(self, term: Term | None, work: Coroutine[None, None, None]) -> bool:
         """Whether it finished. It is given up if the primary's term ends."""
@@ -249,7 +258,8 @@ class Keeper:
                 return "useless"
             if reading or not (term and term.in_recess) or term.id == self._examined_in:
                 excused_at = time.monotonic()
-            elif time.monotonic() - excused_at > _MUTE_S:
+            # An examination ends this node's proof, and the election would then need the absent one.
+            elif time.monotonic() - excused_at > _MUTE_S and self._member.hears_both:
                 return "mute"
             following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
             if following or self._member.working_primary() is None:

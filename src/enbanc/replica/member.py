@@ -151,6 +151,10 @@ class Member:
             await asyncio.sleep(POLL_S)
         return False
 
+    @property
+    def hears_both(self) -> bool:
+        return len(self._peers.current()) == NODES - 1
+
     def edition_of(self, node: int) -> str:
         peer = self._peers.current().get(node)
         return peer.edition if peer else ""
@@ -371,10 +375,13 @@ class Member:
         """A log may end in part of a record, as when its disk filled, and promotion drops that part.
 
         A standby that has the part asks for the log from its end, and is refused until the log is that long.
+        A vote leaves the part out if it was cast before PostgreSQL first tried to follow somebody.
         """
         reading, vote = self.reading, self._vote
-        if reading and reading.primary and vote and reading.lsn <= vote.position.lsn:
-            await probe.pad_log(vote.position.lsn - reading.lsn)
+        if not (reading and reading.primary and vote):
+            return
+        if (lacking := max(vote.position.lsn, reading.received) - reading.lsn) >= 0:
+            await probe.pad_log(lacking)
 
     async def _prove(self) -> None:
         """Whatever this node acknowledged before it restarted, the primary has by now.
@@ -424,7 +431,11 @@ class Member:
             return "The primary is silent, or its PostgreSQL has stopped."
         primary, statuses = self.working_primary(), self._statuses()
         theirs = fitness.ailment(primary, statuses) if primary is not None else None
-        ours = fitness.ailment(self._config.index, statuses)
+        index = self._config.index
+        if primary in statuses and statuses[primary].disk != "damaged" and not self.damaged:
+            # A bad page is shed only under a sound primary, so it must not keep an unsound one in office.
+            statuses[index] = replace(statuses[index], disk=self._pulse.state)
+        ours = fitness.ailment(index, statuses)
         able = self._proven and self._pulse.prompt and not (ours and ours.stops_commits)
         return theirs.sentence if able and theirs and theirs.stops_commits else ""
 

@@ -16,6 +16,9 @@ import asyncpg
 import msgspec
 import structlog
 
+from enbanc.files import sync_folder
+from enbanc.replica.timelines import parse_lsn
+
 _SEAL = "enbanc_outcomes"
 """In the database's own folder, so that a copy or a rewind brings the seal of the history that it brings."""
 _IN_FILE = 1 << 20
@@ -23,6 +26,8 @@ _FILES = 1 << 12
 """After so many, their numbers wrap around."""
 _STEP = 1 << 20
 """Bytes of log for one query, whose records PostgreSQL holds in memory."""
+_KEPT = 3 << 28
+"""Bytes of log that a sound node has behind its replay: `wal_keep_size`, less what may await replay."""
 _COMMITTED = bytes(byte & ~(byte >> 1) & 0x55 for byte in range(256))
 """Keeps those of a byte's four outcomes that are commits. The others all mean that nothing was done."""
 _WRITTEN = "SELECT (redo_lsn - '0/0')::bigint FROM pg_control_checkpoint()"
@@ -70,6 +75,21 @@ async def damage(ask: Ask, data: Path) -> str:
     """What is wrong with the record, if anything. Otherwise the seal moves up to the last checkpoint."""
     seal = await asyncio.to_thread(_load, data)
     [(written,)] = await ask(_WRITTEN)
+    if seal and seal.lsn > written:  # replay began at an earlier checkpoint, as after a rewind
+        await ask("CHECKPOINT")
+        [(written,)] = await ask(_WRITTEN)
+    return await _damage(ask, data, seal, written)
+
+
+async def damage_in_copy(ask: Ask, copy: Path) -> str:
+    """The same for a copy that has not started, whose log begins after its seal. `ask` asks its source."""
+    if not (seal := await asyncio.to_thread(_load, copy)):
+        return ""
+    label = await asyncio.to_thread((copy / "backup_label").read_text)
+    return await _damage(ask, copy, seal, parse_lsn(label.removeprefix("START WAL LOCATION:").split()[0]))
+
+
+async def _damage(ask: Ask, data: Path, seal: _Seal | None, written: int) -> str:
     if seal and seal.lsn > written:
         return ""  # it came with a copy or a rewind, from a node that was a checkpoint ahead
     record = await asyncio.to_thread(_read, data)
@@ -81,6 +101,8 @@ async def damage(ask: Ask, data: Path) -> str:
         record = {(oldest // _IN_FILE + later) % _FILES: b"" for later in range(_FILES // 2)} | record
         if wrong := await asyncio.to_thread(_wrong_files, record, seal, commits, written):
             return f"pg_xact/{min(wrong):04X} disagrees with the log about which transactions committed"
+    elif seal and end - seal.lsn < _KEPT:
+        return "the log that must vouch for pg_xact is damaged or missing"
     elif (commits := await _commits(ask, written, end)) is None:
         return ""
     if not seal or seal.lsn < written:
@@ -93,7 +115,7 @@ async def damage(ask: Ask, data: Path) -> str:
 
 
 async def _commits(ask: Ask, start: int, end: int) -> dict[int, int] | None:
-    """Where each transaction committed, in that part of the log. None if it is gone, as after a copy."""
+    """Where each transaction committed, in that part of the log. None if it cannot be read."""
     found: dict[int, int] = {}
     try:
         for stop in range(start + _STEP, end + _STEP, _STEP):
@@ -155,3 +177,4 @@ def _save(data: Path, seal: _Seal) -> None:
         os.fchown(file.fileno(), data.stat().st_uid, -1)
         os.fsync(file.fileno())
     draft.replace(data / _SEAL)
+    sync_folder(data)

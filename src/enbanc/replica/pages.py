@@ -101,12 +101,25 @@ async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> st
     return found
 
 
-async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
+async def wrong_outcomes(source: str, disk: Disk, copy: Path) -> str:
+    """What is wrong with a new copy's `pg_xact`. Only its source has the log that can tell."""
+    connection = await _connect(source, disk)
+    try:
+        return await outcomes.damage_in_copy(_Inspection(connection, copy, float)._ask, copy)
+    finally:
+        connection.terminate()
+
+
+async def _connect(node: str, disk: Disk) -> Connection:
     host, port = address.split(node)
     login = {"user": "postgres", "password": "", "database": "enbanc", "direct_tls": False}
+    return await connect(host=host, port=port, ssl=tls(disk.identity), **login)
+
+
+async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     connection = None
     try:
-        connection = await connect(host=host, port=port, ssl=tls(disk.identity), **login)
+        connection = await _connect(node, disk)
         await _Inspection(connection, disk.data, rest).run()
     except _Lost as lost:
         return str(lost)
@@ -185,13 +198,16 @@ class _Inspection:
             while (owed_s := self._rested_at - time.monotonic()) > 0 and self._rest():  # noqa: ASYNC110
                 await asyncio.sleep(min(owed_s, POLL_S))
             began = time.monotonic()
-            try:
-                async with self._connection.transaction():
-                    await self._connection.execute(f"SELECT FROM ONLY {table} LIMIT 0")
-                    blocks = [block for (block,) in await self._ask(sql, *values)]
-                    return [b for b in blocks if not lost_in or (await self._ask(_LOST, lost_in, b))[0][0]]
-            except asyncpg.TransactionRollbackError:
-                continue  # a standby's replay went first
+            try:  # `transaction()` would roll back when cancelled, and an error in that undoes the cancelling
+                await self._connection.execute(f"BEGIN; SELECT FROM ONLY {table} LIMIT 0")
+                blocks = [block for (block,) in await self._ask(sql, *values)]
+                blocks = [b for b in blocks if not lost_in or (await self._ask(_LOST, lost_in, b))[0][0]]
+                await self._connection.execute("COMMIT")
+                return blocks
+            except asyncpg.PostgresError as error:
+                await self._connection.execute("ROLLBACK")
+                if not isinstance(error, asyncpg.TransactionRollbackError):  # a standby's replay went first
+                    raise
             finally:
                 now = time.monotonic()
                 self._rested_at = now + min((now - began) * self._rest(), _LONGEST_REST_S)

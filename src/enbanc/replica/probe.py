@@ -10,6 +10,7 @@ from enbanc.replica.election import Position
 from enbanc.replica.patroni import recess_socket
 from enbanc.replica.programs import ProgramFailed
 from enbanc.replica.settings import any_one_of
+from enbanc.replica.timelines import parse_lsn
 from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glance
 
 _REPLAY_RETRY_S = 0.15
@@ -101,8 +102,7 @@ class Probe:
         except ProgramFailed:
             return None
         system, timeline, end, _ = answer.splitlines()[-1].split("|")
-        high, low = (int(half, 16) for half in end.split("/"))
-        position, after = Position(int(timeline), high << 32 | low), await self.read()
+        position, after = Position(int(timeline), parse_lsn(end)), await self.read()
         if not (after and after.at_rest_in(recess, unled=unled)):
             return None
         return (system, position) if after.lsn == before.lsn and after.received <= position.lsn else None

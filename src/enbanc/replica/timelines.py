@@ -51,14 +51,24 @@ class Timelines:
 
     def unbroken(self, first_file: str, timeline: int) -> bool:
         """Whether every file of log is here, from this one to the last on the timeline."""
-        forks = re.findall(r"^(\d+)\t(\w+)/(\w+)", self._history(timeline).read_text(), re.MULTILINE)
-        ends = [(int(parent), int(high, 16) << 8 | int(low, 16) >> 24) for parent, high, low in forks]
-        files, first = self._files(), _parsed(first_file)[1]
+        ends, files, first = self._ends(timeline), self._files(), _parsed(first_file)[1]
         last = max([first, *(end for _, end in ends), *(number for on, number in files if on == timeline)])
-        return all(
-            (next((parent for parent, end in ends if number < end), timeline), number) in files
-            for number in range(first, last + 1)
-        )
+        return len(self.leading_to(last << 24, timeline)) > last - first
+
+    def leading_to(self, lsn: int, timeline: int) -> list[Path]:
+        """The files of log from the one with this place backwards, until one is missing."""
+        ends, found = self._ends(timeline), []
+        for number in range(lsn >> 24, 0, -1):
+            on = next((parent for parent, end in ends if number < end), timeline)
+            if not (file := self._log / file_name(on, number << 24)).exists():
+                break
+            found.append(file)
+        return found
+
+    def _ends(self, timeline: int) -> list[tuple[int, int]]:
+        """Each earlier timeline in its history, and the number of the file in which that ends."""
+        forks = re.findall(r"^(\d+)\t(\w+)/(\w+)", self._history(timeline).read_text(), re.MULTILINE)
+        return [(int(parent), int(high, 16) << 8 | int(low, 16) >> 24) for parent, high, low in forks]
 
     def _files(self) -> set[tuple[int, int]]:
         return {_parsed(path.name) for path in self._log.glob("[0-9A-F]" * 24)}
@@ -73,6 +83,15 @@ class Timelines:
 
     def _history(self, number: int) -> Path:
         return self._log / f"{number:08X}.history"
+
+
+def file_name(timeline: int, lsn: int) -> str:
+    return f"{timeline:08X}{lsn >> 32:08X}{lsn >> 24 & 0xFF:08X}"
+
+
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
 
 
 def _parsed(file: str) -> tuple[int, int]:

@@ -1,0 +1,32 @@
+"""A node whose database has crashed. Stand-ins play the rest of the node."""
+
+from unittest.mock import AsyncMock, MagicMock
+
+import pytest
+
+from enbanc.replica import keeper
+from enbanc.replica.election import Position, Term, Vote
+from enbanc.replica.member import Member
+
+
+@pytest.mark.parametrize(("peers", "ending"), [(2, "mute"), (1, "restart")])
+async def test_a_database_that_is_slow_to_open_is_not_stopped_while_a_node_is_away(
+    monkeypatch: pytest.MonkeyPatch, peers: int, ending: str
+) -> None:
+    """Its vote as a node that has caught up is then the only way to a primary."""
+    monkeypatch.setattr(keeper, "_MUTE_S", -1)
+    config, disk = MagicMock(failover_after_s=1.5, node="db:1"), MagicMock(diverged=False, surplus=False)
+    heard = MagicMock(nodes={}, current=lambda: dict.fromkeys(range(peers), MagicMock()))
+    member = Member(config, disk, MagicMock(), heard)
+    member.term = Term("recess", in_recess=True)
+    monkeypatch.setattr(member, "duty", lambda: "standby")
+    patroni = MagicMock(poll=iter([None, None, 0]).__next__)
+    assert await keeper.Keeper(config, "", disk, member, MagicMock())._watch(patroni) == ending
+
+
+async def test_a_new_primary_covers_a_torn_record_that_its_vote_left_out() -> None:
+    member, probe = Member(MagicMock(failover_after_s=1.5), *[MagicMock(nodes={})] * 3), AsyncMock()
+    member._vote = Vote("recess", Position(6, 0x58B01D8), proven=False)
+    member.reading = MagicMock(primary=True, lsn=0x58B0208, received=0x6000000)
+    await member._cover_torn_record(probe)
+    probe.pad_log.assert_awaited_once_with(0x6000000 - 0x58B0208)
