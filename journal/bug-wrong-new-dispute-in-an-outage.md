@@ -13,6 +13,7 @@ At first they saved nothing, and believed the word for 2 s. With the finder kill
 
 A tester, a model, then showed that a frozen or cut-off coordinator, saving late, undid `--trust`. So each dispute has a number, and the store keeps the numbers of those that are settled.
 `test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust` failed without that.
+At first the store kept only one number for a server, so with two finders a late save of the other undid `--trust`. It now keeps all: `test_trust_settles_every_dispute_that_was_saved` failed before. A dispute that reaches the store for the first time after `--trust` still takes the server out, since the operator has not seen it.
 The tester's script for the cut-off one still reports the server as out. Requests were served, and it was back once the cut healed, with no further `--trust`: a coordinator that cannot read the store keeps it out for itself, and the status shows the worst view.
 
 Not deciding during an outage was rejected: when the store returns, one coordinator may read it before the other has written.

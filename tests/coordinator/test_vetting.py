@@ -50,7 +50,6 @@ async def test_a_new_dispute_is_saved_by_one_that_missed_the_end_of_the_last(cou
     assert SERVER in (await standings.read()).disputes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store keeps only one number")
 @pytest.mark.parametrize("overrule", [False, True])
 async def test_trust_settles_every_dispute_that_was_saved(court: Court, overrule: bool) -> None:
     standings = Standings(court.store)

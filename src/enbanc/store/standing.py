@@ -54,18 +54,22 @@ class Standings:
         return standing
 
     async def dispute(self, server: ServerId, reason: str, number: int, *, overrule: bool = True) -> None:
-        """Nothing happens if the dispute with this `number` has been settled, however late this comes."""
+        """Nothing happens if the dispute with this `number` has been settled, however late this comes.
+
+        The document holds a reason and a number for each dispute, and the first reason is shown.
+        """
+        both = "$2 || documents.content" if overrule else "documents.content || $2"
         await self._store.database.write(
             f"""INSERT INTO documents (name, content) SELECT $1, $2
                 WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = $3)
-                ON CONFLICT (name) DO {"UPDATE SET content = $2" if overrule else "NOTHING"}""",
-            *(f"{_DISPUTE}{server}", f"{reason}\0{number}".encode(), f"{_SETTLED}{server}/{number}"),
+                ON CONFLICT (name) DO UPDATE SET content = CAST({both} AS {{blob}})""",
+            *(f"{_DISPUTE}{server}", f"{reason}\0{number}\0".encode(), f"{_SETTLED}{server}/{number}"),
         )
         await self._store.registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
         registry = self._store.registry
-        if number := (await registry.get(f"{_DISPUTE}{server}") or b"").partition(b"\0")[2]:
+        for number in set((await registry.get(f"{_DISPUTE}{server}") or b"").split(b"\0")[1::2]):
             await registry.put(f"{_SETTLED}{server}/{int(number)}", b"")
         await registry.delete(f"{_DISPUTE}{server}")
         await registry.note_change()
