@@ -1,6 +1,7 @@
 """A worker that is told to stop does, whatever it is doing."""
 
 import asyncio
+import signal
 import subprocess
 import sys
 import threading
@@ -26,6 +27,18 @@ async def run(stop):
 
 node._LAST_S = 0.1
 node.serve(run)
+"""
+LOCKED = """
+import asyncio, ctypes, os, signal
+from enbanc.cli import node
+from enbanc.worker import watchdog
+
+async def run(stop):
+    await asyncio.to_thread(ctypes.PyDLL(None).system, b"{command}" % os.getpid())  # with the lock held
+    await stop.wait()
+
+watchdog._PATIENCE_S = {patience_s}
+node.serve(watchdog.watched(run))
 """
 
 
@@ -65,3 +78,15 @@ async def test_a_model_that_hangs_in_its_first_pass_does_not_hold_it(worker, mon
 @pytest.mark.parametrize("pool", ["None", "ThreadPoolExecutor(1)"])
 def test_no_node_waits_for_a_stuck_thread(pool: str) -> None:
     subprocess.run([sys.executable, "-c", STUCK.format(pool=pool)], check=True, timeout=60)
+
+
+def test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it() -> None:
+    hang = "pid=%d; kill -TERM $pid; while [ $(cut -d' ' -f4 /proc/$$/stat) = $pid ]; do sleep 0.1; done"
+    script = LOCKED.format(command=hang, patience_s=1)
+    ended = subprocess.run([sys.executable, "-c", script], check=False, timeout=120, stderr=subprocess.PIPE)
+    assert (ended.returncode, b"interpreter lock" in ended.stderr) == (-signal.SIGKILL, True)
+
+
+def test_a_stop_that_comes_while_the_lock_is_held_for_a_moment_is_an_ordinary_one() -> None:
+    script = LOCKED.format(command="kill -TERM %d", patience_s=100)
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=120, stderr=subprocess.PIPE)

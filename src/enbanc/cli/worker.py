@@ -22,6 +22,7 @@ from enbanc.worker.consortium import consortium_tokenizer
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.join import enrol, read_kit
 from enbanc.worker.node import Worker
+from enbanc.worker.watchdog import watched
 
 app = typer.Typer()
 
@@ -120,4 +121,4 @@ def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], Worker
     credentials = Credentials(settings.identity, Role.FIRM)
     if (certified := credentials.identity.name) != settings.firm:
         raise ConfigError(f'firm: the certificate in {settings.identity} is for "{certified}"; use that name')
-    serve(Worker(settings, credentials, holdings, lambda: read().models).run)
+    serve(watched(Worker(settings, credentials, holdings, lambda: read().models).run))
