@@ -14,4 +14,4 @@ The tester also noticed that a try which the provider answered with an old login
 
 **Cost.** After a lost answer she must press again or look in her list. Correcting a word during a slow start leaves its outcome unknown in the same way. A press after she has deleted the draft starts a new one.
 
-**Not fixed.** A reload that ends on an error page drops the tab's key, though not its text. No script of ours runs on that page, so nothing tells a second reload from a tab that was closed there, reopened by the next person and reloaded. Trusting the navigation's type would admit that person, so it was not tried. `test_a_reload_in_an_outage_keeps_the_tabs_key` shows the bug, and is expected to fail.
+A reload in an outage also dropped the tab's key: see bug-other-new-reload-in-an-outage.md.

@@ -7,6 +7,8 @@ import shutil
 import pytest
 from playwright.async_api import Error, Locator, Page, Route, expect
 
+from enbanc.gateway.replies import ApiError
+
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
 NEEDS_BROWSER = [pytest.mark.heavy, pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not on PATH")]
 expect.set_options(timeout=60_000)
@@ -20,6 +22,11 @@ ANSWERED = "(path) => performance.getEntriesByType('resource').some(({ name }) =
 
 def button(page: Page, name: str) -> Locator:
     return page.get_by_role("button", name=name, exact=True)
+
+
+def bad_gateway(*_: object, **__: object) -> None:
+    """Stands in for a step of a handler. A page's routes see neither redirects nor its service worker."""
+    raise ApiError(502, "away", "Away")
 
 
 class Held:

@@ -1,9 +1,23 @@
 """What she takes back after pressing Start is not sent, and what she adds is not lost."""
 
+import asyncio
+
 import pytest
 from playwright.async_api import Page, Route, expect
 
-from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, hold, press, previewed, sign_in
+from enbanc.gateway.page import assets
+from tests.client.line import line_to
+from tests.gateway.page.browser import (
+    NEEDS_BROWSER,
+    bad_gateway,
+    button,
+    hide,
+    hold,
+    press,
+    previewed,
+    settled,
+    sign_in,
+)
 from tests.gateway.page.test_bad_links import drafts, start_slowly
 from tests.gateway.page.test_previews import sent
 from tests.gateway.rig import Rig, until
@@ -139,16 +153,26 @@ async def test_a_start_that_overtakes_the_preview_of_her_typing_sends_nothing(
     assert await sent(rig, await press(page, "Start drafting")) == "The deal with [Party 1]"
 
 
-@pytest.mark.xfail(strict=True, reason="the browser's error page looks the same as a closed tab")
-async def test_a_reload_in_an_outage_keeps_the_tabs_key(page: Page, rig: Rig) -> None:
-    await sign_in(page, rig.url, rig.user.key)
-    await expect(page.locator("#history-note")).to_contain_text("will appear here")
-    await page.route(f"{rig.url}/", lambda route: route.fulfill(status=502, body="Bad gateway"))
-    await page.reload()
-    await page.wait_for_function("() => Date.now() - performance.timeOrigin > 2000")
-    await page.unroute(f"{rig.url}/")
-    await page.reload()
-    assert await page.locator("#sign-in:visible, #app:visible").get_attribute("id") == "app"
+@pytest.mark.parametrize("outage", ["no connection", "bad gateway"])
+async def test_a_reload_in_an_outage_keeps_the_tabs_key(
+    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch, outage: str
+) -> None:
+    async with line_to(rig.url) as line:
+        await sign_in(page, line.url, rig.user.key)
+        await settled(page)
+        await page.evaluate("navigator.serviceWorker.ready.then(() => true)")
+        await page.evaluate("() => { window.old = true; }")
+        with monkeypatch.context() as away:
+            away.setattr(
+                *((line, "down", True) if outage == "no connection" else (assets, "_serve", bad_gateway))
+            )
+            line.cut()
+            async with page.expect_request(f"{line.url}/"):
+                reloading = asyncio.create_task(page.reload())
+            await asyncio.wait([reloading], timeout=2)  # An outage that outlasts an ordinary reload.
+        await reloading
+        assert await page.locator("#sign-in:visible, #app:visible, pre").get_attribute("id") == "app"
+        assert not await page.evaluate("window.old")
 
 
 async def test_an_alternative_that_starts_anew_is_not_called_unsent(page: Page, rig: Rig) -> None:

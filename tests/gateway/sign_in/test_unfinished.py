@@ -8,9 +8,8 @@ import pytest
 from playwright.async_api import Page, expect
 
 from enbanc.gateway.page import assets
-from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sign_in import routes
-from tests.gateway.page.browser import NEEDS_BROWSER, button, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, bad_gateway, button, sign_in
 from tests.gateway.rig import Rig
 from tests.gateway.sign_in.careless import Careless
 from tests.gateway.sign_in.test_leaving import sign_ins
@@ -126,10 +125,6 @@ async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
     way: str,
     workers: str,
 ) -> None:
-    def bad_gateway(*_: object, **__: object) -> None:
-        """Playwright's routes see no request that follows a redirect."""
-        raise ApiError(502, "away", "Away")
-
     if workers == "refused":
         await page.add_init_script("delete Navigator.prototype.serviceWorker")
     provider = await depart_and_stay(page, careless)
@@ -140,6 +135,15 @@ async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
     await page.wait_for_function("(then) => Date.now() - then > 2000", arg=time.time() * 1000)  # She leaves.
     await page.evaluate(f"location.{way}(location.href)")
     await is_kept_out(page, rig)
+
+
+async def test_a_waiting_pages_return_does_not_wait_out_an_outage(
+    page: Page, careless: Careless, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await depart_and_stay(page, careless)
+    monkeypatch.setattr(assets, "_serve", bad_gateway)
+    await page.evaluate("location.reload()")
+    await expect(page.locator("body")).to_contain_text("Away")
 
 
 @pytest.mark.parametrize("way", ["reload", "address bar", "back"])

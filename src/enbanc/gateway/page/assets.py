@@ -16,9 +16,9 @@ _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".
 _POLICY = (
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-    "require-trusted-types-for 'script'; trusted-types stamp"
+    "require-trusted-types-for 'script'; trusted-types worker"
 )
-"""The one trusted type is the address of `stamp.js`, so the browser refuses to parse any string as markup."""
+"""The one trusted type is the worker's address, so the browser refuses to parse any string as markup."""
 
 
 @routes.get("/")
@@ -57,8 +57,8 @@ def _serve(request: web.Request, name: str) -> web.Response:
     response.headers["Cache-Control"] = "no-cache"
     response.headers["Content-Security-Policy"] = _POLICY
     response.headers["Referrer-Policy"] = "no-referrer"
-    if name == "stamp.js":
-        response.headers["Service-Worker-Allowed"] = "../sign-in/"
+    if name == "worker.js":
+        response.headers["Service-Worker-Allowed"] = "../"
     return response
 
 

@@ -1,18 +1,18 @@
 // How the browser came to this page. Whoever uses it next must not be able to repeat what she left.
 
 const CLOCKS_MS = 500;
-const STAMP = "assets/stamp.js";
+const WORKER = "assets/worker.js";
 const { type, redirectCount } = performance.getEntriesByType("navigation")[0] ?? {};
-const stampPolicy = window.trustedTypes?.createPolicy("stamp", { createScriptURL: () => STAMP });
+const policy = window.trustedTypes?.createPolicy("worker", { createScriptURL: () => WORKER });
 
 /** Whether this page had begun to load by that time, in Unix milliseconds. */
 export const beganBefore = (time) => performance.timeOrigin < Number(time) + CLOCKS_MS;
 
-/** Have the providers' returns stamped with their time, unless this browser allows no service worker. */
-export async function stampReturns() {
+/** Wait until the service worker is in place, unless this browser allows none. */
+export async function startWorker() {
   try {
-    const script = stampPolicy?.createScriptURL("") ?? STAMP;
-    const registration = await navigator.serviceWorker.register(script, { scope: "sign-in/" });
+    const script = policy?.createScriptURL("") ?? WORKER;
+    const registration = await navigator.serviceWorker.register(script, { scope: "./" });
     const worker = registration.installing ?? registration.waiting;
     while (!registration.active && worker.state !== "redundant") {
       await new Promise((resolve) => worker.addEventListener("statechange", resolve, { once: true }));

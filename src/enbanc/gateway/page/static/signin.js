@@ -4,7 +4,7 @@ import { ALWAYS, Api, persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
 import { dropAll, holdsWork, keep, recall } from "./kept.js";
 import { mountKeys } from "./keys.js";
-import { beganBefore } from "./navigation.js";
+import { beganBefore, startWorker } from "./navigation.js";
 import { retrying } from "./refusals.js";
 import { endSso, finishSso, offerSso, revokeEnded } from "./sso.js";
 
@@ -125,6 +125,7 @@ export async function signIn({ admin }) {
 
   if (signedOut()) clearTab();
   revokeEnded();
+  startWorker();
   addEventListener("storage", () => sessionStorage.getItem(mark) && signedOut() && leave());
   byId("sign-out").onclick = byId("stop-resuming").onclick = signOut;
   const arrival = !admin && (await finishSso().catch(refuse));

@@ -2,7 +2,7 @@
 
 import { ALWAYS, Api, persist } from "./api.js";
 import { element } from "./dom.js";
-import { isByHand, isRepeat, stampReturns } from "./navigation.js";
+import { isByHand, isRepeat, startWorker } from "./navigation.js";
 
 const PENDING = "enbanc.signing-in";
 const LAST_FIRM = "enbanc.firm";
@@ -48,7 +48,7 @@ export async function offerSso(form, onProblem) {
 async function depart(firm, remember) {
   const refused = Number(sessionStorage.getItem(REFUSED_AT));
   const since = Date.now() - refused < LOGGING_IN_MS ? refused : Date.now();
-  await stampReturns();
+  await startWorker();
   const { url, state, verifier } = await post(encodeURIComponent(firm));
   sessionStorage.removeItem(REFUSED_AT);
   localStorage.setItem(LAST_FIRM, firm);
