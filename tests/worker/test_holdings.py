@@ -1,5 +1,6 @@
 import asyncio
 import copy
+import sys
 import weakref
 
 import numpy as np
@@ -110,3 +111,27 @@ async def test_no_error_in_reading_the_settings_ends_the_worker():
 
     await (holdings := Holdings({"m": flat("model-a")}, 1)).follow(broken, set(), 0)
     assert list(holdings.models) == ["model-a"]
+
+
+@pytest.mark.parametrize(
+    ("spoil", "reason"),
+    [
+        (lambda model: setattr(model, "open_tokens", 4096.0), "open_tokens"),
+        (lambda model: setattr(model, "context", 4096.0), "context"),
+        (lambda model: setattr(model, "context", np.int64(4096)), "int64"),
+        (lambda model: setattr(model, "fingerprint", "x" * 257), "256"),
+        (lambda _: sys.exit("no accelerator is free"), "accelerator"),
+    ],
+)
+async def test_a_model_that_cannot_be_offered_is_only_a_folder_that_fails(monkeypatch, spoil, reason):
+    def load(folder):
+        model = flat(folder.name)
+        if folder.name == "new":
+            spoil(model)
+        return model
+
+    monkeypatch.setattr(holdings_module, "load_model", load)
+    holdings, [failure] = Holdings.load(["old", "new"], 1)
+    assert reason in failure
+    await holdings.follow(lambda: ["old", "new"], None, 0)
+    assert [offer.model for offer in holdings.offers] == ["old"]

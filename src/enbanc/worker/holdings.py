@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence, Set
 from pathlib import Path
 from typing import NamedTuple, Self
 
+import msgspec
 import structlog
 from msgspec.structs import replace
 
@@ -45,7 +46,7 @@ class Holdings:
         for folder in folders:
             try:
                 holdings._held[folder] = holdings._hold(load_model(Path(folder)))
-            except Exception as error:  # a firm's own back end may raise anything
+            except (Exception, SystemExit) as error:  # a firm's own back end may raise anything
                 reasons.append(str(error))
         if not holdings._held:
             raise ConfigError(f"models: {reasons[0]}")
@@ -94,7 +95,7 @@ class Holdings:
     async def _load(self, folder: str, now: float) -> None:
         try:
             self._held[folder] = held = await asyncio.to_thread(lambda: self._hold(load_model(Path(folder))))
-        except Exception as error:  # a firm's own back end may raise anything
+        except (Exception, SystemExit) as error:  # a firm's own back end may raise anything
             self._failed_at[folder] = now
             _log.error("a model cannot be loaded", folder=folder, reason=str(error))
         else:
@@ -106,5 +107,14 @@ class Holdings:
         former = (
             [replace(offer, model=model.former.fingerprint, successor=offer.model)] if model.former else []
         )
+        _require_well_formed([offer, *former])
         pool = None if model.open_tokens is None else Pool(model, model.open_tokens)
         return _Held(Pooled(model, pool) if pool else model, [offer, *former], pool)
+
+
+def _require_well_formed(offers: list[Offer]) -> None:
+    """A coordinator hangs up on a malformed offer, which would take the server's other models out too."""
+    try:
+        msgspec.msgpack.decode(msgspec.msgpack.encode(offers), type=list[Offer])
+    except (TypeError, OverflowError, msgspec.ValidationError) as error:
+        raise ValueError(f"the model describes itself wrongly: {error}") from None

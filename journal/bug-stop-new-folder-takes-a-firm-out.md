@@ -1,0 +1,15 @@
+# A folder added to `models` took a serving firm out
+
+**Found by.** the core tester, a model
+
+**How it showed.** The new model, which no roster used, had a float or a NumPy integer as its `context` or `open_tokens`, or its back end called `sys.exit` as it loaded. The worker died, or every coordinator hung up on it until it was restarted without the folder. All sessions paused
+
+**Cause.** A model's description went onto the wire unchecked, in one message with the other models'. And `SystemExit` is no `Exception`
+
+**Fix.** A worker decodes each offer as a coordinator would, before it holds the model. If that fails, or the back end exits, the folder is logged as one that does not load
+
+**Test.** `test_a_model_that_cannot_be_offered_is_only_a_folder_that_fails`. All five cases failed without the fix
+
+**Cost.** None. `enbanc worker check` still passes some such models, which `join` and the worker then refuse with the reason
+
+**Tried and failed.** Nothing.
