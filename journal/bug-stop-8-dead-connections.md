@@ -12,4 +12,4 @@
 
 **Cost.** A proxy that answers keep-alives for a dead client still holds its connections, so the manual asks for direct ones.
 
-**Tried and dropped.** `idle_session_timeout` would cover a proxy, but would also end healthy pooled connections, and a write that cannot be repeated would then get 504.
+**Tried and dropped.** `idle_session_timeout` would cover a proxy, but would also end healthy pooled connections, and a write that cannot be repeated would then get 504. It was [added later](bug-stop-new-relay-holds-connections.md), with a pool that discards such connections first.

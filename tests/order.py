@@ -45,7 +45,7 @@ TOGETHER = {
     "promises/test_new_model.py": 130,
     "promises/test_silence.py": 160,
     "promises/test_swap.py": 110,
-    "replica/test_blank_outcomes.py": 70,
+    "replica/test_blank_outcomes.py": 170,
     "replica/test_damage.py": 160,
     "replica/test_disks.py": 160,
     "replica/test_failover.py": 230,
@@ -53,6 +53,8 @@ TOGETHER = {
     "replica/test_machines.py": 90,
     "replica/test_pages.py": 160,
     "replica/test_rejoining.py": 170,
+    "store/test_connections.py": 200,
+    "store/test_restores.py": 400,
 }
 """The seconds of a whole file."""
 

@@ -96,13 +96,18 @@ def test_a_locale_that_lacks_a_character_still_gets_the_rest(
     assert b"?mile" in run(shared_cluster, "users", "list").stdout
 
 
+def heed_interrupts() -> None:
+    """A shell starts its background jobs with SIGINT ignored, which their children inherit."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
 async def test_a_pause_is_reported_and_an_interrupt_cancels(rig: Rig) -> None:
     environment = os.environ | {"ENBANC_URL": rig.url, "ENBANC_KEY": rig.user.key}
     process = await asyncio.create_subprocess_exec(
         *(*ENBANC, "generate", "The Licensee"),
         env=environment,
         stderr=subprocess.PIPE,
-        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        preexec_fn=heed_interrupts,
     )
     session = (await process.stderr.readline()).split()[1].rstrip(b",").decode()
     rig.puppet.report(["firm-02"])
@@ -114,7 +119,9 @@ async def test_a_pause_is_reported_and_an_interrupt_cancels(rig: Rig) -> None:
 
 async def generating(rig: Rig, urls: str, *arguments: object) -> asyncio.subprocess.Process:
     command = *ENBANC, "generate", "The Licensee", "--url", urls, "--key", rig.user.key, *map(str, arguments)
-    return await asyncio.create_subprocess_exec(*command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    return await asyncio.create_subprocess_exec(
+        *command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, preexec_fn=heed_interrupts
+    )
 
 
 async def test_ctrl_c_cancels_although_the_first_gateway_is_down(rig: Rig) -> None:

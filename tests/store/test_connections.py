@@ -13,6 +13,7 @@ from enbanc.lab.ports import Ports
 from enbanc.store import Store, Unavailable, backups, open_store
 from enbanc.store.database import Database, Statement, closing
 from enbanc.store.opening import connect
+from enbanc.store.postgres import ordinary
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.ordinary import OrdinaryServers
 from enbanc.store.postgres.servers import Connection
@@ -48,7 +49,10 @@ def meanwhile(stack: contextlib.AsyncExitStack, gateway: Database) -> None:
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("limit", LIMITS)
-async def test_a_coordinator_can_beat_however_many_gateways_want_connections(limit: str) -> None:
+async def test_a_coordinator_can_beat_however_many_gateways_want_connections(
+    limit: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(ordinary, "_UNUSED_S", 3600)  # Or the gateways that wait here would make room.
     with Server() as server:
         address = server.address(query="promotes=none")
         await (await open_store(address)).close()

@@ -5,7 +5,7 @@ import pytest
 
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.store.opening import connect
-from enbanc.store.postgres import servers
+from enbanc.store.postgres import ordinary, servers
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import Nodes, Primary
 from enbanc.store.postgres.standbys import risk
@@ -66,6 +66,21 @@ async def test_the_server_gives_up_a_silent_connection_within_seconds() -> None:
             )
     assert idle_s + interval_s * count <= 10
     assert 0 < unacknowledged_ms <= 10_000
+
+
+@pytest.mark.heavy
+async def test_the_server_ends_an_unused_connection_and_no_write_notices(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Behind a relay that answers keep-alives, a connection that was given up looks like an unused one."""
+    monkeypatch.setattr(ordinary, "_UNUSED_S", 4, raising=False)
+    with Server() as server:
+        async with Store(connect(server.address())) as store:
+            await store.database.read("SELECT 1")
+            ours = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'drafting'"
+            await until(lambda: int(server.sql(ours)) == 0)
+            [(one,)] = await store.database.write("SELECT 1", repeatable=False)
+    assert one == 1
 
 
 async def test_the_search_for_a_primary_outlasts_any_error() -> None:

@@ -9,6 +9,8 @@ from enbanc.store.postgres import libpq, standbys
 from enbanc.store.postgres.servers import Connection, Nodes, Unfit, connect, fetch, glance
 
 _CONNECT_S = 10.0
+_UNUSED_S = 20
+"""The server then ends a connection. Behind a relay, it has no other way to learn that we gave one up."""
 _REFUSALS = (
     asyncpg.InvalidAuthorizationSpecificationError,
     asyncpg.InvalidCatalogNameError,
@@ -31,6 +33,8 @@ _IS_OURS = "(SELECT source = 'client' FROM pg_settings WHERE name = 'search_path
 _SURVEY = f"SELECT has_table_privilege('pg_stat_activity', 'SELECT'), {_IS_OURS}, " + ", ".join(
     f"current_setting('{name}')" for name in _REQUIRED
 )
+_EXPIRE = "SELECT set_config(name, '{}s', false) FROM pg_settings WHERE name = 'idle_session_timeout'"
+"""Does nothing before PostgreSQL 14, which lacks the setting."""
 _POOLER = "a pooler must be in the way, since PostgreSQL does not get enbanc's settings: connect directly"
 
 
@@ -46,12 +50,14 @@ class OrdinaryServers(Nodes):
         self._timeout_s = settings.timeout_s or _CONNECT_S
         self._promotes = settings.promotes
         self._standbys = standbys.SURVEY
+        self.reuse_s = _UNUSED_S / 2
 
     async def dial(self, node: str) -> Connection:
         connection = await self._connect(self._hosts[node])
         try:
             sees_activity, *settings = await glance(connection, _SURVEY, self._timeout_s)
             self._judge(*settings)
+            await glance(connection, _EXPIRE.format(_UNUSED_S), self._timeout_s)
             self._standbys = standbys.SURVEY if sees_activity else standbys.SURVEY_BY_SLOTS
             if self._promotes != "none":
                 of_a_primary = f"{self._standbys} WHERE NOT pg_is_in_recovery()"

@@ -34,7 +34,8 @@ class Pool:
         self._unfit: Unfit | None = None
         self._found = asyncio.Event()
         self._search: asyncio.Task[None] | None = None
-        self._idle: list[Connection] = []
+        self._idle: dict[Connection, float] = {}
+        """When each was returned."""
         self._lent: set[Connection] = set()
         self._dialling: set[asyncio.Task[Connection]] = set()
         self._overdue: set[object] = set()
@@ -73,7 +74,7 @@ class Pool:
         else:
             if connection in self._lent:
                 self._lent.remove(connection)
-                self._idle.append(connection)
+                self._idle[connection] = time.monotonic()
                 self._wake()
         finally:
             alarm.cancel()
@@ -114,7 +115,11 @@ class Pool:
         """While the server is crowded, borrowers share what we have, and one dials now and then."""
         while self.primary is primary:
             if self._idle:
-                return self._idle.pop()
+                connection, returned = self._idle.popitem()
+                if time.monotonic() - returned < self._servers.reuse_s:
+                    return connection
+                connection.terminate()
+                continue
             held, now = len(self._lent) + len(self._dialling), time.monotonic()
             if held and now < self._crowded_until:
                 with contextlib.suppress(TimeoutError):
@@ -192,7 +197,7 @@ class Pool:
         # Dropped, never cancelled: see `PostgresDatabase`.
         for connection in (*self._idle, *self._lent):
             connection.terminate()
-        self._idle, self._lent, self._overdue = [], set(), set()
+        self._idle, self._lent, self._overdue = {}, set(), set()
         self.primary = primary
         self._found.set()
         self._found.clear()

@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import math
 import socket
 import ssl
 import sys
@@ -179,6 +180,8 @@ class Nodes(abc.ABC):
 
     silence: str
     """What to say when no statement succeeds."""
+    reuse_s = math.inf
+    """For how long after its last use a connection is sure to be kept by its server."""
 
     def __init__(self, nodes: Sequence[str]) -> None:
         self._troubles = dict.fromkeys(nodes, "no answer yet")

@@ -1,0 +1,15 @@
+# Behind a TCP relay, network cuts still used up your own PostgreSQL's connections
+
+**Found by.** the operator tester, a model.
+
+**How it showed.** With a plain relay before the server, ten cuts of 10 s left neither gateway able to write, a minute after the last.
+
+**Cause.** The relay answers the server's keep-alives for a client that has gone.
+
+**Fix.** Each connection sets `idle_session_timeout` to 20 s. The pool discards a connection that has lain unused for half of that, so no write meets one that the server has ended. That was the objection in [the first fix](bug-stop-8-dead-connections.md).
+
+**Test.** `test_the_server_ends_an_unused_connection_and_no_write_notices`, which fails without either half. The tester's script makes real cuts, and now ends with both gateways serving. `test_a_coordinator_can_beat_however_many_gateways_want_connections` fills a server with unused connections, which now made room by themselves, so it keeps them for an hour.
+
+**Cost.** One more statement for each connection, and a new connection after 10 s of disuse. A connection that is cut between preparing and running a statement is not idle to the server, and stays until the relay ends it.
+
+**Tried and failed.** Nothing.
