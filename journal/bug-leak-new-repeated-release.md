@@ -12,9 +12,9 @@
 
 **Cost.** A gateway keeps up to 20,000 such times in memory.
 
-**At another gateway.** That memory fails if the repeat goes elsewhere, or to a gateway that has restarted. Only the client knows of the first attempt, so it says that it repeats one: `Retry-Count`, on any route. The Python client sends it, also when a program starts again with the key of a start that gave up, and OpenAI's clients have a header like it. Such a repeat takes back no Hide, unless this gateway saw its first attempt. The page repeats nothing: each press is a new choice, held to the preview that she read. `test_the_clients_repeat_at_another_gateway_takes_back_only_earlier_hides` and `test_a_repeat_by_openais_client_takes_back_no_hide` show it.
+**At another gateway.** That memory fails if the repeat goes elsewhere, or to a gateway that has restarted. Only the client knows of the first attempt, so it says that it repeats one: `Retry-Count`, on any route. The Python client sends it, also when a program starts again with the key of a start that gave up, and OpenAI's clients have a header like it. Such a repeat takes back no Hide, unless this gateway saw its first attempt. The page repeats nothing: each press is a new choice, held to the preview that she read. `test_the_clients_repeat_at_another_gateway_takes_back_no_hide` and `test_a_repeat_by_openais_client_takes_back_no_hide` show it.
 
-It costs a header, and with that header alone a release that was repeated elsewhere must be sent again.
+It costs a header, and a release that was repeated elsewhere must be sent again.
 
 **Left open.** A program that sends no count, or a new `Client` that is given an old key. That case of the first test is an expected failure. Take two histories: a release that reaches no store, a Hide, and the repeat; or the Hide and then a first release. The second gateway gets the same bytes and reads the same store in both, and the released manual promises that the second releases. So no gateway can answer both rightly. A note of each attempt in the store would not close it, since the first attempt may reach no store, or no gateway. Counting every keyed request without the header as a repeat would stop all releases by 0.2.0's client, and leave those without a key as they are.
 
@@ -22,8 +22,4 @@ It costs a header, and with that header alone a release that was repeated elsewh
 
 A later tester, a model, showed that while the first listed gateway refused connections, every new client's release counted as a repeat, and did nothing. Leaving such attempts uncounted was tried and undone: the earlier tester's script then showed the repeat taking back a Hide that she had made between the attempts, 3 times of 3. `test_an_attempt_that_reached_nobody_is_counted_too` holds that.
 
-**Dating the first attempt.** An age fails because the repeat can be held up, and a time of day because the client's clock can be wrong. Together they work. Before it repeats a release, the client reads the store's clock (`time` in `GET /v1/me`), and once that has arrived subtracts the first attempt's age. It sends the result as `First-Attempt`. Any delay makes that date earlier or leaves it alone, so the repeat takes back only Hides from before the first attempt, at any gateway. A gateway that remembers an earlier attempt uses that.
-
-`test_a_new_clients_release_holds_while_its_first_gateway_is_down` was an expected failure. It and the test of a repeat at another gateway now make their first Hide an hour earlier, and the latter expects that one to be taken back. `test_a_repeat_spares_a_hide_that_is_made_while_it_is_held_up` hides terms before and after the reading, and moves the client's clocks. All failed without the fix.
-
-It costs one more request for each repeat of a release, and one more read in `/v1/me`. A Hide that came less than that answer's delay before the first attempt stays. The date trusts the store's clock not to step forward between the attempts, as [the other orderings do](bug-leak-new-gateway-clocks.md).
+**Dating the first attempt: tried and undone.** Before it repeated a release, the client read the store's clock, subtracted the first attempt's age, and sent the result in a header (ad49ba3). That made a new client's release hold while its first gateway was down. A tester, a model, then showed two leaks that it caused. A second run of a job, with the same key, brought a later date to a gateway that had seen the key. And a step of the store's clock by 2 s moved the date past her Hide. The first could be mended and the second could not. The old bug only leaves a term hidden, so the commit is reverted, with its tests. `test_a_new_clients_release_holds_while_its_first_gateway_is_down` is an expected failure again.

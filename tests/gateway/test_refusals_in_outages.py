@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import fcntl
 import socket
-import time
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -111,19 +110,10 @@ def no_detection(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=str.islower))
 
 
-async def hide_an_hour_ago(rig: Rig, term: str) -> None:
-    """A client dates its first attempt too early by as long as an answer takes, which has no bound here."""
-    with pytest.MonkeyPatch.context() as then:
-        then.setattr(rig.store.terms, "now", AsyncMock(return_value=time.time() - 3600))
-        await rig.user.create(f"The {term}", matter="Sale", mask={"hide": [term]})
-
-
 @pytest.mark.usefixtures("no_detection")
 @pytest.mark.parametrize("gives_up", [False, True])
-async def test_the_clients_repeat_at_another_gateway_takes_back_only_earlier_hides(
-    rig: Rig, gives_up: bool
-) -> None:
-    await hide_an_hour_ago(rig, "owl")
+async def test_the_clients_repeat_at_another_gateway_takes_back_no_hide(rig: Rig, gives_up: bool) -> None:
+    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
 
     async def hide_and_fail(_: web.BaseRequest) -> web.Response:
         await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
@@ -139,16 +129,17 @@ async def test_the_clients_repeat_at_another_gateway_takes_back_only_earlier_hid
                 await asyncio.to_thread(start)
             start = partial(start, idempotency_key=failed.value.idempotency_key)
         session = await asyncio.to_thread(start)
-    assert session.masking.prompt == "The [Name 1] and owl"
+    assert session.masking.prompt == "The [Name 1] and [Name 2]"
     later = await rig.user.call("POST", "/v1/masks", json={"prompt": "The elk and owl", "matter": "Sale"})
-    assert later["prompt"] == "The [Name 1] and owl"
-    anew = await asyncio.to_thread(client.start, "The elk and owl", matter="Sale", mask={"release": ["elk"]})
-    assert anew.masking.prompt == "The elk and owl"
+    assert later["prompt"] == "The [Name 1] and [Name 2]"
+    anew = await asyncio.to_thread(client.start, "The elk and owl", matter="Sale", mask={"release": ["owl"]})
+    assert anew.masking.prompt == "The [Name 1] and owl"
 
 
 @pytest.mark.usefixtures("no_detection")
+@open_bug("no gateway can tell when the first attempt was made")
 async def test_a_new_clients_release_holds_while_its_first_gateway_is_down(rig: Rig) -> None:
-    await hide_an_hour_ago(rig, "elk")
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
     with socket.socket() as down:
         down.bind(("127.0.0.1", 0))
         client = enbanc.client.Client([f"http://127.0.0.1:{down.getsockname()[1]}", rig.url], rig.user.key)
@@ -157,42 +148,8 @@ async def test_a_new_clients_release_holds_while_its_first_gateway_is_down(rig: 
 
 
 @pytest.mark.usefixtures("no_detection")
-@pytest.mark.parametrize(
-    ("clock", "jump_s"), [("time", 0), ("time", -600), ("time", 600), ("monotonic", -600)]
-)
-async def test_a_repeat_spares_a_hide_that_is_made_while_it_is_held_up(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch, clock: str, jump_s: int
-) -> None:
-    """One Hide comes before the client reads the store's clock, and one after. Its own clock goes wrong."""
-    await hide_an_hour_ago(rig, "owl")
-
-    async def relay(request: web.BaseRequest) -> web.Response:
-        term, body = "kite" if request.method == "POST" else "elk", await request.read()
-        await rig.user.create(f"The {term}", matter="Sale", mask={"hide": [term]})
-        wrong = Mock(wraps=time, **{clock: lambda: getattr(time, clock)() + jump_s})
-        monkeypatch.setattr("enbanc.client.attempts.time", wrong)
-        async with rig.user.request(request.method, request.path, dict(request.headers), data=body) as answer:
-            return web.Response(status=answer.status, body=await answer.read())
-
-    async with RawTestServer(relay) as slow:
-        with socket.socket() as down:
-            down.bind(("127.0.0.1", 0))
-            urls = [f"http://127.0.0.1:{down.getsockname()[1]}", str(slow.make_url(""))]
-            start, mask = enbanc.client.Client(urls, rig.user.key).start, {"release": ["elk", "kite", "owl"]}
-            session = await asyncio.to_thread(start, "The elk, kite and owl", matter="Sale", mask=mask)
-    assert session.masking.prompt == "The [Name 1], [Name 2] and owl"
-
-
-@pytest.mark.parametrize("date", ["", "nan", "inf", "-1", "1800000000000"])
-async def test_a_first_attempt_that_is_no_time_is_refused(rig: Rig, date: str) -> None:
-    asked = {"json": {"prompt": "The"}, "headers": {"First-Attempt": date}}
-    assert (await rig.user.call("POST", "/v1/sessions", 400, **asked))["error"]["param"] == "First-Attempt"
-
-
-@pytest.mark.usefixtures("no_detection")
-@pytest.mark.parametrize("said", [{}, {"First-Attempt": "9999999999"}])
 async def test_a_repeat_at_the_same_gateway_takes_back_only_earlier_hides(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch, said: dict[str, str]
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
     body = {"prompt": "The elk and owl", "matter": "Sale", "mask": {"release": ["elk", "owl"]}}
@@ -201,9 +158,7 @@ async def test_a_repeat_at_the_same_gateway_takes_back_only_earlier_hides(
         away.setattr(rig.store.sessions, "create", AsyncMock(side_effect=Unavailable("cut")))
         await cut.call("POST", "/v1/sessions", 504, json=body, headers=once)
     await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
-    session = await cut.call(
-        "POST", "/v1/sessions", 201, json=body, headers=once | {"Retry-Count": "1"} | said
-    )
+    session = await cut.call("POST", "/v1/sessions", 201, json=body, headers=once | {"Retry-Count": "1"})
     assert session["masking"]["prompt"] == "The [Name 1] and owl"
 
 

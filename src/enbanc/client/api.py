@@ -1,5 +1,6 @@
 """The client's calls."""
 
+import itertools
 import math
 import os
 import secrets
@@ -9,7 +10,6 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
-from enbanc.client.attempts import Attempts
 from enbanc.client.errors import ClientError, Unreachable
 from enbanc.client.shapes import Options, Prompt, Session, Span, Summary
 from enbanc.client.sse import EventReader
@@ -28,11 +28,6 @@ class _Page(msgspec.Struct):
 
 class _Provenance(msgspec.Struct):
     spans: list[Span]
-
-
-class _Clock(msgspec.Struct):
-    time: float | None = None
-    """A gateway before 0.3.0 does not say."""
 
 
 class Client:
@@ -59,8 +54,8 @@ class Client:
         self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
-        self._unsettled: dict[str, Attempts] = {}
-        """Of each start that may be repeated, by its idempotency key."""
+        self._unsettled: dict[str, Iterator[int]] = {}
+        """Counts the attempts at each start that may be repeated, by its idempotency key."""
 
     def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
         """Start a session and wait for its end. `finish_reason` says how it ended."""
@@ -84,11 +79,11 @@ class Client:
         key = idempotency_key or secrets.token_hex(16)
         if not key.isprintable() or max(key) > "\xff":
             raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
-        attempts = self._unsettled.setdefault(key, Attempts())
-        store_time = self._store_time if b'"release":' in body else lambda: None
+        attempts = self._unsettled.setdefault(key, itertools.count())
 
         def headers() -> dict[str, str]:
-            return {"Idempotency-Key": key, **attempts.headers(store_time)}
+            """The count keeps a release from taking back a Hide that she has made since."""
+            return {"Idempotency-Key": key, "Retry-Count": str(next(attempts))}
 
         try:
             session = _decode(self._retried("POST", "/v1/sessions", body, headers), Session)
@@ -175,10 +170,6 @@ class Client:
                 if method != "GET" and error.outcome_unknown:
                     unsettled = error
                 patience.endure(error, unsettled)
-
-    def _store_time(self) -> float | None:
-        with self._transport.open("GET", "/v1/me", timeout_s=self._timeout_s) as response:
-            return _decode(response.read(), _Clock).time
 
     def _patience(self) -> Patience:
         return Patience(self._patience_s, self._on_retry)

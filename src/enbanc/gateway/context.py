@@ -43,7 +43,6 @@ _CHECKED = web.RequestKey[tuple[float, bool]]("checked")
 _PROMPT_S = 0.05
 _BODY = web.RequestKey("body", bytes)
 _UPLOAD_S = 60.0
-_UNIX_TIME = re.compile(r"[0-9]{1,10}(?:\.[0-9]{1,20})?")
 _WHOLE_NUMBER = re.compile(r"[0-9]{1,15}")
 _PLAIN = re.compile("[^\0\r\n\ud800-\udfff]*")
 _LONGEST_QUERY = 1000
@@ -120,9 +119,7 @@ async def asking(request: web.Request) -> AsyncIterator[Asker]:
     if _ASKER not in request:
         arrived = request[ARRIVED]
         first_sent = -math.inf if _is_repeat(request) else arrived
-        request[_ASKER] = Asker(
-            request[CALLER], key_id(bearer(request)), arrived, first_sent, _dated(request)
-        )
+        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived, first_sent)
     async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
         yield request[_ASKER]
 
@@ -130,14 +127,6 @@ async def asking(request: web.Request) -> AsyncIterator[Asker]:
 def _is_repeat(request: web.Request) -> bool:
     """No age that it gave could date its first attempt, since it may itself have been held up on its way."""
     return any(request.headers.get(name, "0") != "0" for name in ("Retry-Count", "X-Stainless-Retry-Count"))
-
-
-def _dated(request: web.Request) -> float | None:
-    if (value := request.headers.get("First-Attempt")) is None:
-        return None
-    if not _UNIX_TIME.fullmatch(value):
-        raise RequestError("First-Attempt must be a Unix time in seconds", "First-Attempt")
-    return float(value)
 
 
 def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:

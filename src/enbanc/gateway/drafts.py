@@ -59,14 +59,7 @@ class Drafts:
 
     @contextlib.asynccontextmanager
     async def context(
-        self,
-        user: User,
-        request: SessionRequest,
-        arrived: float,
-        first_sent: float,
-        dated: float | None,
-        *,
-        starts: bool = True,
+        self, user: User, request: SessionRequest, arrived: float, first_sent: float, *, starts: bool = True
     ) -> AsyncIterator[Context | None]:
         """None if the request is not masked."""
         sources = await self._sources(user, request)
@@ -77,7 +70,7 @@ class Drafts:
         asked, label = request.mask if isinstance(request.mask, Terms) else Terms(), request.matter.strip()
         context = Context(user.id, matter_key(label) if label else None, asked, arrived, sources)
         with self.masker.expecting(context) if starts else contextlib.nullcontext():
-            await self.masker.begin(context, first_sent, dated)
+            await self.masker.begin(context, first_sent)
             yield context
 
     async def draw_up(

@@ -53,8 +53,6 @@ class Asker:
     """Unix time."""
     first_sent: float
     """The same, unless it is known to repeat an earlier attempt."""
-    dated: float | None = None
-    """By the store's clock, a time that its client knows to be no later than its first attempt."""
     idempotency_key: str | None = None
     deletions: int | None = None
     """How many sessions with that key had been deleted when it came."""
@@ -107,7 +105,7 @@ class Intake:
     async def preview(self, asker: Asker, request: SessionRequest) -> NewSession:
         """The session that the request would start."""
         async with self._drafts.context(
-            asker.user, request, asker.arrived, asker.first_sent, asker.dated, starts=False
+            asker.user, request, asker.arrived, asker.first_sent, starts=False
         ) as context:
             draft = await self._drafts.draw_up(
                 asker.user, dated(request), await self._catalog.current(), context
@@ -162,9 +160,7 @@ class Intake:
         writes: dict[str, _Write] = {}
         started = []
         try:
-            async with self._drafts.context(
-                user, asked[0], asker.arrived, asker.first_sent, asker.dated
-            ) as context:
+            async with self._drafts.context(user, asked[0], asker.arrived, asker.first_sent) as context:
                 drafts: list[Draft] = []
                 for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
                     draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)

@@ -123,8 +123,7 @@ async def me(request: web.Request) -> web.Response:
         else views.Panel(roster.id, roster.firms, roster.context, roster.vocabulary.chat)
     )
     days = (await retention.load(gateway.store)).days
-    limits, now = gateway.intake.limits, await gateway.store.terms.now()
-    return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, limits, now))
+    return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, gateway.intake.limits))
 
 
 async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:

@@ -105,8 +105,6 @@ class Me(msgspec.Struct):
     retention_days: int | None
     roster: Panel | None
     limits: Limits
-    time: float
-    """Unix time by the store's clock, which orders Hides and releases."""
 
 
 class Scorer(msgspec.Struct):

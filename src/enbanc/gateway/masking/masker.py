@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import os
 import secrets
 import time
@@ -77,7 +76,7 @@ class Masker:
             if not hers:
                 del self._under_way[context.user]
 
-    async def begin(self, context: Context, first_sent: float, dated: float | None) -> None:
+    async def begin(self, context: Context, first_sent: float) -> None:
         """Learns which Hides came before the request's first attempt. Its releases take back no others."""
         skew = await self._skew() if context.asked.hide or context.asked.release else 0
         context.stamp += skew
@@ -86,10 +85,7 @@ class Masker:
         await self.refresh(context)
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
-        first_sent += skew
-        if dated is not None:  # This gateway may know of an earlier attempt than its client does.
-            first_sent = min(dated, context.stamp if first_sent == -math.inf else first_sent)
-        context.followed = choices.preceding(known, first_sent, time.time() + skew)
+        context.followed = choices.preceding(known, first_sent + skew, time.time() + skew)
 
     async def _skew(self) -> float:
         """The least by which the store's clock is ahead of this gateway's."""

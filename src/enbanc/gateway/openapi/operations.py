@@ -53,7 +53,6 @@ GROUPS: dict[str, list[Operation]] = {
             headers={
                 "Idempotency-Key": ("string", "The same key and body give the same session."),
                 "Retry-Count": ("integer", "How many attempts came before. A repeat takes back no Hide."),
-                "First-Attempt": ("number", "Lets a repeat take back the Hides from before this store time."),
             },
         ),
         Operation(
