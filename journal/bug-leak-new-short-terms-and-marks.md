@@ -17,3 +17,5 @@
 **Undone in part.** A tester, a model, showed that a three-letter Hide was replaced inside English words that the word list lacks, which spells it out: AXA gave `t[Party 1]ble`. Such a term is now hidden inside a word only where it is joined to one ordinary word. So `xkqvx` stays readable, and that case of `test_short_terms_marks_and_umlauts` is gone. Its cases for AXA and TUI failed before.
 
 Another model checked that change of the test. It had also dropped `kqvco`, unsaid, and `kqvltd` and `kqvllc` were sent too. A short term now also shows before a company's legal form, and that case is back, having failed without the fix. `mykqv` and `kqvbidco` stay readable, as in 0.2.0: nothing tells them from a word that the list lacks.
+
+A tester, a model, then showed that `bpag`, `bpaps` and `bpptyltd` were still sent: those forms matched only in their own case, or with a space between them. A form in a word now matches in any case, and up to four may be joined. That case failed without the fix.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import socket
+import time
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -160,6 +161,32 @@ async def test_a_repeat_at_the_same_gateway_takes_back_only_earlier_hides(
     await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
     session = await cut.call("POST", "/v1/sessions", 201, json=body, headers=once | {"Retry-Count": "1"})
     assert session["masking"]["prompt"] == "The [Name 1] and owl"
+
+
+@pytest.mark.usefixtures("no_detection")
+@pytest.mark.parametrize(
+    ("step_s", "elsewhere"),
+    [
+        (-600, False),
+        (-600, True),
+        (600, True),
+        pytest.param(600, False, marks=open_bug("the first attempt's time moves with the clock")),
+    ],
+)
+async def test_a_repeat_spares_a_later_hide_when_the_stores_clock_steps(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, step_s: int, elsewhere: bool
+) -> None:
+    body = {"prompt": "The elk", "matter": "Sale", "mask": {"release": ["elk"]}}
+    cut, once = Client(rig.http, await rig.gateway(store_wait_s=0), rig.user.key), {"Idempotency-Key": "once"}
+    with monkeypatch.context() as away:
+        away.setattr(rig.store.sessions, "create", AsyncMock(side_effect=Unavailable("cut")))
+        await cut.call("POST", "/v1/sessions", 504, json=body, headers=once)
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+    monkeypatch.setattr(rig.store.terms, "now", AsyncMock(side_effect=lambda: time.time() + step_s))
+    session = await (rig.user if elsewhere else cut).call(
+        "POST", "/v1/sessions", 201, json=body, headers=once | {"Retry-Count": "1"}
+    )
+    assert session["masking"]["prompt"] == "The [Name 1]"
 
 
 @pytest.mark.usefixtures("no_detection")

@@ -51,6 +51,7 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
             "kqvⁱⁱ, ᵃkqv, kqvsᵢ, kqvproject",
             "[Name 1]ⁱⁱ, ᵃ[Name 1], [Name 1]sᵢ, [Name 1]project",
         ),
+        ("kqv", "kqvag, kqvaps, kqvptyltd", "[Name 1]ag, [Name 1]aps, [Name 1]ptyltd"),
         ("kqv", "kqvco, kqvltd, kqvgmbh", "[Name 1]co, [Name 1]ltd, [Name 1]gmbh"),
         ("AXA", "AXA, taxable", "[Name 1], taxable"),
         ("TUI", "TUI, gratuity", "[Name 1], gratuity"),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import secrets
 import time
@@ -78,6 +79,7 @@ class Masker:
 
     async def begin(self, context: Context, first_sent: float) -> None:
         """Learns which Hides came before the request's first attempt. Its releases take back no others."""
+        is_repeat = first_sent < context.stamp
         skew = await self._skew() if context.asked.hide or context.asked.release else 0
         context.stamp += skew
         if context.key or context.sources.matters:
@@ -85,7 +87,9 @@ class Masker:
         await self.refresh(context)
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
-        context.followed = choices.preceding(known, first_sent + skew, time.time() + skew)
+        # A stamp in the future is from before the clock went back, which may be after a first attempt.
+        read_at = math.inf if is_repeat else time.time() + skew
+        context.followed = choices.preceding(known, first_sent + skew, read_at)
 
     async def _skew(self) -> float:
         """The least by which the store's clock is ahead of this gateway's."""

@@ -8,13 +8,16 @@ from enbanc.gateway.masking.words import BODIES, CALENDAR, GRAMMAR, HONORIFICS, 
 
 Run = Sequence[Word]
 
-_FORM = (
+_FORM_NAME = (
     r"(?:(?i:inc|corp|ltda?|pty|pte|pvt|sdn|bhd|gmbh|mbh|ll[cp]|lllp|pllc|plc|sarl|s\.a r\.l|srl|oyj|d\.o\.o"
     r"|sp\. z o\.o|kabushiki kaisha|s\.?a\.? de c\.?v|l\.l\.[cp]|s\.p\.a|s\.r\.[lo]|s\.a\.(?:s|r\.l))"
     r"|Co|CO(?! \d)|[LS]\.[PL]|[SNP]\.A|[NB]\.V|P\.C|K\.K|A\.S|e\.V|A/S|ApS|Oy|SpA|Kft|LP|SA|NV|BV|AG"
     r"|AB|SE|SAS|KG|KK|ASA|DAC|CIC|ULC|FZE|FZCO|PJSC|JSC|(?<=[a-z] )AS"
-    r"|(?=[A-Z])(?i:limited|incorporated|corporation))(?![^\W_]| [A-Z]?\d)"
+    r"|(?=[A-Z])(?i:limited|incorporated|corporation))"
 )
+_FORM = rf"{_FORM_NAME}(?![^\W_]| [A-Z]?\d)"
+JOINED_FORMS = re.compile(f"(?i){_FORM_NAME}{{1,4}}")
+"""As in a domain's name: ptyltd."""
 FORMS = re.compile(rf"(?:(?:,? (?:& )?|-)\(?{_FORM}(?:\.(?=[ ,;)]|$))?(?:\)(?= L))?){{1,4}}")
 """A company's legal form, or several, as in GmbH & Co. KG."""
 PARTICLE = (
