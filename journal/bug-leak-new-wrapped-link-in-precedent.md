@@ -10,6 +10,6 @@
 
 **Test.** `tests/documents/test_wrapped_addresses.py`.
 
-**Cost.** A published file with such a break, when it is also uploaded, equals the published text only up to that paragraph. The rest is masked, and the firms read it anew.
+**Cost.** It caused `bug-wrong-new-published-file-does-not-match.md` and `bug-leak-new-name-below-a-link.md`, both fixed.
 
 **Tried and dropped.** Nothing else was tried.

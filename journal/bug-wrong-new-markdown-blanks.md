@@ -10,6 +10,6 @@
 
 **Test.** `test_mark_up_takes_no_visible_text_unremarked` in `tests/documents/test_left_out.py`.
 
-**Cost.** A bare tag whose end was forgotten is read as text. That changed one of about 700 Markdown files of installed software, which had `<sup>` for `</sup>`.
+**Cost.** Pairing alone took real tags for blanks: see `bug-leak-new-tags-taken-for-blanks.md`.
 
 **Tried and dropped.** Nothing else was tried.

@@ -6,10 +6,10 @@
 
 **Cause.** Only blacked-out text left a gap behind.
 
-**Fix.** Whatever is left out but takes up room leaves a gap, in Word and in Markdown, except before closing punctuation or after an opening bracket. Struck-out text leaves one if it starts or ends in a space. A break breaks the line unless it is hidden.
+**Fix.** Whatever is left out but takes up room leaves a gap, in Word and in Markdown, except before closing punctuation or after an opening bracket. A break breaks the line unless it is hidden or struck out.
 
-**Test.** `test_unseen_space_keeps_words_apart` and the two after it, in `tests/documents/test_left_out.py`.
+**Test.** `test_unseen_space_keeps_words_apart` and the three after it, in `tests/documents/test_left_out.py`.
 
-**Cost.** A word whose inner space was struck out, to close it up, is read as two.
+**Cost.** A file in which white text parts two words reads otherwise than the text that an earlier version published from it.
 
-**Tried and dropped.** Nothing else was tried.
+**Tried and dropped.** A gap for struck-out text: see `bug-wrong-new-gap-for-struck-text.md`.

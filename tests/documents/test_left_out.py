@@ -1,8 +1,10 @@
 """What is left out neither joins its neighbours nor takes them along, and nothing else brings it back."""
 
 import pytest
+from selectolax.lexbor import LexborHTMLParser
 
 from enbanc.documents import read_document
+from enbanc.documents.css import Sheet
 from enbanc.documents.document import Remark
 from tests.documents.test_paint import solid
 from tests.documents.test_unseen import MARKER, ink, new_box, old_box
@@ -20,7 +22,7 @@ def markdown(tmp_path, source):
     return read_document(tmp_path / "a.md")
 
 
-@pytest.mark.parametrize("look", [WHITE, "<w:strike/>", solid("000000", "<e:alpha e:val='100000'/>")])
+@pytest.mark.parametrize("look", [WHITE, solid("000000", "<e:alpha e:val='100000'/>")])
 @pytest.mark.parametrize(
     ("content", "between"),
     [
@@ -46,6 +48,14 @@ def test_unseen_space_keeps_words_apart(tmp_path, look, content, between):
         ("(|or |12)", "<w:strike/>", "(12)"),
         ("part|y|ies", "<w:strike/>", "parties"),
         ("12| |30", "<w:vanish/>", "1230"),
+        ('"Closing| Date|"', "<w:strike/>", '"Closing"'),
+        ("$|1.5 million |2 million", "<w:strike/>", "$2 million"),
+        ("5| or 6|%", "<w:strike/>", "5%"),
+        ("30| business|-day", "<w:strike/>", "30-day"),
+        ("Licens|or and |ee", "<w:strike/>", "Licensee"),
+        ("$1|5|0,000", "\n  <w:strike/>\n", "$10,000"),
+        ("$1||0,000", f"\n  {WHITE}\n", "$10,000"),
+        ("By: __|sign here|__", WHITE, "By: ____"),
     ],
 )
 def test_a_gap_is_left_only_where_a_reader_sees_one(tmp_path, pieces, look, seen):
@@ -54,9 +64,11 @@ def test_a_gap_is_left_only_where_a_reader_sees_one(tmp_path, pieces, look, seen
     assert read_document(word_file(tmp_path / "a.docx", body)).text == seen
 
 
-@pytest.mark.parametrize(
-    "style", ["color: white", "visibility: hidden", "opacity: 0", "text-decoration: line-through"]
-)
+def test_struck_markdown_takes_no_room(tmp_path):
+    assert markdown(tmp_path, "at 5<del> or 6</del>%").text == "at 5%"
+
+
+@pytest.mark.parametrize("style", ["color: white", "visibility: hidden", "opacity: 0"])
 def test_unseen_markdown_keeps_words_apart(tmp_path, style):
     assert markdown(tmp_path, f"12<b style='{style}'> or </b>30").text == "12 30"
 
@@ -151,9 +163,37 @@ def test_text_that_a_rule_may_show_is_read_with_a_remark(tmp_path, rules):
         ),
         ("Fees[^1]\n\n[^1]: Ibid.", "Fees[^1]\n\n[^1]: Ibid.", ""),
         ("Fees\n\n[Tenant]: Northwind", "Fees", "DEFINITION"),
+        ("<b>1. Rent</b> is due. <b>2. Term<b> runs", "1. Rent is due. 2. Term runs", ""),
+        ("<p><s>5</s> 6</p><table><tr><td><s>900<td>Fee</table>", "6\n\nFee", "STRUCK TABLE"),
+        ("Fill <del>`OLD`</del>`NEW` in", "Fill NEW in", "STRUCK"),
+        ("It is <del>not <!-- <del> --></del> due", "It is due", "STRUCK COMMENT"),
+        ("<script>write('<script>'); key = 9</script>\n\nFees", "Fees", ""),
+        ("<address>Leeds</address>\n\nTo <address>.", "Leeds\n\nTo <address>.", ""),
+        ("Fees\n\n[comment]: <TODO> (ask Bob)\n[//]: ... (and Jo)", "Fees", "DEFINITION"),
+        ("[^1]: Ibid.\n[terms]: https://a.example\n[//]: # (ask Bob)", "[^1]: Ibid.", "DEFINITION"),
+        (
+            "[Tenant]:\n....\n\n> [Buyer]: ....\n[//]: # (ask Bob)",
+            "[Tenant]: ....\n\n[Buyer]: ....",
+            "DEFINITION",
+        ),
+        (
+            "<style>b {opacity: 0} @keyframes f {from {opacity: 0} to {opacity: 1}}</style>\n\nIs <b>not</b>",
+            "Is not",
+            "STYLE_SHEET",
+        ),
+        ("<style>p {color: #fff} p::before {background: navy}</style>\n\nFees", "Fees", "STYLE_SHEET FAINT"),
+        ("<style>.page p {display: none}</style>\n\nFees", "Fees", "STYLE_SHEET"),
         ("It is <font color='#0000'>not</font> due", "It is not due", ""),
         ("<hr style='height: 1px'>\n\n<style>p:after {height: 0}</style>\n\nFees", "Fees", ""),
     ],
 )
 def test_mark_up_takes_no_visible_text_unremarked(tmp_path, source, seen, remarks):
     assert markdown(tmp_path, source) == (seen, said(remarks))
+
+
+def test_many_animations_ask_no_more_of_an_element_than_one():
+    def doubted(count):
+        rules = (f"@keyframes a{n} {{{n}% {{opacity: .{n}}} to {{background: red}}}}" for n in range(count))
+        return Sheet("".join(rules), LexborHTMLParser("<p>")).doubted
+
+    assert doubted(100) == doubted(1) != {}

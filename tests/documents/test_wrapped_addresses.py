@@ -6,6 +6,7 @@ from urllib.request import Request, urlopen
 import docx
 import pytest
 
+from enbanc.client import Client
 from enbanc.documents import read_document
 from enbanc.documents.document import unwrap
 from tests.client.test_commands import run
@@ -15,6 +16,12 @@ WRAPPED = (
     "Write to tobiah-\nwrenfield\n@example.com or to legal@quillon-\nwidgets.ch at\nonce."
 )
 SECRETS = ("heron", "offer", "tobiah", "wrenfield", "quillon", "widgets")
+
+
+def uploaded(cluster, file):
+    headers = {"Authorization": f"Bearer {cluster.manifest.user_key}"}
+    with urlopen(Request(f"{cluster.url}/v1/documents/text", file.read_bytes(), headers)) as upload:
+        return json.load(upload)["text"]
 
 
 @pytest.mark.parametrize(
@@ -34,6 +41,28 @@ def test_the_command_and_an_upload_send_no_part_of_one(shared_cluster, tmp_path)
     result = run(shared_cluster, "generate", "It", "--precedent", file, "--mask", "--json", "--max-tokens", 1)
     session = json.loads(result.stdout)
     assert [each for each in SECRETS if each in session["masking"]["prompt"]] == []
-    headers = {"Authorization": f"Bearer {shared_cluster.manifest.user_key}"}
-    with urlopen(Request(f"{shared_cluster.url}/v1/documents/text", file.read_bytes(), headers)) as upload:
-        assert json.load(upload)["text"] + "\n\nIt" == session["prompt"]
+    assert uploaded(shared_cluster, file) + "\n\nIt" == session["prompt"]
+
+
+def test_a_published_file_still_matches_and_what_is_added_to_it_is_masked(shared_cluster, tmp_path):
+    word = docx.Document()
+    word.add_paragraph("Tessaly Legal Limited\nforms@tessaly.example.com\nLeeds")
+    word.add_paragraph("The Tenant shall pay on each quarter day. " * 5)
+    word.save(str(file := tmp_path / "a.docx"))
+    published, administrator = (
+        read_document(file).text,
+        Client(shared_cluster.url, shared_cluster.manifest.admin_key),
+    )
+    precedent = administrator.call("POST", "/v1/admin/precedents", dict, {"title": "a", "text": published})
+    try:
+        assert uploaded(shared_cluster, file) == published
+        word.add_paragraph(WRAPPED)
+        word.save(str(file))
+        result = run(
+            shared_cluster, "generate", "It", "--precedent", file, "--mask", "--json", "--max-tokens", 1
+        )
+    finally:
+        administrator.call("DELETE", f"/v1/admin/precedents/{precedent['id']}", dict)
+    sent = json.loads(result.stdout)["masking"]["prompt"]
+    assert sent.startswith(published)
+    assert [each for each in SECRETS if each in sent] == []

@@ -17,6 +17,7 @@ from typer import Argument, Option
 from enbanc.cli import remote
 from enbanc.client import Client, ClientError, Done, Paused, Resumed, Session, prompts
 from enbanc.domain.layouts import lay_out
+from enbanc.domain.published import as_if_published, with_published_start
 
 app = typer.Typer()
 
@@ -33,6 +34,15 @@ _ENDINGS = {
 
 class _Published(msgspec.Struct):
     text: str
+
+
+class _Listed(msgspec.Struct):
+    id: str
+    preview: str
+
+
+class _Listing(msgspec.Struct):
+    data: list[_Listed]
 
 
 @app.command()
@@ -172,7 +182,7 @@ def _read(prompt: str | None, file: Path | None) -> str:
 
 def _precedent(client: Client, file: Path | None, published: str | None) -> str:
     if published is not None:
-        return client.call("GET", f"/v1/precedents/{quote(published, safe='')}", _Published).text
+        return _published(client, published)
     if file is None:
         return ""
     from enbanc.documents import read_document  # It takes longer to import than the rest of the command.
@@ -182,7 +192,15 @@ def _precedent(client: Client, file: Path | None, published: str | None) -> str:
         remote.note(f"{file}: {remark}")
     if not text:
         raise ClientError(f"{file} has no text")
-    return text
+    if (joined := as_if_published(text)) == text:
+        return text
+    listed = client.call("GET", "/v1/precedents", _Listing).data
+    alike = (_published(client, each.id) for each in listed if joined.startswith(each.preview))
+    return with_published_start(text, alike)
+
+
+def _published(client: Client, precedent: str) -> str:
+    return client.call("GET", f"/v1/precedents/{quote(precedent, safe='')}", _Published).text
 
 
 def _follow(client: Client, session: Session, *, quiet: bool) -> Done:

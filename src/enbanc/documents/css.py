@@ -11,6 +11,8 @@ _SHEET_PIECE = re.compile(r"([^{}]*)([{}]|\Z)")
 _SIMPLE_SELECTOR = re.compile(r"(?:\*|[A-Za-z][\w-]*|[.#][\w-]+)(?:[.#][\w-]+)*")
 _SELECTOR_PART = re.compile(r"[.#]?[\w-]+")
 _BESIDE_THE_TEXT = re.compile(r"::(?!first-)|:(?:before|after)\b")
+_MAY_LIE_BEHIND = re.compile(r":(?:before|after)\b")
+_KEYFRAME = re.compile(r"from|to|[\d.]+%", re.IGNORECASE)
 _CONDITION = re.compile(r"(?<![^\s>+~])(?=:)|::?[\w-]+(?:\([^()]*\))?")
 _IMPORTANT = re.compile(r"!\s*important")
 _PICTURE = re.compile(r"(?:url|gradient|image-set)\(")
@@ -58,8 +60,10 @@ class Sheet:
 
     def __init__(self, source: str, page: LexborHTMLParser) -> None:
         self._page = page
+        self.doubted: dict[str, set[_Declaration]] = {}
+        """By selector."""
         self._rules: dict[frozenset[str], list[_Declaration]] = {}
-        self.doubts: dict[int, list[_Declaration]] = {}
+        self._doubts: dict[int, set[_Declaration]] = {}
         """By element."""
         opened: list[str] = []
         for piece in _SHEET_PIECE.finditer(_COMMENT.sub("", source)):
@@ -70,6 +74,9 @@ class Sheet:
                 opened.append(selectors)
             else:
                 del opened[-1:]
+        for selector, unknown in self.doubted.items():
+            for element in self._within_reach(selector):
+                self._doubts.setdefault(element.mem_id, set()).update(unknown)
 
     def _add(self, selector: str, body: str, order: int, nested: bool) -> None:
         parts = [each if each[0] in ".#" else each.lower() for each in _SELECTOR_PART.findall(selector)]
@@ -81,10 +88,13 @@ class Sheet:
         ]
         if _SIMPLE_SELECTOR.fullmatch(selector) and not nested:
             self._rules.setdefault(frozenset(parts), []).extend(found)
-        elif found and (nested or not selector.startswith("@")) and not _BESIDE_THE_TEXT.search(selector):
-            unknown = list(map(_unknown, found))
-            for element in self._within_reach(selector):
-                self.doubts.setdefault(element.mem_id, []).extend(unknown)
+            return
+        if _BESIDE_THE_TEXT.search(selector):
+            behind = ("background", "background-image") if _MAY_LIE_BEHIND.search(selector) else ()
+            found = [each for each in found if each.name in behind]
+        if found and (nested or not selector.startswith("@")):
+            reach = "*" if _KEYFRAME.fullmatch(selector) else selector  # Any element may be animated.
+            self.doubted.setdefault(reach, set()).update(map(_unknown, found))
 
     def _within_reach(self, selector: str) -> list[LexborNode]:
         """What it would select if conditions such as `:hover` held."""
@@ -102,18 +112,21 @@ class Sheet:
             *(f".{each}" for each in (given.get("class") or "").split()),
         }
         found = [each for parts, rule in self._rules.items() if parts <= names for each in rule]
-        found += self.doubts.get(element.mem_id, ())
+        found += self._doubts.get(element.mem_id, ())
         found += _declarations(_COMMENT.sub("", given.get("style") or ""), (1,), 0)
         strongest = {each.name: each.value for each in sorted(found)}
         return {name: value for name, value in strongest.items() if value}
 
 
 def _unknown(stated: _Declaration) -> _Declaration:
-    """A value that only a browser could tell, or else none. Pictures and clipping count as stated."""
+    """A value that only a browser could tell, or else none. Pictures and clipping count as stated.
+
+    Nobody knows which rule wins, so a picture overrules `none`.
+    """
     value = f"var({stated.name})" if stated.name in _PASSED_ON else ""
     if stated.name in ("background-image", "background-clip"):
         value = stated.value
-    return stated._replace(weight=_ABOVE_ANY_RULE, value=value)
+    return stated._replace(weight=_ABOVE_ANY_RULE, order=int(value != "none"), value=value)
 
 
 def _declarations(body: str, weight: tuple[int, ...], order: int) -> Iterator[_Declaration]:

@@ -12,7 +12,7 @@ _BLANK_LINES = re.compile(r"\n\s*\n")
 _GAP = "\x1e"
 """White space that stands for text that is left out, though it takes up room."""
 _NEEDLESS_GAP = re.compile(
-    rf"(?<=[(\[\u201c\u2018]){_GAP}+|(?<!{_GAP}){_GAP}++(?=[.,;:!?)\]'\u2019\u201d](?!\w)|['\u2019]s\b)"
+    rf"(?<=[_(\[\u201c\u2018]){_GAP}+|(?<!{_GAP}){_GAP}++(?=_|[.,;:!?)\]'\u2019\u201d](?!\w)|['\u2019]s\b)"
 )
 _ADDRESS = re.compile(r"@|https?:|://|www\.|\w\.[a-z]{2}", re.IGNORECASE)
 _AT = re.compile("@")
@@ -62,13 +62,8 @@ class Document(NamedTuple):
     """Sentences for whoever uses the text, on what was left out or rearranged."""
 
 
-def gap(unseen: Remark, text: str) -> str:
-    """What keeps apart the neighbours of text that is left out, though it takes up room.
-
-    A stroke may take letters out of a word.
-    """
-    if unseen is Remark.STRUCK and text == text.strip():
-        return ""
+def gap(unseen: Remark) -> str:
+    """What keeps apart the neighbours of text that is left out, though it takes up room."""
     return " " if unseen is Remark.BLACKED_OUT else _GAP
 
 

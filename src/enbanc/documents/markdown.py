@@ -135,7 +135,7 @@ class _Open(NamedTuple):
 class _Page:
     def __init__(self, sheet: Sheet) -> None:
         self.parts: list[str] = []
-        self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubts else set()
+        self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubted else set()
         self._sheet = sheet
         self._open = [_Open("", Paint())]
         self._lists: list[_List] = []
@@ -198,14 +198,14 @@ class _Page:
 
     def _text(self, data: str) -> None:
         element = self._open[-1]
-        if element.absent:
+        if element.absent or element.struck:
             return
         hidden = element.invisible or element.clear or element.sizeless
-        unseen = Remark.STRUCK if element.struck else Remark.HIDDEN if hidden else element.paint.verdict()
+        unseen = Remark.HIDDEN if hidden else element.paint.verdict()
         if data.strip() and unseen:
             self.remarks.add(unseen)
-        if unseen and unseen is not Remark.FAINT and (data.strip() or element.struck):
-            self.parts.append("" if element.sizeless else gap(unseen, data))
+        if data.strip() and unseen and unseen is not Remark.FAINT:
+            self.parts.append("" if element.sizeless else gap(unseen))
             return
         if data.strip() and element.displaced:
             self.remarks.add(Remark.DISPLACED)

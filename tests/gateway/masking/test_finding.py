@@ -99,6 +99,7 @@ def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
         "https://deals.example.com/rooms/okon\nkwo",
         "https://deals.example.\ncom/kestrel.\ndocx",
         "https://deals.example.com/project-\nkestrel",
+        "https://deals.example.com/\nProject-\nkestrel",
         *(
             f"https://deals.example.com/a{edge}\nkestrel/bid"
             for edge in ("/(", ",", ";", "--", "\u2010", "!")
@@ -136,6 +137,9 @@ async def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
         ("see www.example.com/terms\nand/or the fee", "see [Website 1]\nand/or the fee"),
         ("see www.example.com/terms;\n(ii)the fee", "see [Website 1];\n(ii)the fee"),
         ("it starts with https://\nand is safe", "it starts with https://\nand is safe"),
+        ("see www.example.com/\nPayment is due", "see [Website 1]\nPayment is due"),
+        ("www.example.com/\nZorbix Widgets Limited pays", "[Website 1]\n[Party 1] pays"),
+        ("see www.example.com/\n$5,000 is due", "see [Website 1]\n[Amount 1] is due"),
         ("see www.example.com/\n2.1 The fee", "see [Website 1]\n2.1 The fee"),
         ("see www.example.com/\n\nkestrels nest", "see [Website 1]\n\nkestrels nest"),
         ("www.example.com/\nwww.example.org/\njo@example.net", "[Website 1]\n[Website 2]\n[Email 1]"),

@@ -201,7 +201,7 @@ class Story:
                     self._notes.cite(element, look.language, seen=False)
                 if (element.text or "").strip() or element.tag in ("sym", "drawing", "pict", "object"):
                     self._remarks.add(unseen)
-                if not look.hidden:
+                if not (look.hidden or look.struck):
                     self._room(element, look, unseen)
 
     def _room(self, element: Element, look: Look, unseen: Remark) -> None:
@@ -210,9 +210,9 @@ class Story:
             self._content(element, look)
         elif element.tag in ("tab", "ptab"):
             del self._place.leaders[: element.tag == "tab"]
-            self._write(gap(unseen, "\t"))
-        elif element.text or element.tag in ("sym", "noBreakHyphen", "object"):
-            self._write(gap(unseen, element.text or UNKNOWN))
+            self._write(gap(unseen))
+        elif (element.tag == "t" and element.text) or element.tag in ("sym", "noBreakHyphen", "object"):
+            self._write(gap(unseen))
 
     def _content(self, element: Element, look: Look) -> None:
         match element.tag:

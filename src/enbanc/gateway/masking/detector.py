@@ -53,13 +53,16 @@ class Detector:
     async def terms(self, user: str, text: str, public: int = 0) -> dict[str, str]:
         """The kind of each term that is found past the first `public` characters. Those are only context."""
         model, terms = await self._model(), dict[str, str]()
+        named: dict[int, int] = {}
         async with self._turns.setdefault(user, asyncio.Lock()):
             for offset, passage in passages(text):
                 if offset + len(passage) > public:
                     for start, end, kind in await self._find(user, passage, model):
                         if offset + end > public:
                             terms.setdefault(passage[start:end], kind)
-        for start, end in await asyncio.to_thread(list, links(text, model.is_ordinary)):
+                            if kind != "Website":
+                                named[offset + start] = offset + end
+        for start, end in await asyncio.to_thread(list, links(text, model.is_ordinary, named)):
             if end > public:
                 terms.setdefault(text[start:end], "Website")
         return terms

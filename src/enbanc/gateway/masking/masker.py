@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import os
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
@@ -13,7 +12,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from enbanc.domain.layouts import parts, precedent_at
-from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, Choice, Masking, Terms
+from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, Choice, Mask, Masking, Terms
+from enbanc.domain.published import shared_lines
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
@@ -106,7 +106,7 @@ class Masker:
         if not isinstance(request.prompt, str):
             raise RequestError("a prompt of token ids cannot be masked; send text, or mask: false", "mask")
         texts, at = _texts(new), precedent_at(new.messages)  # Only the layout's own words come before it.
-        public = await self._published(texts[at])
+        public = shared_lines(texts[at], await self._store.precedents.starting_like(texts[at]))
         # Each is read alone, or a name or an address would run on into the next.
         first, *others = (part for text in texts[at:] for part in parts(text))
         found = await self.detector.terms(new.user, first, public)
@@ -155,11 +155,7 @@ class Masker:
             )
             hidden = hide(_texts(new), kinds, terms, sources.masks, ordinary, detected[1], effort)
             keys |= set(map(term_key, hidden.matched))
-            found = [
-                (mask.text, kind)
-                for mask in hidden.masks
-                if (kind := kind_of(mask.placeholder)) not in _FORGOTTEN and len(mask.text) <= LONGEST_TERM
-            ]
+            found = list(_to_remember(hidden.masks, detected[0]))
             unused = choices.hides_to_carry([each for each, key in keyed.items() if key not in keys])
             settled = settle([])
             choices.require_room(settled, matter.choices.values())
@@ -194,14 +190,6 @@ class Masker:
             }.values()
         )
 
-    async def _published(self, text: str) -> int:
-        """The length of the whole lines with which both `text` and a published precedent start."""
-        lengths = [0]
-        for precedent in await self._store.precedents.starting_like(text):
-            shared = os.path.commonprefix([precedent + "\n", text + "\n"])  # noqa: RUF071  # They are no paths.
-            lengths.append(shared.rfind("\n") + 1)
-        return max(lengths)
-
 
 def _inherited(sources: Sources, read: dict[str, Remembered]) -> list[Choice]:
     found, copies = [], list(sources.choices.labelled())
@@ -209,6 +197,16 @@ def _inherited(sources: Sources, read: dict[str, Remembered]) -> list[Choice]:
         own = [choice for matter, choice in copies if matter == label]
         found += choices.unforgotten(own, read[matter_key(label)].choices.values()) if label else own
     return found
+
+
+def _to_remember(masks: Iterable[Mask], detected: dict[str, str]) -> Iterator[tuple[str, str]]:
+    """Each with its kind, and any name that a link took from the lines below it."""
+    for mask in masks:
+        own = kind_of(mask.placeholder)
+        taken = mask.text.split()[1:] if own == "Website" else []
+        for term, kind in (mask.text, own), *((word, detected[word]) for word in taken if word in detected):
+            if kind not in _FORGOTTEN and len(term) <= LONGEST_TERM:
+                yield term, kind
 
 
 def _texts(new: NewSession) -> list[str]:

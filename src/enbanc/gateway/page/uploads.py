@@ -9,8 +9,9 @@ from weakref import WeakValueDictionary
 import msgspec
 from aiohttp import web
 
+from enbanc.domain.published import as_if_published, with_published_start
 from enbanc.domain.request import RequestError
-from enbanc.gateway.context import caller, upload
+from enbanc.gateway.context import GATEWAY, caller, upload
 from enbanc.gateway.replies import reply
 
 routes = web.RouteTableDef()
@@ -34,7 +35,11 @@ async def read(request: web.Request) -> web.Response:
     async with _turns.setdefault(user.id, asyncio.Lock()):
         content = await upload(request, _MOST_BYTES)
         async with request.app[_READERS]:
-            return reply(await _text(content))
+            document = await _text(content)
+    if (joined := as_if_published(document.text)) != document.text:
+        published = await request.app[GATEWAY].store.precedents.starting_like(joined)
+        document.text = with_published_start(document.text, published)
+    return reply(document)
 
 
 def mount(app: web.Application) -> None:

@@ -1,0 +1,15 @@
+# Struck-out text left false spaces
+
+**Found by** a tester of the readers' fixes, a model.
+
+**How it showed.** Redlines read as `$ 2 million`, `5 %` and `Licens ee`. In indented XML, `$10,000` became `$1 0,000`. A white signature anchor cut a blank in two.
+
+**Cause.** A struck run that began or ended in a space left a gap, and the white space inside a run's properties counted as its text.
+
+**Fix.** That part is undone: struck text takes no room once a redline is accepted, so it leaves no gap, in Word or Markdown. Only a run's text counts, and no gap is left beside an underscore.
+
+**Test.** `test_a_gap_is_left_only_where_a_reader_sees_one` and `test_struck_markdown_takes_no_room` in `tests/documents/test_left_out.py`. They replace the struck cases of the two tests that asked for a gap.
+
+**Cost.** An author who strikes out both spaces around a word joins its neighbours, as accepting the change would.
+
+**Tried and dropped.** Nothing else was tried.
