@@ -31,6 +31,12 @@ LIMITS = {
 }
 
 
+@pytest.fixture(autouse=True)
+def _unused_connections_stay(monkeypatch: pytest.MonkeyPatch) -> None:
+    """These tests fill a server with them, and it must not make room by itself."""
+    monkeypatch.setattr(ordinary, "_UNUSED_S", 3600)
+
+
 async def burst(gateway: Database) -> None:
     await asyncio.gather(*(gateway.transact(Statement("SELECT pg_sleep(0.05)")) for _ in range(ROOM)))
 
@@ -49,10 +55,7 @@ def meanwhile(stack: contextlib.AsyncExitStack, gateway: Database) -> None:
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("limit", LIMITS)
-async def test_a_coordinator_can_beat_however_many_gateways_want_connections(
-    limit: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(ordinary, "_UNUSED_S", 3600)  # Or the gateways that wait here would make room.
+async def test_a_coordinator_can_beat_however_many_gateways_want_connections(limit: str) -> None:
     with Server() as server:
         address = server.address(query="promotes=none")
         await (await open_store(address)).close()
