@@ -41,3 +41,4 @@ A waiting page whose own button reloads it is refused if the provider dates the 
 
 **Still open.** If the colleague's reload gets a page of the provider's, which then returns him by a script, the return is a new navigation that looks like her own slow login.
 It takes a provider that ignores `prompt=login`, and a login for another application in the last five minutes. `test_a_reloaded_page_of_the_providers_does_not_return_a_colleague` is expected to fail.
+In a browser that allows no service worker a return has no stamp, so an error page can still finish it. Those are the two expected failures of `test_a_return_that_met_an_outage_is_not_finished_by_a_reload`.

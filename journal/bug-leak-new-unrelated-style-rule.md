@@ -10,6 +10,6 @@
 
 **Test.** `test_a_rule_that_cannot_show_text_does_not_bring_it_back` and the one after it, in `tests/documents/test_left_out.py`.
 
-**Cost.** A rule such as `@media print {body {color: #000}}` still keeps a redaction that sets only its background, with two remarks.
+**Cost.** A rule such as `@media print {body {color: #000}}` still keeps a redaction that sets only its background, with two remarks. That case of `test_a_rule_that_cannot_show_text_does_not_bring_it_back` is an expected failure.
 
 **Tried and dropped.** Nothing else was tried.

@@ -26,6 +26,6 @@ Now a copy is checked, and sealed, against its source's log before it is used. A
 `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` and `test_a_copy_does_not_take_over_a_wrong_outcome` failed without that.
 It costs a copy one reading of that log, and a node whose old log alone is bad now copies the database.
 
-**Left open.** A node that has no seal, or is over 768 MB of log past it and lacks some, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. `test_a_record_is_not_trusted_after_a_gigabyte_of_unchecked_log` is an expected failure.
+**Left open.** A node that has no seal, or is over 768 MB of log past it and lacks some, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. Both cases of `test_a_record_that_nothing_vouches_for_is_not_trusted` are expected failures.
 Condemning such a node was considered and not built: one large restore could condemn all three.
 Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).

@@ -18,4 +18,4 @@ So would taking any seal as proof of the extension: a restarted standby can let 
 
 **Left open.** A node with no seal yet still cannot tell a hidden extension from none. By reading, a standby that crashes just after a vacuum has removed a file, and is checked before it has
 replayed that vacuum again, is taken for damaged, and copies the database.
-The tester also read that any error in reading the log since the seal makes a node trust its record, so damage to both goes unnoticed. That was neither shown nor changed.
+The tester also read that any error in reading the log since the seal makes a node trust its record, so damage to both goes unnoticed. That was [shown and mended later](bug-loss-new-blank-outcomes.md), but for a node that has no seal or is far past it.

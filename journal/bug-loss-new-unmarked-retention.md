@@ -12,6 +12,6 @@
 
 **Cost.** Where the order is unknown and the shorter period was the later, sessions are kept until the operator sets it again.
 
-**Not mended.** A backup with 0.2.0's schema, and a disk image that lacks nothing of it but that change. It holds the same as a store whose operator changed the period back, and that change must be repeated.
+**Not mended.** A backup with 0.2.0's schema, and a disk image that lacks nothing of it but that change. It holds the same as a store whose operator changed the period back, and that change must be repeated. `test_a_stale_image_does_not_shorten_the_period_of_an_earlier_releases_backup` is an expected failure.
 
 **Tried and dropped.** Weighed: a migration that marks the period by its value. It would refuse every restore across a real change.

@@ -10,6 +10,6 @@
 
 **Test.** `test_a_file_with_a_run_for_each_word_and_space_is_read_up_to_the_limit` in `tests/documents/test_word_layout.py`, which failed without the fix.
 
-**Cost.** A file whose runs all differ can still pass the limit on memory, and is refused as too long.
+**Cost.** A file whose runs all differ can still pass the limit on memory, and is refused as too long. `test_a_file_whose_runs_all_differ_is_read_up_to_the_limit` is an expected failure.
 
 **Tried and dropped.** Nothing else was tried.

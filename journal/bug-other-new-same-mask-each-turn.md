@@ -10,6 +10,6 @@
 
 **Test.** `test_the_same_choices_in_every_turn_do_not_use_up_the_limit_on_terms` in `tests/store/test_choices.py`, with a lower limit. It failed without the fix.
 
-**Cost.** If all eight releases were refused, a ninth is not seen, and the term is hidden. 500 Hides in each of 640 turns still reach the limit.
+**Cost.** If all eight releases were refused, a ninth is not seen, and the term is hidden. `test_a_confirmed_release_counts_after_eight_refused_ones` is an expected failure. 500 Hides in each of 640 turns still reach the limit.
 
 **Tried and dropped.** Counting only distinct terms was weighed. The copies would then be held without bound.

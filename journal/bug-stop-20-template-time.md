@@ -10,6 +10,6 @@
 
 **Test.** `tests/domain/test_template.py`. The four runaway templates were not stopped without the fix.
 
-**Cost.** A template that is written to exhaust memory, by doubling a string, is still not stopped. Only the operator can adopt one.
+**Cost.** A template that is written to exhaust memory, by doubling a string, is still not stopped. Only the operator can adopt one. That case of `test_a_template_that_works_without_writing_is_stopped` is an expected failure.
 
 **Tried and dropped.** A process of its own for each rendering would bound everything, at the cost of a start for each request.

@@ -10,6 +10,6 @@
 
 **Test.** `test_a_model_that_cannot_be_offered_is_only_a_folder_that_fails`. All five cases failed without the fix
 
-**Cost.** None. `enbanc worker check` still passes some such models, which `join` and the worker then refuse with the reason
+**Cost.** None. `enbanc worker check` still passes some such models, which `join` and the worker then refuse with the reason. `test_a_model_that_a_worker_refuses_fails_the_check` is an expected failure
 
 **Tried and failed.** Nothing.

@@ -32,4 +32,4 @@ A coordinator no longer ignores word of a server that it has out already: the op
 
 **Tests.** The second case of `test_a_dispute_outlives_coordinators_that_die_in_an_outage` now kills the server too, and failed without the fix. `tests/coordinator/test_vetting.py` has the smaller cases.
 
-**What remains.** A finder that dies before its word has reached the store or any server of the firm. Only a disk of its own could help, and a coordinator keeps nothing there.
+**What remains.** A finder that dies before its word has reached the store or any server of the firm. Only a disk of its own could help, and a coordinator keeps nothing there. A disk would only shorten that time: a finder can die before any write, and then leaves the same behind as if it had died before the second answer came. So this is a limit, with no test, and [the manual](../docs/scheduling.md#servers-that-disagree) states it.

@@ -10,6 +10,6 @@
 
 **Test.** `test_a_coordinator_that_cannot_read_of_a_dispute_commits_nothing_from_it` had 2 tokens committed without the fix. `test_unsaved_tokens_of_a_disputed_server_are_decided_again` covers the sessions
 
-**Cost.** After an outage, or while a reading takes over a second, a commit waits for one more reading. A session that is let go pauses for about two rounds of heartbeats. A batch that has gone to the store is not called back, and a coordinator that no server tells can commit for up to a second more
+**Cost.** After an outage, or while a reading takes over a second, a commit waits for one more reading. A session that is let go pauses for about two rounds of heartbeats. A batch that has gone to the store is not called back, and a coordinator that no server tells can commit for up to a second more. Those are the two expected failures of `test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute`
 
 **Tried and failed.** Considered and not built: a condition in the store's append. It would close that last second, but adds a search of the documents to every commit, and tokens from before anyone noticed the fault stay anyway.

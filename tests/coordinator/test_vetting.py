@@ -1,5 +1,8 @@
 """What coordinators and a firm's servers tell each other of disputes."""
 
+import asyncio
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,8 +11,12 @@ from enbanc.store.standing import ServerId, Standings
 from enbanc.wire.link import Accused, Recorded, Serve
 from enbanc.worker.accusations import Accusations
 from tests.coordinator.court import HELLO, Court, Server, until
+from tests.coordinator.test_sessions import Desk, desk  # noqa: F401
 
 SERVER, TWIN = ServerId("a", 0), ServerId("a", 1)
+UNCHECKED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the store's append ignores disputes"
+)
 
 
 async def before(server: Server, last: type) -> list[object]:
@@ -60,6 +67,40 @@ async def test_trust_settles_every_dispute_that_was_saved(court: Court, overrule
     for number in 7, 8:
         await standings.dispute(SERVER, "late", number)
     assert not (await standings.read()).disputes
+
+
+@pytest.mark.parametrize(
+    ("when", "reading_age_s"),
+    [("unsent", 2), pytest.param("unsent", 0.5, marks=UNCHECKED), pytest.param("sent", 2, marks=UNCHECKED)],
+)
+async def test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute(
+    court: Court,
+    desk: Desk,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+    when: str,
+    reading_age_s: float,
+) -> None:
+    """The steps of a commit, while another coordinator saves a dispute of which no server tells this one."""
+    monkeypatch.setattr("enbanc.coordinator.vetting.time", clock := Mock(**{"monotonic.return_value": 0}))
+    vetting, standings = Vetting(desk.store, court.links), Standings(desk.store)
+    court.links.on_distrust = desk.sessions.distrust
+    await vetting.review()
+    await desk.start()
+    desk.decide(0, 2)
+    appends = desk.sessions.appends()
+    if when == "unsent":
+        await standings.dispute(SERVER, "it disagreed", 7)
+    clock.monotonic.return_value = reading_age_s
+    catching_up = asyncio.create_task(vetting.catch_up())
+    await until(lambda: catching_up.done() or vetting.hurry.is_set())
+    if vetting.hurry.is_set():
+        await vetting.review()
+    await catching_up
+    appends = desk.sessions.trusted(appends)
+    if when == "sent":
+        await standings.dispute(SERVER, "it disagreed", 7)
+    await desk.store.ledger.append(appends)
+    assert (await desk.store.sessions.get(desk.id)).count == 0
 
 
 def test_a_server_that_cannot_write_holds_a_dispute_until_it_is_recorded(tmp_path) -> None:

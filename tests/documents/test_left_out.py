@@ -124,6 +124,13 @@ def test_a_theme_may_give_white_as_the_colour_of_a_window(tmp_path):
         ("", "background: black none repeat scroll 0% 0%"),
         ("", "background: rgba(0, 0, 0, .95)"),
         ("", "color: white; -webkit-text-stroke: #ffffff"),
+        pytest.param(
+            "@media print {body {color: #000}}",
+            "background: black",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="its colour counts as unknown"
+            ),
+        ),
     ],
 )
 def test_a_rule_that_cannot_show_text_does_not_bring_it_back(tmp_path, rules, style):

@@ -73,6 +73,19 @@ def test_a_file_with_a_run_for_each_word_and_space_is_read_up_to_the_limit(tmp_p
     assert read.stdout.count(b"term") == 98_000
 
 
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only equal formatting is shared")
+def test_a_file_whose_runs_all_differ_is_read_up_to_the_limit(tmp_path):
+    looks = (f"<w:color w:val='{n:06X}'/><w:spacing w:val='-4'/><w:sz w:val='20'/>" for n in range(196_000))
+    paragraphs = (
+        paragraph("".join(run(text, next(looks)) for text in ["term", " "] * 49)) for _ in range(2000)
+    )
+    file = word_file(tmp_path / "a.docx", "".join(paragraphs))
+    command = sys.executable, "-m", "enbanc.documents.piped"
+    read = subprocess.run(command, input=file.read_bytes(), capture_output=True, check=False)
+    assert read.stdout.count(b"term") == 98_000, read
+
+
 def in_a_cell(content, shading):
     return f"<w:tbl><w:tr><w:tc><w:tcPr>{shading}</w:tcPr>{content}</w:tc></w:tr></w:tbl>"
 

@@ -15,6 +15,10 @@ DAY = datetime.date(2027, 1, 1)
         "{% macro f(n) %}{% if n %}{{ f(n - 1) }}{{ f(n - 1) }}{% endif %}{% endmacro %}{{ f(19) }}",
         "{% set n = messages|length + 9 %}{% set large = n ** 1000000 %}",
         "{% set n = messages|length %}{% set long = 'a' * (n * 100000000) %}",
+        pytest.param(
+            "{% set s = messages[0].role %}" + "{% set s = s + s %}" * 24,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`+` costs no steps"),
+        ),
     ],
 )
 def test_a_template_that_works_without_writing_is_stopped(source):

@@ -69,6 +69,25 @@ async def test_a_refused_session_is_erased_though_its_gateway_stops(
     assert (await rig.user.get("/v1/sessions"))["data"] == []
 
 
+@open_bug("only its gateway knew that its client had gone")
+async def test_an_abandoned_session_is_cancelled_though_its_gateway_stops(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("enbanc.gateway.intake._LAST_WRITES_S", 0)
+    monkeypatch.setattr(Isolation, "beat", lambda _: None)
+    body = {"model": "enbanc", "prompt": "The", "stream": True}
+    with monkeypatch.context() as away:
+        away.setattr(rig.store.sessions, "cancel", cancel := AsyncMock(side_effect=Unavailable("cut")))
+        async with contextlib.AsyncExitStack() as short_lived:
+            leaving = Client(rig.http, await replace(rig, stack=short_lived).gateway(), rig.user.key)
+            async with leaving.request("POST", "/v1/completions", json=body) as answer:
+                answer.raise_for_status()
+            await until(lambda: cancel.called)
+    await rig.gateway()
+    [session] = (await rig.user.get("/v1/sessions"))["data"]
+    assert session["finish_reason"] == "cancelled"
+
+
 @pytest.mark.parametrize("fate", ["cancelled", "erased"])
 async def test_a_stopping_gateway_leaves_all_its_tidying_with_a_busy_sqlite(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, fate: str

@@ -79,6 +79,16 @@ async def test_instructions_last_for_one_response(rig: Rig, old: str) -> None:
     assert third["prompt"] == "The Licensee shall pay\n\nAlso shall pay\n\nLast"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="instructions are cut off by their length")
+async def test_instructions_leave_the_first_letter_of_an_assistants_message(rig: Rig) -> None:
+    """The message begins with a Hangul vowel, which joins the consonant that ends the instructions."""
+    first = await answered(
+        rig, instructions="Old \u1100", input=[{"role": "assistant", "content": "\u1161 fee"}]
+    )
+    second = await answered(rig, previous_response_id=first["id"], input="Also")
+    assert second["prompt"].lstrip() == "\u1161 fee shall pay\n\nAlso"
+
+
 async def test_new_instructions_leave_a_developers_message(rig: Rig, tmp_path: Path) -> None:
     add_conventions(folder := save_tokenizer(tmp_path / "instruct"))
     rig.puppet.tokenizer = tokenizer = load_tokenizer(folder)

@@ -4,8 +4,10 @@ import sys
 
 import pytest
 
+from enbanc.config import ConfigError
 from enbanc.models.check import check
 from enbanc.models.standins import build_standins, standin_tokenizer
+from enbanc.worker.holdings import Holdings
 
 BACKENDS = """
 import os
@@ -45,6 +47,9 @@ class Lossy(Sound):
 
 class Unsteady(Sound):
     fingerprint = str(os.getpid())
+
+class Misdescribed(Sound):
+    context = np.int64(4096)
 """
 
 
@@ -82,6 +87,14 @@ def test_a_standin_passes():
 )
 def test_each_fault_fails_its_own_check(failures, backend, failed):
     assert set(failures(backend)) == failed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a worker reads a model's offer back")
+def test_a_model_that_a_worker_refuses_fails_the_check(failures, tmp_path):
+    failed = failures("Misdescribed")
+    with pytest.raises(ConfigError, match="describes itself wrongly"):
+        Holdings.load([str(tmp_path)], 1)
+    assert failed
 
 
 def test_join_fails_if_the_model_does_not_fit_the_consortium(tmp_path, monkeypatch):

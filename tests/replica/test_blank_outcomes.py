@@ -161,7 +161,8 @@ async def test_a_copy_does_not_take_over_a_wrong_outcome(trio: Trio) -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left to compare it with")
-async def test_a_record_is_not_trusted_after_a_gigabyte_of_unchecked_log(tmp_path: Path) -> None:
+@pytest.mark.parametrize("lost", ["a gigabyte of log", "the seal"])
+async def test_a_record_that_nothing_vouches_for_is_not_trusted(tmp_path: Path, lost: str) -> None:
     now = {outcomes._WRITTEN: 100, outcomes._END: 110, outcomes._OLDEST: 3}
 
     async def ask(sql: str, *span: int) -> Sequence[Any]:
@@ -172,7 +173,10 @@ async def test_a_record_is_not_trusted_after_a_gigabyte_of_unchecked_log(tmp_pat
     (tmp_path / "pg_xact").mkdir()
     (tmp_path / "pg_xact/0000").write_bytes(b"\0\1")
     await outcomes.damage(ask, tmp_path)
-    now |= {outcomes._WRITTEN: 2 << 30, outcomes._END: 2 << 30}
+    if lost == "the seal":
+        (tmp_path / "enbanc_outcomes").unlink()
+    else:
+        now |= {outcomes._WRITTEN: 2 << 30, outcomes._END: 2 << 30}
     flip(tmp_path, 4, 1)
     assert await outcomes.damage(ask, tmp_path)
 

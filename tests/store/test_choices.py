@@ -11,9 +11,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from enbanc.domain.masks import Terms
+from enbanc.domain.masks import RELEASE, Choice, Terms
 from enbanc.domain.session import Session
 from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.masking.copies import Copies
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.openai import routes
 from enbanc.models.standins import standin_tokenizer
@@ -311,6 +312,14 @@ async def test_no_copy_of_a_refused_release_frees_its_term(
         masking = await rig.user.call("POST", "/v1/masks", json={"prompt": PROMPT, "parent": copy})
         assert "owl" not in masking["prompt"]
         assert masking["terms"]["release"] == ["kite"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first eight equal releases are kept")
+def test_a_confirmed_release_counts_after_eight_refused_ones() -> None:
+    copies, refused = Copies(), [f"refused-{number}" for number in range(8)]
+    copies.add(Choice("elk", RELEASE, (1.0,), by) for by in [*refused, "confirmed"])
+    copies.pass_over(set(refused))
+    assert copies.requests() == {"confirmed"}
 
 
 @pytest.mark.parametrize("matter", ["", "Lease"])

@@ -320,6 +320,20 @@ async def test_a_restore_repeats_a_later_shortening_of_the_period(upgraded: bool
         assert ((await retention.load(store)).days, done.period_in_doubt) == (7, False)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image looks like a later change back")
+async def test_a_stale_image_does_not_shorten_the_period_of_an_earlier_releases_backup() -> None:
+    async with Store(connect("early.db")) as early:
+        await migrate(early.database, MIGRATIONS[:5])
+        await set_period_as_of_old(early, 30)
+        await backups.back_up("early.db", Path("first"))  # It gives the installation its id.
+        image("early.db", "stale.db")
+        await set_period_as_of_old(early, 90)
+        await backups.back_up("early.db", Path("backup"))
+    await backups.restore(Path("backup"), "new.db", removals="stale.db")
+    async with await open_store("new.db") as store:
+        assert (await retention.load(store)).days == 90
+
+
 async def test_a_store_that_changes_and_drops_things_itself_replaces_its_backups(old: Store) -> None:
     standings, server = Standings(old), ServerId("firm-00", 0)
     precedent = await old.precedents.publish("Lease", "The tenant shall")

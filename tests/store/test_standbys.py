@@ -83,6 +83,24 @@ async def test_the_server_ends_an_unused_connection_and_no_write_notices(
     assert one == 1
 
 
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to the server it is not idle")
+async def test_the_server_ends_a_connection_that_was_left_amid_a_statement(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Its end is due before that of a connection which fell idle later."""
+    monkeypatch.setattr(ordinary, "_UNUSED_S", 10)
+    with Server() as server:
+        nodes = ordinary.OrdinaryServers(server.address(query="promotes=none"))
+        left = await nodes.dial(server.host)
+        await left.prepare("SELECT 1")
+        idle = await nodes.dial(server.host)
+        await until(idle.is_closed)
+        ended = left.is_closed()
+        left.terminate()
+    assert ended
+
+
 async def test_the_search_for_a_primary_outlasts_any_error() -> None:
     class Answering:
         async def fetch(self, _: str) -> list[list[int]]:

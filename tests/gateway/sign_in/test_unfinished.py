@@ -15,6 +15,11 @@ from tests.gateway.sign_in.careless import Careless
 from tests.gateway.sign_in.test_leaving import sign_ins
 
 pytestmark = NEEDS_BROWSER
+UNSTAMPED = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="'app' == 'sign-in'"),
+    reason="only a service worker can stamp a return",
+)
 RELOAD_UNPRESSED = """() => {
   const poll = () => (navigator.userActivation.isActive ? setTimeout(poll, 50) : location.reload());
   poll();
@@ -114,6 +119,8 @@ async def test_a_provider_may_return_her_by_a_script(page: Page, careless: Carel
         ("redirect", "reload", "allowed"),
         ("redirect", "assign", "allowed"),  # The error page's own button is like this.
         ("page", "reload", "allowed"),
+        pytest.param("redirect", "assign", "refused", marks=UNSTAMPED),
+        pytest.param("page", "reload", "refused", marks=UNSTAMPED),
     ],
 )
 async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
