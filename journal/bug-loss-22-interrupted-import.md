@@ -13,3 +13,5 @@
 **Cost.** An interrupted run may have printed rows that were never created. It says so, and the next run prints those people again.
 
 **Tried and dropped.** Nothing else was tried.
+
+**A power cut.** The operator tester saw in the code that the output was only flushed. If it is a file, it is now synced before each batch is sent. `test_imported_keys_are_on_the_disk_before_their_users_exist` failed without that. No real power cut was tried, and a pipe is not covered.

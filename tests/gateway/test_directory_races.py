@@ -1,12 +1,16 @@
 """The operator's and lawyers' changes to the directory, when another comes between a check and its write."""
 
+import asyncio
+import contextlib
 import csv
+import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from enbanc.cli import users
 from enbanc.client import Client as Caller
 from enbanc.client import ClientError
 from enbanc.store import StoreError, Unavailable
@@ -168,3 +172,52 @@ async def test_an_import_that_loses_its_connection_has_shown_every_key(
     for name, _, user, key, _ in latest.values():
         me = await Client(rig.http, rig.url, key).get("/v1/me")
         assert (me["name"], me["id"]) == (name, user)
+
+
+@pytest.mark.parametrize("lands", ["before the second", "after the second", "after a revocation"])
+async def test_an_import_that_lands_after_it_was_run_again_makes_no_second_accounts(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lands: str
+) -> None:
+    (sheet := tmp_path / "people.csv").write_text("name,firm,email\nAnn,a,1@a.test\nAnn,a,2@a.test\nBob,a,\n")
+    stuck: list[Write] = []
+
+    async def stick(write: Write) -> None:
+        stuck.append(write)
+        raise StoreError("given up")
+
+    intercept(rig, monkeypatch, "INSERT INTO users", stick)
+    await enbanc(rig, "users", "import", str(sheet), status=1)
+    if lands == "before the second":
+        intercept(rig, monkeypatch, "INSERT INTO users", overtaken_by(stuck[0]))
+    printed = await enbanc(rig, "users", "import", str(sheet))
+    if lands == "after a revocation":
+        await enbanc(rig, "users", "revoke", "Bob")
+    await stuck[0]()
+    rows = [row for row in csv.reader(printed.splitlines()) if row[0] in ("Ann", "Bob")]
+    assert len(rows) == 3
+    assert {row[2] for row in rows} == {
+        each.id for each in await rig.store.accounts.users() if each.firm == "a"
+    }
+    for _, _, user, key, _ in rows[:2]:
+        assert (await Client(rig.http, rig.url, key).get("/v1/me"))["id"] == user
+    if lands != "after a revocation":
+        await enbanc(rig, "users", "revoke", "Bob")
+    assert not [key for key in await rig.store.accounts.keys() if key.valid and key.user.name == "Bob"]
+
+
+async def test_imported_keys_are_on_the_disk_before_their_users_exist(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (sheet := tmp_path / "people.csv").write_text("name,firm\nAnn,a\n")
+    output, synced, when_made = tmp_path / "keys.csv", [""], []
+
+    async def note() -> None:
+        when_made.append(synced[-1])
+
+    intercept(rig, monkeypatch, "INSERT INTO users", overtaken_by(note))
+    monkeypatch.setattr(os, "fsync", lambda handle: synced.append(Path(f"/dev/fd/{handle}").read_text()))
+    with output.open("w") as file, contextlib.redirect_stdout(file):
+        await asyncio.to_thread(
+            users.import_, url=rig.url, key=rig.admin.key, ca_file=None, directory=None, file=sheet
+        )
+    assert "Ann,a," in when_made[0]

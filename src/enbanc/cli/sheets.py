@@ -1,7 +1,9 @@
 """Lists of people, as spreadsheets save and open them."""
 
 import csv
+import hashlib
 import io
+import json
 import re
 import unicodedata
 from collections.abc import Iterable, Iterator
@@ -35,6 +37,13 @@ class Person(NamedTuple):
     @property
     def by_email(self) -> tuple[str, str] | None:
         return (_fold(self.firm), _fold(self.email)) if self.email else None
+
+    @property
+    def id(self) -> str:
+        """The same in every run, so that one which cannot see an earlier one's users yet makes no others."""
+        return hashlib.sha256(
+            json.dumps([bool(self.email), self.by_email or self.by_name]).encode()
+        ).hexdigest()
 
 
 class _Row(NamedTuple):

@@ -1,7 +1,11 @@
 """`enbanc users`."""
 
 import asyncio
+import contextlib
 import csv
+import io
+import os
+import stat
 import sys
 from collections import Counter
 from collections.abc import Iterator
@@ -54,7 +58,7 @@ def import_(
     """Create the users of a spreadsheet, and print their keys as CSV. Known users are left as they are."""
     people = read_people(file)
     known = [Person(u.name, u.firm, u.email) for u in _accounts(client) if u.keys and not u.admin]
-    new = [NewUser(*person, new_key()) for person in _unknown(people, known)]
+    new = [NewUser(*person, new_key(), person.id) for person in _unknown(people, known)]
     sys.stdout.reconfigure(encoding="utf-8" if sys.stdout.isatty() else "utf-8-sig")  # type: ignore[union-attr]
     sheet = csv.writer(sys.stdout)
     sheet.writerow(["name", "firm", "id", "key", "email"])
@@ -62,9 +66,9 @@ def import_(
         batch = new[first : first + _BATCH]
         # Printed first, so that no user ever exists whose key nobody has.
         for user in batch:
-            user_id = enrolled_id(user.key or "")
+            user_id = enrolled_id(user.key or "", user.person)
             sheet.writerow([inert(user.name), inert(user.firm), user_id, user.key, inert(user.email)])
-        sys.stdout.flush()
+        _sync_output()
         try:
             client.call("POST", f"{_USERS}/batch", IssuedKeys, NewUsers(batch))
         except BaseException:
@@ -127,6 +131,13 @@ def admin(
             return await opened.accounts.add_key(user.id)
 
     typer.echo(asyncio.run(issue()))
+
+
+def _sync_output() -> None:
+    sys.stdout.flush()
+    with contextlib.suppress(io.UnsupportedOperation):
+        if stat.S_ISREG(os.fstat(handle := sys.stdout.fileno()).st_mode):
+            os.fsync(handle)
 
 
 def _accounts(client: Client) -> list[Account]:

@@ -26,13 +26,15 @@ Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=ONE_LINE)]
 
 
 class NewUser(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The user is always a new one, so that a namesake never gets another's sessions."""
+    """Without `person` the user is always a new one, so that a namesake never gets another's sessions."""
 
     name: Name
     firm: Name
     email: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
     key: Annotated[str, Meta(pattern=r"^enb-[0-9A-Za-z_-]{43}$(?!\n)")] | None = None
     """`enb-` and 32 random bytes in URL-safe Base64. A caller who brings it loses nothing with the answer."""
+    person: Annotated[str, Meta(min_length=1, max_length=200, pattern=ONE_LINE)] | None = None
+    """The caller's own id for her. All requests that give it make one user, who gets the key of each."""
 
 
 class NewUsers(msgspec.Struct, forbid_unknown_fields=True):
@@ -142,18 +144,22 @@ async def set_retention(request: web.Request) -> web.Response:
 
 async def _enrol(request: web.Request, users: Sequence[NewUser]) -> list[Issued]:
     gateway = request.app[GATEWAY]
-    people = {new.key or new_key(): (new.name, new.firm, new.email) for new in users}
+    keyed = {new.key or new_key(): new for new in users}
+    people = {key: (new.name, new.firm, new.email) for key, new in keyed.items()}
+    persons = {key: new.person for key, new in keyed.items() if new.person}
     if len(people) < len(users):
         raise RequestError("two users have the same key", "key")
+    if len(set(persons.values())) < len(persons):
+        raise RequestError("two users are the same person", "person")
     try:
         made = await outwait(
-            lambda: gateway.store.accounts.enrol(people, by=key_id(bearer(request))),
+            lambda: gateway.store.accounts.enrol(people, by=key_id(bearer(request)), persons=persons),
             gateway.config.store_wait_s,
         )
     except KeyRevoked:
         raise invalid_key() from None
     if made is None:
-        raise RequestError("a key belongs to another user", "key")
+        raise RequestError("a key belongs to another user, or is for a person who has been revoked", "key")
     return [
         Issued(user.id, user.name, user.firm, key, key_id(key), None)
         for key, user in zip(people, made, strict=True)

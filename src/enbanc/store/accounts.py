@@ -60,9 +60,9 @@ def key_id(key: str) -> str:
     return hashlib.sha256(key.encode(errors="surrogatepass")).hexdigest()[:32]
 
 
-def enrolled_id(key: str) -> str:
-    """The id of the user who is enrolled with this key."""
-    return _user_id(key_id(key))
+def enrolled_id(key: str, person: str | None = None) -> str:
+    """The id of the user who is enrolled with this key, or as this person. It is no other kind of user's."""
+    return _user_id(key_id(key) if person is None else [person])
 
 
 class Accounts:
@@ -127,13 +127,16 @@ class Accounts:
             raise TooManyKeys(f"you have made {MOST_OWN_KEYS} keys; revoke one first")
         return key
 
-    async def enrol(self, people: Mapping[str, tuple[str, str, str]], *, by: str) -> list[User] | None:
+    async def enrol(
+        self, people: Mapping[str, tuple[str, str, str]], *, by: str, persons: Mapping[str, str] | None = None
+    ) -> list[User] | None:
         """Makes all these users with their keys, or none. Each key maps to a name, a firm and an email.
 
-        A repeat makes no second user. None if a key is somebody else's. Raises `KeyRevoked`.
+        A repeat makes no second user, nor does another key for which `persons` names the same person.
+        None if a key is somebody else's, or is new to a user who has had one revoked. Raises `KeyRevoked`.
         """
         users = {
-            key_id(key): User(enrolled_id(key), name, firm, False, email)
+            key_id(key): User(enrolled_id(key, (persons or {}).get(key)), name, firm, False, email)
             for key, (name, firm, email) in people.items()
         }
         batch = Batch(
@@ -147,9 +150,13 @@ class Accounts:
         theirs = f"""SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {{batch}} CROSS JOIN {_KEYS}
                      WHERE keys.id = key_id
                      AND (users.id, users.name, users.firm) <> (batch.id, batch.name, batch.firm))"""
+        unrevoked = """SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {batch} CROSS JOIN keys
+                       WHERE keys.user_id = batch.id AND revoked_at IS NOT NULL
+                       AND NOT EXISTS (SELECT 1 FROM keys AS same WHERE same.id = key_id))"""
         made = await self._as(
             by,
             Statement(theirs, batch=batch, guard=True),
+            Statement(unrevoked, batch=batch, guard=True),
             Statement(add_users, batch=batch),
             Statement(add_keys, (time.time(),), batch),
         )
