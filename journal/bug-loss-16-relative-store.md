@@ -13,3 +13,7 @@
 **Cost.** An installation that relied on the working folder must give the whole path.
 
 **Tried and dropped.** Nothing else was tried.
+
+**Again, with a tilde.** The operator tester found that nodes expanded `sqlite://~/store.db` and commands did not, so a move filled one file and the nodes started another. libpq's `host=… dbname=…` was taken for a relative file, with the same result.
+Both now ask `config.store_file`. It refuses a bare address with `=` or `:` before any `/`, unless that file exists. `test_a_move_fills_the_file_that_nodes_open` and
+`test_a_mistyped_database_is_not_taken_for_a_new_file` in `tests/store/test_restores.py` show it. A new file with such a name now needs `sqlite://`.

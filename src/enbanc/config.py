@@ -30,6 +30,8 @@ _ADDRESS = {"kind": "address"}
 _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
 _STORE = {"kind": "store"}
+_MEANT_OTHERWISE = re.compile(r"[^/]*[=:]")
+"""As in `host=db dbname=enbanc`, `db-1:8500,db-2:8500` and `postgresql:/db`."""
 _IDENTITY = re.compile(r"(?<=[?&]identity=)[^&]+")
 
 _Store = Annotated[
@@ -185,10 +187,22 @@ def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
 
 
 def _settle_store(store: str, base: Path) -> str:
-    scheme, separator, path = store.partition("://") if "://" in store else ("", "", store)
+    scheme, separator, _ = store.partition("://") if "://" in store else ("", "", store)
     if scheme in ("", "sqlite"):
-        return f"{scheme}{separator}{_settle_path(path, base)}"
+        return f"{scheme}{separator}{store_file(store, base)}"
     return _IDENTITY.sub(lambda found: quote(_settle_path(unquote(found[0]), base)), store)
+
+
+def store_file(store: str, base: Path = Path()) -> str:
+    """The file that a SQLite store's address names, for nodes and commands alike. Raises `ValueError`."""
+    path = store.removeprefix("sqlite://")
+    settled = _settle_path(path, base)
+    if _MEANT_OTHERWISE.match(store) and path == store and not os.path.exists(settled):
+        raise ValueError(
+            "this is neither a file that exists nor a URL. A database's address starts with postgresql:// "
+            "or postgres://, and a new file with such a name needs sqlite:// before it"
+        )
+    return settled
 
 
 def _settle_path(path: str, base: Path) -> str:

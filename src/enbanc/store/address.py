@@ -3,13 +3,21 @@
 import re
 from pathlib import Path
 
+from enbanc.config import store_file
+from enbanc.store.errors import StoreError
+
 _PASSWORD = re.compile(r"(?<=password=)[^&]*")
 
 
 def sqlite_path(address: str | Path) -> Path | None:
-    if isinstance(address, Path) or "://" not in address:
-        return Path(address)
-    return Path(address.removeprefix("sqlite://")) if address.startswith("sqlite://") else None
+    if isinstance(address, Path):
+        return address
+    if "://" in address and not address.startswith("sqlite://"):
+        return None
+    try:
+        return Path(store_file(address))
+    except ValueError as error:
+        raise StoreError(f"the store's address: {error}") from None
 
 
 def is_postgres(address: str) -> bool:
