@@ -13,15 +13,17 @@ import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 
+from enbanc.config import ConfigError, GatewayConfig, load
 from enbanc.files import locked
 from enbanc.gateway import retention
 from enbanc.gateway.masking import choices
 from enbanc.gateway.status import servers
 from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
-from enbanc.store.database import Trigger
+from enbanc.store.database import Statement, Trigger
 from enbanc.store.filling import Filling
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
@@ -1050,3 +1052,81 @@ async def test_a_backup_begins_again_when_it_loses_its_moment(monkeypatch: pytes
             drafted(monkeypatch, "INSERT INTO sessions (", crash)
             await backups.back_up(server.address(), Path("backup"))
     assert (await backups.restore(Path("backup"), "new.db", removals=None)).sessions == len(sessions) == 2
+
+
+@pytest.mark.parametrize("command", ["restore", "move"])
+async def test_no_write_of_a_restore_or_move_is_too_large_for_a_thin_link(
+    old: Store, address: str, monkeypatch: pytest.MonkeyPatch, command: str
+) -> None:
+    """A write has 15 s, in which 1 Mbit/s carries under 2 MB."""
+    sessions = [await create(old, prompt=[30_000] * 40_000) for _ in range(20)]
+    for n, session in enumerate(sessions):
+        await old.ledger.append([append(session, 0, [n] * 200, finish_reason="length")])
+        await old.precedents.publish(f"Lease {n}", "The tenant shall pay. " * 4500)
+    await backups.back_up("old.db", Path("backup"))
+    real, sizes = Filling.transact, []
+
+    async def weighed(target: Filling, *statements: Statement, **options: Any) -> object:
+        values = [value for each in statements if each.batch for row in each.batch.rows for value in row]
+        sizes.append(sum(len(value) for value in values if isinstance(value, str | bytes)))
+        return await real(target, *statements, **options)
+
+    monkeypatch.setattr(Filling, "transact", weighed)
+    if command == "move":
+        await backups.move("old.db", address)
+    else:
+        await backups.restore(Path("backup"), address, removals=None)
+    assert max(sizes) < 1_000_000
+    async with await open_store(address) as new:
+        assert [await tokens(new, session) for session in sessions] == [[n] * 200 for n in range(20)]
+        assert len(await new.database.read("SELECT id FROM precedents")) == 20
+
+
+async def test_a_restore_owns_up_to_the_terms_of_matters_that_it_loses(old: Store) -> None:
+    await backups.back_up("old.db", Path("backup"))
+    with contextlib.closing(sqlite3.connect("backup", isolation_level=None)) as backup:
+        backup.execute("UPDATE documents SET content = ? WHERE name = 'backup taken at'", [b"86400"])
+        backup.executescript("DROP TABLE seal; PRAGMA user_version = 0")
+    await hide(old, "Merger", "bluebell")
+    command = "-m enbanc store restore backup --store new.db --removals old.db"
+    process = await asyncio.create_subprocess_exec(sys.executable, *command.split(), stdout=subprocess.PIPE)
+    said = (await process.communicate())[0].decode()
+    assert "hidden after 1970-01-0" in said and "no draft left has forgotten all its terms" in said
+
+
+async def test_a_move_fills_the_file_that_nodes_open(
+    old: Store, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    await backups.move("old.db", address := "sqlite://~/new.db")
+    async with await open_store(load(GatewayConfig, None, {"store": address}).store) as new:
+        assert await new.accounts.authenticate("key")
+    assert (tmp_path / "home/new.db").stat().st_size
+
+
+@pytest.mark.parametrize("meant", ["host=db password=secret", "db-1:8500,db-2:8500", "postgresql:/db/enbanc"])
+async def test_a_mistyped_database_is_not_taken_for_a_new_file(old: Store, meant: str) -> None:
+    with pytest.raises(StoreError, match="neither a file that exists nor a URL") as refusal:
+        await backups.move("old.db", meant)
+    assert meant not in str(refusal.value) and await create(old)
+    with pytest.raises(ConfigError, match="neither a file that exists nor a URL"):
+        load(GatewayConfig, None, {"store": meant})
+    await backups.move("old.db", f"sqlite://{meant}")
+    async with await open_store(load(GatewayConfig, None, {"store": meant}).store) as made_earlier:
+        assert await made_earlier.accounts.authenticate("key")
+
+
+async def test_a_matter_that_gets_its_key_during_a_backup_keeps_its_terms(
+    store: Store, address: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ended, running = [await create(store, matter="Lease") for _ in range(2)]
+    await store.sessions.cancel(ended.id)
+    await store.database.write("UPDATE sessions SET matter_key = NULL")  # as the upgrade leaves them
+    await store.database.write("INSERT INTO terms VALUES ('ann', 'Lease', '1', 'Heron', 'hide', '[]')")
+    after(monkeypatch, "copy_sessions", lambda: store.terms.give_keys("ann"))
+    await backups.back_up(address, Path("backup"))
+    await store.sessions.delete(running.id)
+    await backups.back_up(address, Path("record"), removals_only=True)
+    await backups.restore(Path("backup"), "new.db", removals="record")
+    async with await open_store("new.db") as restored:
+        assert await terms(restored) == await terms(store) == {"Heron"}

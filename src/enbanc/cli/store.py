@@ -105,8 +105,9 @@ def restore(
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
     typer.echo(
-        f"Tell the lawyers: a term that was hidden after {_when(done.terms_at)} may be forgotten, "
-        "and is then sent to the firms until it is hidden again."
+        f"Tell the lawyers: a term that was hidden after {_when(done.taken_at)} may be forgotten, "
+        "and a matter with no draft left has forgotten all its terms. "
+        "Such a term is sent to the firms until it is hidden again."
     )
     if done.period_in_doubt:
         typer.echo("The backup and --removals differ in the retention period. The longer was kept: check it.")

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from enbanc.files import sync_folder
-from enbanc.store import copying, fence, periods, seal
+from enbanc.store import copying, fence, periods, seal, texts
 from enbanc.store.address import shown, sqlite_path
 from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term, lost_text
 from enbanc.store.copying import Progress
@@ -54,10 +54,9 @@ class Restored(NamedTuple):
     sessions: int
     live_keys: int
     taken_at: float
+    """Terms that were hidden after this time may be forgotten, if only with the sessions that are gone."""
     removals_at: float
     """Deletions, cancellations and revocations after this time may be unknown to the restored store."""
-    terms_at: float
-    """So may the terms that were hidden after this one."""
     lost_precedents: int
     reopened_rosters: list[str]
     """Retired rosters on which sessions are open."""
@@ -83,7 +82,10 @@ def _unwatched(sessions: int) -> None:
 async def back_up(
     address: str, file: Path, *, removals_only: bool = False, progress: Progress = _unwatched
 ) -> None:
-    """Writes one moment of a store that serves to `file`, atomically. It replaces only an older backup."""
+    """Writes one moment of a store that serves to `file`, atomically. It replaces only an older backup.
+
+    If texts are incomplete it raises, but only once it has saved what is left, unless that would lose more.
+    """
     for tries_left in reversed(range(_TRIES)):
         try:
             await _back_up(address, file, REMOVALS if removals_only else FULL, progress)
@@ -107,6 +109,7 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
         async with closing(connect(draft)) as target:
             await migrate(target, migrations)
             stamp = await _take(address, target, migrations, kind, progress)
+            incomplete = await texts.incomplete(target)
         await asyncio.to_thread(seal.seal, draft)
         async with sole_replacer(file):
             if found := await _earlier_backup(file, kind):
@@ -115,6 +118,12 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
                     raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
             draft.replace(file)
     sync_folder(file.parent)
+    if incomplete:
+        raise StoreError(
+            f"the store is damaged: text is missing from {len(incomplete):,} sessions, such as "
+            f"{', '.join(incomplete[:10])}. {file} was written without it, so keep your earlier backups. "
+            "Restore one of them, or delete those sessions"
+        )
 
 
 async def _name_installation(address: str, stamp: Stamp) -> None:
@@ -202,7 +211,6 @@ async def restore(
         keys,
         taken_at,
         removals_at,
-        taken_at if is_record else removals_at,
         lost_precedents,
         [roster for (roster,) in reopened],
         [
@@ -299,6 +307,20 @@ async def _require_superseded(file: Path, old: Stamp, draft: Path, new: Stamp) -
             missing = await lost_text(later, earlier)
         if missing:
             raise StoreError(f"{file} is newer than this store, which has lost {missing}; {advice}")
+        spoilt = await texts.spoilt(later, earlier, new.lineage == old.lineage, sessions=old.closed == FULL)
+    if spoilt and await _is_sound(file):
+        raise StoreError(
+            f"the store may be damaged: its {spoilt} is not as {file} has it; nothing was changed. "
+            "Keep that file, and back up under another name"
+        )
+
+
+async def _is_sound(file: Path) -> bool:
+    try:
+        await asyncio.to_thread(seal.check, file)
+    except StoreError:
+        return False
+    return True
 
 
 def _another_installation(file: Path) -> StoreError:

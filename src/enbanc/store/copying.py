@@ -3,7 +3,7 @@
 A source is one unchanging moment, except for `copy_sessions` with `ended_only`.
 """
 
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -36,6 +36,8 @@ It is kept with less care than the store, so nothing that a lawyer typed may be 
 
 _SESSIONS_AT_ONCE = 200
 _ROWS_AT_ONCE = 2000
+_BYTES_AT_ONCE = 500_000
+"""A write has 15 s, so this much gets through a link of 1 Mbit/s with time to spare."""
 _OUTSIDE_DIRECTORY = ("live", "pages", "sessions", "coordinators", "uptime", "search_words", "search_blocks")
 _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
@@ -60,7 +62,8 @@ async def copy_sessions(
 ) -> None:
     """Those that the target lacks, under their own numbers.
 
-    An ended session changes only by being deleted, so these can be read from a store in use.
+    An ended session that has its matter's key changes only by being deleted. So these, which `ended_only`
+    picks, can be read from a store in use.
     """
     [(last,)] = await source.read("SELECT coalesce(max(number), 0) FROM sessions")
     between, after = "SELECT number FROM sessions WHERE number > $1 AND number <= $2", 0
@@ -189,19 +192,33 @@ async def clear(database: Database, tables: Layout) -> None:
 async def _copy_some(source: Reader, target: Database, table: Table, numbers: Batch, ended_only: bool) -> int:
     """Open sessions arrive without an owner, at an epoch that no coordinator has held."""
     fixed = ["id", *(name for name in table.columns if name not in ("id", "number", "owner", *_MOVING))]
+    keyed = " AND (s.matter = '' OR s.matter_key IS NOT NULL)" * ("matter_key" in table.columns)
     rows = await source.read(
         f"""SELECT {", ".join(f"s.{name}" for name in fixed)},
                    {", ".join(f"coalesce(live.{name}, s.{name})" for name in _MOVING)},
                    coalesce(live.sealed, s.count), coalesce(live.tail, {{no_bytes}}), s.number
             FROM sessions AS s LEFT JOIN live ON live.id = s.id
             WHERE s.number IN (SELECT number FROM {{batch}})
-            {"AND s.finish_reason IS NOT NULL" * ended_only}""",
+            {f"AND s.finish_reason IS NOT NULL{keyed}" * ended_only}""",
         batch=numbers,
     )
     pages = await source.read(
         "SELECT session, start, stop, data FROM {batch} CROSS JOIN pages WHERE pages.session = batch.number",
         batch=Batch("number BIGINT", [(row[-1],) for row in rows]),
     )
+    pages_of: dict[int, list[Row]] = {row[-1]: [] for row in rows}
+    for page in pages:
+        pages_of[page[0]].append(page)
+    for part in _parts(rows, lambda row: _size(row) + sum(map(_size, pages_of[row[-1]]))):
+        await _write_sessions(
+            target, table, fixed, part, [page for row in part for page in pages_of[row[-1]]]
+        )
+    return len(rows)
+
+
+async def _write_sessions(
+    target: Database, table: Table, fixed: list[str], rows: Sequence[Row], pages: Sequence[Row]
+) -> None:
     names = ", ".join([*fixed, *_MOVING, "number"])
     position = f"{table.declare(_MOVING)}, sealed INTEGER, tail {{blob}}"
     await target.transact(
@@ -221,7 +238,25 @@ async def _copy_some(source: Reader, target: Database, table: Table, numbers: Ba
             batch=Batch(f"id TEXT, {position}", [(row[0], *row[len(fixed) : -1]) for row in rows]),
         ),
     )
-    return len(rows)
+
+
+def _size(row: Row) -> int:
+    values = (value.encode() if isinstance(value, str) else value for value in row)
+    return sum(4 + (len(value) if isinstance(value, bytes) else 8) for value in values)
+
+
+def _parts(rows: Sequence[Row], size: Callable[[Row], int] = _size) -> Iterator[list[Row]]:
+    """As much as one write may carry. A larger row goes alone."""
+    part: list[Row] = []
+    total = 0
+    for row in rows:
+        if total + (more := size(row)) > _BYTES_AT_ONCE and part:
+            yield part
+            part, total = [], 0
+        part.append(row)
+        total += more
+    if part:
+        yield part
 
 
 def _copied(table: Table) -> str:
@@ -253,12 +288,11 @@ async def _write(
 ) -> None:
     blanks = {name: _BLANK.get(table.columns[name], "0") for name in table.required if name not in columns}
     changes = ", ".join(f"{name} = excluded.{name}" for name in overrule if name not in table.key)
-    await target.write(
-        f"""INSERT INTO {table.name} ({", ".join([*columns, *blanks])})
-            SELECT {", ".join([*columns, *blanks.values()])} FROM {{batch}} WHERE TRUE
-            ON CONFLICT ({", ".join(table.key)}) DO {f"UPDATE SET {changes}" if changes else "NOTHING"}""",
-        batch=_batch(table.declare(columns), rows),
-    )
+    sql = f"""INSERT INTO {table.name} ({", ".join([*columns, *blanks])})
+              SELECT {", ".join([*columns, *blanks.values()])} FROM {{batch}} WHERE TRUE
+              ON CONFLICT ({", ".join(table.key)}) DO {f"UPDATE SET {changes}" if changes else "NOTHING"}"""
+    for part in _parts(rows):
+        await target.write(sql, batch=_batch(table.declare(columns), part))
 
 
 def _batch(columns: str, rows: Sequence[Row]) -> Batch:
