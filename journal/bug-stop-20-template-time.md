@@ -10,6 +10,8 @@
 
 **Test.** `tests/domain/test_template.py`. The four runaway templates were not stopped without the fix.
 
-**Cost.** A template that is written to exhaust memory, by doubling a string, is still not stopped. Only the operator can adopt one. That case of `test_a_template_that_works_without_writing_is_stopped` is an expected failure.
+A template that doubled a string was at first not stopped. Now no operator, filter or call may give a value over four times as long as the template may write. The doubling case was an expected failure before that, and four more ways to double were added.
+
+**Cost.** One more call for each such operation. A value is measured once it is made, so a single call that is written to exhaust memory, such as a huge `center`, still can. Only the operator can adopt a template.
 
 **Tried and dropped.** A process of its own for each rendering would bound everything, at the cost of a start for each request.

@@ -10,6 +10,6 @@
 
 **Test.** `test_a_model_that_cannot_be_offered_is_only_a_folder_that_fails`. All five cases failed without the fix
 
-**Cost.** None. `enbanc worker check` still passes some such models, which `join` and the worker then refuse with the reason. `test_a_model_that_a_worker_refuses_fails_the_check` is an expected failure
+**Cost.** None. `enbanc worker check` at first still passed some such models. It now makes the worker's own offer, and `test_a_model_that_a_worker_refuses_fails_the_check`, which was an expected failure, passes. The offer's probe asks about a prefix of one token, so the test's `Stale` back end now takes one.
 
 **Tried and failed.** Nothing.

@@ -15,9 +15,9 @@ DAY = datetime.date(2027, 1, 1)
         "{% macro f(n) %}{% if n %}{{ f(n - 1) }}{{ f(n - 1) }}{% endif %}{% endmacro %}{{ f(19) }}",
         "{% set n = messages|length + 9 %}{% set large = n ** 1000000 %}",
         "{% set n = messages|length %}{% set long = 'a' * (n * 100000000) %}",
-        pytest.param(
-            "{% set s = messages[0].role %}" + "{% set s = s + s %}" * 24,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`+` costs no steps"),
+        *(
+            "{% set s = messages[0].role %}" + f"{{% set s = {twice} %}}" * 24
+            for twice in ("s + s", "s ~ s", "[s, s]|join", "'%s%s' % (s, s)", "s.join(['', '', ''])")
         ),
     ],
 )
@@ -29,3 +29,12 @@ def test_a_template_that_works_without_writing_is_stopped(source):
 def test_a_template_may_compare_every_message_with_every_other():
     source = "{% for a in messages %}{% for b in messages %}{% endfor %}{{ loop.revindex0 * 2 }},{% endfor %}"
     assert Template(source, {}, 2).render([Turn("user", "a")] * 1000, DAY).endswith("4,2,0,")
+
+
+def test_blocks_and_filters_render_as_they_do_without_the_bounds():
+    source = (
+        "{% filter upper|trim %} {{ messages[0].role ~ 1 }} {% endfilter %}{% set a|title %}b c{% endset %}"
+        "{% macro m() %}<{{ caller() }}>{% endmacro %}{% call m() %}{{ a + '%d' % 7 }}{% endcall %}"
+        "{{ messages|map(attribute='content')|join }}{{ absent|default('!') }}{{ (absent|d(0)) + 1 }}"
+    )
+    assert Template(source, {}, 2).render([Turn("user", "d")], DAY) == "USER1<B C7>d!1"

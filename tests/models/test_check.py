@@ -33,7 +33,7 @@ class Noisy(Sound):
 
 class Stale(Sound):
     def probabilities(self, handle, prefix):
-        return super().probabilities(handle, np.append(prefix, self.seen.setdefault(handle, prefix[1])))
+        return super().probabilities(handle, np.append(prefix, self.seen.setdefault(handle, prefix[:2][-1])))
 
 class Lossy(Sound):
     state_bytes = 4
@@ -89,12 +89,11 @@ def test_each_fault_fails_its_own_check(failures, backend, failed):
     assert set(failures(backend)) == failed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a worker reads a model's offer back")
 def test_a_model_that_a_worker_refuses_fails_the_check(failures, tmp_path):
     failed = failures("Misdescribed")
     with pytest.raises(ConfigError, match="describes itself wrongly"):
         Holdings.load([str(tmp_path)], 1)
-    assert failed
+    assert "describes itself wrongly" in failed["can be offered"]
 
 
 def test_join_fails_if_the_model_does_not_fit_the_consortium(tmp_path, monkeypatch):

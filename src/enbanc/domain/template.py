@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 import jinja2
 import jinja2.ext
 import jinja2.sandbox
+import jinja2.visitor
 import msgspec
 
 from enbanc.domain.turn import Turn
@@ -19,6 +20,8 @@ _MOST_STEPS = 300_000
 """Turns of a loop that a template may take, beyond two for each pair of messages."""
 _CALL_STEPS = 10
 _steps_left: ContextVar[int] = ContextVar("steps left")
+_longest: ContextVar[int] = ContextVar("longest")
+"""The length of any value that a template makes on its way, which is four times what it may write."""
 _GOES_ON = "CONTINUE_FINAL_MESSAGE_TAG "
 """Put after the assistant's words to find their end. Its space shows whether the template trims them."""
 
@@ -54,6 +57,24 @@ def _counted(_: object, items: Iterable[object]) -> list[object]:
     return listed
 
 
+@jinja2.pass_context  # type: ignore[untyped-decorator]
+def _bounded(_: object, value: object) -> object:
+    if isinstance(value, str | list | tuple) and len(value) > _longest.get():
+        _refuse("it takes too much work")
+    return value
+
+
+class _Bounding(jinja2.visitor.NodeTransformer):  # type: ignore[misc]
+    """Checks the result of each operation that can make a value longer."""
+
+    def visit_Add(self, node: Any) -> Any:
+        return jinja2.nodes.Filter(
+            self.generic_visit(node), "bounded", [], [], None, None, lineno=node.lineno
+        )
+
+    visit_Concat = visit_Mod = visit_Filter = visit_Add
+
+
 class _Sandbox(jinja2.sandbox.ImmutableSandboxedEnvironment):  # type: ignore[misc]
     """It counts steps, not seconds, so that a busy machine refuses nothing that an idle one takes."""
 
@@ -61,7 +82,7 @@ class _Sandbox(jinja2.sandbox.ImmutableSandboxedEnvironment):  # type: ignore[mi
 
     def call(self, context: Any, function: Any, /, *arguments: Any, **named: Any) -> Any:
         _charge(_CALL_STEPS if isinstance(function, jinja2.runtime.Macro | jinja2.runtime.LoopContext) else 0)
-        return super().call(context, function, *arguments, **named)
+        return _bounded(context, super().call(context, function, *arguments, **named))
 
     def call_binop(self, context: Any, operator: str, left: Any, right: Any) -> Any:
         for count, other in ((left, right), (right, left))[operator == "**" :]:
@@ -75,6 +96,7 @@ class _Sandbox(jinja2.sandbox.ImmutableSandboxedEnvironment):  # type: ignore[mi
 _SANDBOX = _Sandbox(trim_blocks=True, lstrip_blocks=True, extensions=[_Generation, jinja2.ext.loopcontrols])
 _SANDBOX.filters["tojson"] = _to_json
 _SANDBOX.filters["counted"] = _counted
+_SANDBOX.filters["bounded"] = _bounded
 _SANDBOX.globals["raise_exception"] = _refuse
 # The same messages must always give the same tokens.
 del _SANDBOX.filters["random"], _SANDBOX.globals["lipsum"]
@@ -89,7 +111,7 @@ class Template:
         """
         self._as_transformers = rendering > 1
         try:
-            tree = _SANDBOX.parse(source)
+            tree = _Bounding().visit(_SANDBOX.parse(source))
             for loop in list(tree.find_all(jinja2.nodes.For)):
                 loop.iter = jinja2.nodes.Filter(loop.iter, "counted", [], [], None, None, lineno=loop.lineno)
             self._template = _SANDBOX.from_string(tree.set_environment(_SANDBOX), globals=dict(names))
@@ -120,6 +142,7 @@ class Template:
         if self._as_transformers:
             variables["strftime_now"] = date.strftime
         parts = []
+        _longest.set(4 * room)
         _steps_left.set(_MOST_STEPS + 2 * len(messages) ** 2)
         try:
             for part in self._template.generate(variables, add_generation_prompt=generation_prompt):

@@ -21,6 +21,7 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 from enbanc.models.card import backend_of, load_tokenizer
 from enbanc.models.firms import load_model
+from enbanc.models.offers import offers_of
 
 _CLAUSES = (
     "The Supplier shall indemnify the Customer against all losses that arise from any breach of this "
@@ -158,6 +159,8 @@ def check(folder: Path) -> Iterator[Finding]:
     bench = _Bench(model, load_tokenizer(folder))
     yield (first := _attempt("gives probabilities", bench.establish))
     if first.passed:
+        if not (offered := _attempt("can be offered", lambda: offers_of(model, 1))).passed:
+            yield offered
         if backend_of(folder) == "transformers":
             yield _attempt("same as Transformers", lambda: bench.as_transformers(folder))
         yield _attempt("same when asked again", lambda: bench.compare(bench.alone()))
@@ -184,7 +187,7 @@ def compare(folder: Path, consortium: Outline | None) -> Iterator[Finding]:
             yield Finding("other conventions", True, difference, note=True)
 
 
-def _attempt(name: str, trial: Callable[[], None]) -> Finding:
+def _attempt(name: str, trial: Callable[[], object]) -> Finding:
     try:
         trial()
     except Exception as error:  # a firm's own back end may raise anything

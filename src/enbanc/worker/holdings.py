@@ -6,14 +6,12 @@ from collections.abc import Callable, Mapping, Sequence, Set
 from pathlib import Path
 from typing import NamedTuple, Self
 
-import msgspec
 import structlog
-from msgspec.structs import replace
 
 from enbanc.errors import ConfigError
 from enbanc.models.base import Model
 from enbanc.models.firms import load_model
-from enbanc.models.probe import probe
+from enbanc.models.offers import offers_of
 from enbanc.wire.link import MAX_MODELS, Offer
 from enbanc.worker.pool import Pool, Pooled
 
@@ -102,19 +100,6 @@ class Holdings:
             _log.info("model loaded", model=held.model.fingerprint, folder=folder)
 
     def _hold(self, model: Model) -> _Held:
-        share = None if model.open_tokens is None else model.open_tokens // self._coordinators
-        offer = Offer(model.fingerprint, model.vocabulary, model.context, probe(model), open_tokens=share)
-        former = (
-            [replace(offer, model=model.former.fingerprint, successor=offer.model)] if model.former else []
-        )
-        _require_well_formed([offer, *former])
+        offers = offers_of(model, self._coordinators)
         pool = None if model.open_tokens is None else Pool(model, model.open_tokens)
-        return _Held(Pooled(model, pool) if pool else model, [offer, *former], pool)
-
-
-def _require_well_formed(offers: list[Offer]) -> None:
-    """A coordinator hangs up on a malformed offer, which would take the server's other models out too."""
-    try:
-        msgspec.msgpack.decode(msgspec.msgpack.encode(offers), type=list[Offer])
-    except (TypeError, OverflowError, msgspec.ValidationError) as error:
-        raise ValueError(f"the model describes itself wrongly: {error}") from None
+        return _Held(Pooled(model, pool) if pool else model, offers, pool)
