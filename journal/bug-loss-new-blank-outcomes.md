@@ -22,10 +22,10 @@ So was `track_commit_timestamp`, which has no checksums either.
 Two ways round the seal, [a missing file and a hidden extension](bug-loss-new-outcomes-unchecked.md), were closed later.
 
 **A log that cannot be read.** A node that could not read the log since its seal took its record on trust, and sealed it again. So a wrong bit won an election if one sector of old log was bad too, and a copy took over its source's wrong bit for good.
-Now a copy is checked, and sealed, against its source's log before it is used. A wrong one counts as a bad page of the source. Every sound node then has the log since its seal, unless it is older than `wal_keep_size`, so a node that cannot read it is damaged.
+Now a copy is checked, and sealed, against its source's log before it is used. A wrong one counts as a bad page of the source. A node whose log since its seal has a bad record is damaged. A missing file counted too, [which condemned sound nodes](bug-loss-new-recycled-log-condemned.md) and was undone.
 `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` and `test_a_copy_does_not_take_over_a_wrong_outcome` failed without that.
 It costs a copy one reading of that log, and a node whose old log alone is bad now copies the database.
 
-**Left open.** A node that has no seal, or is over 768 MB of log past it and lacks some, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. Both cases of `test_a_record_that_nothing_vouches_for_is_not_trusted` are expected failures.
+**Left open.** A node that has no seal, or lacks a file of the log since, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. Both cases of `test_a_record_that_nothing_vouches_for_is_not_trusted` are expected failures.
 Condemning such a node was considered and not built: one large restore could condemn all three.
 Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import json
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -160,13 +161,31 @@ async def test_a_copy_does_not_take_over_a_wrong_outcome(trio: Trio) -> None:
         assert (trio.folder(node) / "postgres/pg_xact/0000").read_bytes()[xid // 4] >> xid % 4 * 2 & 3 == 1
 
 
+@pytest.mark.heavy
+async def test_a_standby_that_lacks_the_log_since_its_seal_is_sound(trio: Trio, tmp_path: Path) -> None:
+    """A new copy with an older seal stands for one that was not checked, or whose replay lags."""
+    primary, standby, _ = await trio.healthy()
+    await until((seal := trio.folder(primary) / "postgres/enbanc_outcomes").exists)
+    (tmp_path / seal.name).write_bytes(earlier := seal.read_bytes())
+    await replace_disk(trio, standby)
+    await trio.healthy()
+    admin = await administrator(trio, standby)
+    shutil.copytree(trio.folder(standby) / "postgres/pg_xact", tmp_path / "pg_xact")
+    ask = functools.partial(fetch, admin)
+    [(end,)] = await ask(outcomes._END)
+    assert await outcomes._commits(ask, json.loads(earlier)["lsn"], end) is None
+    assert await outcomes.damage(ask, tmp_path) == ""
+    assert (tmp_path / seal.name).read_bytes() != earlier
+    admin.terminate()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left to compare it with")
-@pytest.mark.parametrize("lost", ["a gigabyte of log", "the seal"])
+@pytest.mark.parametrize("lost", ["a file of log", "the seal"])
 async def test_a_record_that_nothing_vouches_for_is_not_trusted(tmp_path: Path, lost: str) -> None:
     now = {outcomes._WRITTEN: 100, outcomes._END: 110, outcomes._OLDEST: 3}
 
     async def ask(sql: str, *span: int) -> Sequence[Any]:
-        if span and span[0] < now[outcomes._END] - (1 << 30):
+        if span and span[0] < now[outcomes._END] - (1 << 24):
             raise asyncpg.UndefinedFileError("requested WAL segment has already been removed")
         return [(now[sql],) if sql in now else (None, None, None)]
 
@@ -176,7 +195,7 @@ async def test_a_record_that_nothing_vouches_for_is_not_trusted(tmp_path: Path, 
     if lost == "the seal":
         (tmp_path / "enbanc_outcomes").unlink()
     else:
-        now |= {outcomes._WRITTEN: 2 << 30, outcomes._END: 2 << 30}
+        now |= {outcomes._WRITTEN: 2 << 24, outcomes._END: 2 << 24}
     flip(tmp_path, 4, 1)
     assert await outcomes.damage(ask, tmp_path)
 

@@ -7,6 +7,7 @@ place in the log. The record must hold exactly those, and the ones that the log 
 import asyncio
 import contextlib
 import os
+import re
 import zlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
@@ -26,8 +27,6 @@ _FILES = 1 << 12
 """After so many, their numbers wrap around."""
 _STEP = 1 << 20
 """Bytes of log for one query, whose records PostgreSQL holds in memory."""
-_KEPT = 3 << 28
-"""Bytes of log that a sound node has behind its replay: `wal_keep_size`, less what may await replay."""
 _COMMITTED = bytes(byte & ~(byte >> 1) & 0x55 for byte in range(256))
 """Keeps those of a byte's four outcomes that are commits. The others all mean that nothing was done."""
 _WRITTEN = "SELECT (redo_lsn - '0/0')::bigint FROM pg_control_checkpoint()"
@@ -49,6 +48,10 @@ _COMMITS = """
     FROM pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
 """
 _NO_LOG = asyncpg.InternalServerError, asyncpg.UndefinedFileError, asyncpg.InvalidParameterValueError
+_BAD_RECORD = re.compile(
+    r"could not read WAL at \S+: (incorrect resource manager data checksum|invalid magic)"
+)
+"""Only this is damage. A sound node may lack any old file of log: it recycled that, or never copied it."""
 
 Ask = Callable[..., Awaitable[Sequence[Any]]]
 _Record = dict[int, bytes]
@@ -62,6 +65,10 @@ class _Seal(msgspec.Struct):
     digests: dict[int, int]
     since: int
     """Where the log ended when the first seal was made."""
+
+
+class _BadLog(Exception):
+    pass
 
 
 async def has_begun(ask: Ask, data: Path) -> bool:
@@ -94,19 +101,19 @@ async def _damage(ask: Ask, data: Path, seal: _Seal | None, written: int) -> str
         return ""  # it came with a copy or a rewind, from a node that was a checkpoint ahead
     record = await asyncio.to_thread(_read, data)
     [(end,)] = await ask(_END)
-    commits = await _commits(ask, seal.lsn, end) if seal else None
+    try:
+        commits = await _commits(ask, seal.lsn, end) if seal else None
+        recent = await _commits(ask, written, end) if commits is None else commits
+    except _BadLog:
+        return "the log that must vouch for pg_xact is damaged"
     if seal and commits is not None:
         [(oldest,)] = await ask(_OLDEST)
         # Replay takes a missing file for a blank one.
         record = {(oldest // _IN_FILE + later) % _FILES: b"" for later in range(_FILES // 2)} | record
         if wrong := await asyncio.to_thread(_wrong_files, record, seal, commits, written):
             return f"pg_xact/{min(wrong):04X} disagrees with the log about which transactions committed"
-    elif seal and end - seal.lsn < _KEPT:
-        return "the log that must vouch for pg_xact is damaged or missing"
-    elif (commits := await _commits(ask, written, end)) is None:
-        return ""
-    if not seal or seal.lsn < written:
-        later = [xid for xid, lsn in commits.items() if lsn >= written]
+    if recent is not None and (not seal or seal.lsn < written):
+        later = [xid for xid, lsn in recent.items() if lsn >= written]
         digests = await asyncio.to_thread(_digests, record, later)
         kept = {file: digest for file, digest in digests.items() if digest}
         with contextlib.suppress(OSError):  # a full disk keeps the older seal
@@ -124,6 +131,8 @@ async def _commits(ask: Ask, start: int, end: int) -> dict[int, int] | None:
                 found.update(dict.fromkeys(map(int, family.split()), lsn))
             start = last or start
     except _NO_LOG as error:
+        if _BAD_RECORD.match(str(error)):
+            raise _BadLog from error
         log.info("the log cannot vouch for the record of transactions", reason=str(error))
         return None
     return found
