@@ -12,6 +12,8 @@
 
 **Cost.** Where the order is unknown and the shorter period was the later, sessions are kept until the operator sets it again.
 
+**Again, with a record.** A tester of the masking fixes, a model, had 0.2.0 restore an older backup, and gave a record of that store as `--removals`. A record lists too few sessions to show what its store lacks, and 0.2.0 left no lineage, so it passed for a later state. A record's unmarked period now never shortens the backup's. `test_a_record_of_a_stale_store_does_not_shorten_an_earlier_releases_period` failed without that. A real shortening under 0.2.0 that only a record knows must now be repeated by hand, and the command says to check.
+
 **Not mended.** A backup with 0.2.0's schema, and a disk image that lacks nothing of it but that change. It holds the same as a store whose operator changed the period back, and that change must be repeated. `test_a_stale_image_does_not_shorten_the_period_of_an_earlier_releases_backup` is an expected failure.
 
 **Tried and dropped.** Weighed: a migration that marks the period by its value. It would refuse every restore across a real change.

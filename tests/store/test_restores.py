@@ -322,6 +322,21 @@ async def test_a_restore_repeats_a_later_shortening_of_the_period(upgraded: bool
         assert ((await retention.load(store)).days, done.period_in_doubt) == (7, False)
 
 
+async def test_a_record_of_a_stale_store_does_not_shorten_an_earlier_releases_period() -> None:
+    """That release's restores left no lineage, and a record does not show which sessions its store lacks."""
+    async with Store(connect("early.db")) as early:
+        await migrate(early.database, MIGRATIONS[:5])
+        await set_period_as_of_old(early, 30)
+        await backups.back_up("early.db", Path("monday"))  # It gives the installation its id.
+        image("early.db", "stale.db")
+        await set_period_as_of_old(early, 90)
+        await backups.back_up("early.db", Path("tuesday"))
+    await backups.back_up("stale.db", Path("record"), removals_only=True)
+    done = await backups.restore(Path("tuesday"), "new.db", removals="record")
+    async with await open_store("new.db") as store:
+        assert ((await retention.load(store)).days, done.period_in_doubt) == (90, True)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image looks like a later change back")
 async def test_a_stale_image_does_not_shorten_the_period_of_an_earlier_releases_backup() -> None:
     async with Store(connect("early.db")) as early:

@@ -192,7 +192,8 @@ async def restore(
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
         in_doubt = False
-        if not (knows_all and backup.migrated):  # Else an unmarked change is a later one.
+        # Else an unmarked change is a later one. A record hides a restore by a release before 0.3.0.
+        if is_record or not (knows_all and backup.migrated):
             in_doubt = await periods.keep_longer(backup.database, later.database, target)
         await MatterTerms(target).erase_orphans()
         await MatterTerms(target).erase_refused()
