@@ -118,7 +118,17 @@ def test_join_fails_if_the_model_does_not_fit_the_consortium(tmp_path, monkeypat
     assert (result.exit_code, "FAIL" in result.output, "serve with" in result.output) == (1, True, False)
 
 
-def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "spelling",
+    [
+        "127.0.0.1:1",
+        pytest.param(
+            "localhost:1",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="addresses are compared"),
+        ),
+    ],
+)
+def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monkeypatch, spelling):
     from unittest.mock import AsyncMock
 
     import msgspec
@@ -131,7 +141,7 @@ def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monk
 
     kit = Authority.create(tmp_path / "ca").invite("a", ["127.0.0.1:1"])
     (tmp_path / "kit").write_bytes(msgspec.json.encode(kit))
-    (file := tmp_path / "worker.toml").write_text('coordinators = ["127.0.0.1:1", "127.0.0.1:2"]')
+    (file := tmp_path / "worker.toml").write_text(f'coordinators = ["{spelling}", "127.0.0.1:2"]')
     monkeypatch.setattr(worker, "enrol", AsyncMock())
     monkeypatch.setattr(worker, "_consortium", lambda _: None)
     flags = "--model", build_standins(3).firms[0], "--dir", tmp_path, "--no-start"

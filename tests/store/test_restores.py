@@ -305,7 +305,7 @@ async def test_a_restore_does_not_shorten_a_period_that_an_earlier_release_set(
 
 
 @pytest.mark.parametrize("upgraded", [False, True])
-async def test_a_restore_repeats_a_later_shortening_of_the_period(upgraded: bool) -> None:
+async def test_a_restore_repeats_a_later_shortening_only_if_it_can_date_it(upgraded: bool) -> None:
     async with Store(connect("early.db")) as early:
         await migrate(early.database, MIGRATIONS[:5])
         await set_period_as_of_old(early, 30)
@@ -319,7 +319,8 @@ async def test_a_restore_repeats_a_later_shortening_of_the_period(upgraded: bool
         )
     done = await backups.restore(Path("backup"), "new.db", removals="early.db")
     async with await open_store("new.db") as store:
-        assert ((await retention.load(store)).days, done.period_in_doubt) == (7, False)
+        kept = (await retention.load(store)).days, done.period_in_doubt
+    assert kept == ((7, False) if upgraded else (30, True))
 
 
 async def test_a_record_of_a_stale_store_does_not_shorten_an_earlier_releases_period() -> None:
@@ -337,7 +338,6 @@ async def test_a_record_of_a_stale_store_does_not_shorten_an_earlier_releases_pe
         assert ((await retention.load(store)).days, done.period_in_doubt) == (90, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image looks like a later change back")
 async def test_a_stale_image_does_not_shorten_the_period_of_an_earlier_releases_backup() -> None:
     async with Store(connect("early.db")) as early:
         await migrate(early.database, MIGRATIONS[:5])

@@ -71,8 +71,6 @@ class _Source(NamedTuple):
     """One moment, in the newest schema."""
     stamp: Stamp
     sealed: bool
-    migrated: bool
-    """It has an older schema itself."""
 
 
 def _unwatched(sessions: int) -> None:
@@ -191,10 +189,7 @@ async def restore(
                 later.database, target, tables, has_texts=has_texts
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
-        in_doubt = False
-        # Else an unmarked change is a later one. A record hides a restore by a release before 0.3.0.
-        if is_record or not (knows_all and backup.migrated):
-            in_doubt = await periods.keep_longer(backup.database, later.database, target)
+        in_doubt = await periods.keep_longer(backup.database, later.database, target)
         await MatterTerms(target).erase_orphans()
         await MatterTerms(target).erase_refused()
         [(sessions, keys)] = await target.read(
@@ -369,4 +364,4 @@ async def _checked(address: str | Path) -> AsyncIterator[_Source]:
             await copying.copy_all(database, copy, layout(migrations), _unwatched)
             await migrate(copy, MIGRATIONS)
             database = copy
-        yield _Source(database, stamp, sealed, len(migrations) < len(MIGRATIONS))
+        yield _Source(database, stamp, sealed)
