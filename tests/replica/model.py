@@ -42,6 +42,7 @@ class Disk:
     promise: Promise = field(default_factory=Promise)
     surplus: bool = False
     damaged: bool = False
+    followed: Position = EMPTY
 
     @property
     def position(self) -> Position:
@@ -67,6 +68,8 @@ class Model:
         """A former primary that has not heard of its successor."""
         self.acknowledged: Log = [(1, 0.0)]
         self.numbers = {1}
+        self.followed: dict[int, Position] = {}
+        """How far each node has been as a standby since it started."""
         self.outdated = {0, 1, 2} if rules.upgrading else set()
 
     def write(self, node: int) -> None:
@@ -86,6 +89,8 @@ class Model:
             self._acknowledge(disk.log, log)
             if disk.log == log:
                 self._prove(node)
+            if node in self.proven:
+                self.followed[node] = disk.position
             return
         [third] = {0, 1, 2} - {node, primary}
         self.proven.discard(node)
@@ -108,6 +113,7 @@ class Model:
                 self._acknowledge(disk.log, log)
 
     def restart(self, node: int) -> None:
+        self.followed.pop(node, None)
         self.proven.discard(node)
         self.copies.pop(node, None)
         self.shelf.append((node, copy.deepcopy(self.disks[node])))
@@ -126,12 +132,14 @@ class Model:
 
     def lose(self, node: int) -> None:
         if self.unsound is None:
+            followed = self.followed.get(node, EMPTY)
             self.restart(node)
             old = [disk for owner, disk in self.shelf if owner == node]
             if self.rules.upgrading:
                 # 0.2.0 reuses a number that only a lost disk knew, so such a disk must not come back.
                 old = [disk for disk in old if disk.log == self.acknowledged[: len(disk.log)]] or [Disk()]
-            choices = Disk(), Disk(promise=self.disks[node].promise, damaged=True), self.rng.choice(old)
+            damaged = Disk(promise=self.disks[node].promise, damaged=True, followed=followed)
+            choices = Disk(), damaged, self.rng.choice(old)
             self.disks[node], self.unsound = copy.deepcopy(self.rng.choice(choices)), node
             if self.rules.upgrading:
                 self.numbers &= {number for disk in self.disks for number, _ in disk.log}
@@ -173,7 +181,8 @@ class Model:
         disk, votes_as = self.disks[node], self.rules.votes_as if self.disks[node].surplus else None
         proven = node in self.proven or self.rules.trusts_restarted
         damaged = disk.damaged or votes_as == "damaged"
-        return Vote(self.term.id, disk.position, proven, damaged=damaged, surplus=votes_as == "surplus")
+        followed = disk.followed if disk.damaged else EMPTY
+        return Vote(self.term.id, disk.position, proven, "", damaged, votes_as == "surplus", followed)
 
     def _call_recess(self, promised: int) -> None:
         term, self.copies = self.term, {}

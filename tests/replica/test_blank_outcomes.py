@@ -4,20 +4,24 @@ import asyncio
 import contextlib
 import functools
 import json
+import re
 import shutil
-from collections.abc import Sequence
+import signal
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 import asyncpg
 import pytest
 
-from enbanc.replica import disk, outcomes, pages
+from enbanc.replica import disk, inspector, outcomes, pages
+from enbanc.replica.status import Status, survey
+from enbanc.store import open_store
 from enbanc.store.postgres.servers import Connection, connect, dial, fetch, tls
 from enbanc.wire import address
 from tests.replica.test_copies import disks
 from tests.replica.test_pages import overwritten
-from tests.replica.test_rejoining import diverge, outrun, replace_disk, superuser
+from tests.replica.test_rejoining import depose, diverge, outrun, replace_disk, superuser
 from tests.replica.trio import Trio, until
 
 SECTOR = 2048
@@ -41,6 +45,10 @@ def flip(data: Path, xid: int, bits: int) -> None:
     overwritten(xid // 4, bytes([file.read_bytes()[xid // 4] ^ bits << xid % 4 * 2]))(file)
 
 
+def committed(trio: Trio, node: int, xid: int) -> bool:
+    return (trio.folder(node) / "postgres/pg_xact/0000").read_bytes()[xid // 4] >> xid % 4 * 2 & 3 == 1
+
+
 async def administrator(trio: Trio, node: int) -> Connection:
     """In the database that has the extensions."""
     host, port = address.split(trio.nodes[node])
@@ -56,6 +64,15 @@ async def restartpoint(trio: Trio, primary: int, standby: int) -> None:
         wanted = await leader.fetchval(redo)
         while await follower.fetchval(redo) < wanted:
             await follower.execute("CHECKPOINT")
+
+
+async def reports(trio: Trio, node: int, wanted: Callable[[Status], bool]) -> None:
+    async with asyncio.timeout(120):
+        while True:
+            [status] = await survey([trio.nodes[node]], trio.identity)
+            if status and wanted(status):
+                return
+            await asyncio.sleep(0.1)
 
 
 def condemned_since(trio: Trio, since: list[int]) -> list[int]:
@@ -158,7 +175,34 @@ async def test_a_copy_does_not_take_over_a_wrong_outcome(trio: Trio) -> None:
         await until((trio.folder(standby) / "postgres").exists)
     await disks(trio, set())
     for node in standby, primary:
-        assert (trio.folder(node) / "postgres/pg_xact/0000").read_bytes()[xid // 4] >> xid % 4 * 2 & 3 == 1
+        assert committed(trio, node, xid)
+
+
+@pytest.mark.heavy
+async def test_a_rewind_does_not_take_over_a_wrong_outcome(trio: Trio) -> None:
+    """Replay would mend the bit if it began before that commit, so a checkpoint follows it."""
+    primary, *_ = await trio.healthy()
+    async with superuser(trio, primary) as admin:
+        xid = await admin.fetchval("SELECT txid_current()")
+    await burn(trio, primary, xid + 16 * SECTOR)
+    primary, *standbys = await trio.healthy()
+    for standby in standbys:
+        await restartpoint(trio, primary, standby)
+    former, primary = await depose(trio)
+    await reports(trio, primary, lambda status: not status.unchecked)
+    since = len(trio.log(former))
+    with contextlib.ExitStack() as stack:  # or the primary's own check might come first
+        stack.callback((holder := await administrator(trio, primary)).terminate)
+        await holder.execute("CHECKPOINT")
+        await holder.execute("BEGIN; LOCK pg_extension")
+        flip(trio.folder(primary) / "postgres", xid, 1)
+        trio.signal(former, signal.SIGCONT)
+        await until(lambda: re.search("(rewinding|copying) the database", trio.log(former)[since:]))
+        await until(lambda: not (trio.folder(former) / "surplus").exists())
+        assert committed(trio, former, xid)
+    await disks(trio, set())
+    assert "the database is damaged" not in trio.log(former)[since:]
+    assert all(committed(trio, node, xid) for node in range(3))
 
 
 @pytest.mark.heavy
@@ -177,6 +221,42 @@ async def test_a_standby_that_lacks_the_log_since_its_seal_is_sound(trio: Trio, 
     assert await outcomes.damage(ask, tmp_path) == ""
     assert (tmp_path / seal.name).read_bytes() != earlier
     admin.terminate()
+
+
+@pytest.mark.heavy
+async def test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed(trio: Trio) -> None:
+    """Both other nodes come back with old disks, and then with their newer ones."""
+    _, victim, _ = await trio.healthy()
+    others = sorted({0, 1, 2} - {victim})
+    for node in others:
+        await trio.healthy()
+        trio.snapshot(node)
+    async with await open_store(trio.address) as store:
+        await store.registry.put("late", b"confirmed")
+    if (await trio.healthy())[0] == victim:
+        trio.kill(victim)
+        await trio.wait_for(lambda roles: "primary" in roles)
+        trio.start(victim)
+    async with superuser(trio, (await trio.healthy())[0]) as admin:
+        lsn = await admin.fetchval("SELECT pg_current_wal_flush_lsn()")
+    await reports(trio, victim, lambda status: status.role == "standby" and status.position.lsn >= lsn)
+    since = len(trio.log(victim))
+    trio.kill(*others)
+    (trio.folder(victim) / "postgres/global/pg_control").unlink()
+    for node in others:
+        trio.folder(node).rename(trio.root / f"newer {node}")
+        (trio.root / f"old {node}").rename(trio.folder(node))
+    trio.start(*others)
+    await until(lambda: re.search("has an old one|copying the database", trio.log(victim)[since:]))
+    assert "primary" not in await trio.roles()
+    trio.kill(*others)
+    for node in others:
+        trio.swap_disk(node, "empty")
+        (trio.root / f"newer {node}").rename(trio.folder(node))
+    trio.start(*others)
+    await trio.healthy()
+    async with await open_store(trio.address) as store:
+        assert await store.registry.get("late")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left to compare it with")
@@ -335,6 +415,24 @@ async def test_a_standby_that_lost_its_newest_file_of_outcomes_is_condemned(
         trio.start(victim)
         await trio.healthy()
         assert condemned_since(trio, [0, 0, 0]) == [victim]
+
+
+@pytest.mark.heavy
+async def test_a_check_that_replay_ousts_is_no_crash(trio: Trio) -> None:
+    """Replay cannot cancel a statement inside a savepoint, so it ends the connection."""
+    primary, standby, _ = await trio.healthy()
+    writer = await administrator(trio, primary)
+    await writer.execute("CREATE TABLE public.contested (n int)")
+    await restartpoint(trio, primary, standby)
+    reader = await administrator(trio, standby)
+    await reader.execute("BEGIN; SELECT FROM public.contested; SAVEPOINT inside")
+    reading = asyncio.create_task(reader.execute("SELECT pg_sleep(120)"))
+    await writer.execute("SET synchronous_commit = local; DROP TABLE public.contested")
+    with pytest.raises(asyncpg.ConnectionDoesNotExistError, match="conflict with recovery") as ousted:
+        await reading
+    assert not inspector._suggests_a_crash(ousted.value)
+    writer.terminate()
+    assert inspector._suggests_a_crash(asyncpg.ConnectionDoesNotExistError("connection was closed"))
 
 
 def test_a_bad_page_in_the_database_that_nodes_log_in_to_is_not_harmless() -> None:

@@ -50,6 +50,16 @@ def test_a_damaged_disk_counts_as_empty_only_while_no_other_is_lost() -> None:
     assert not all_empty(RECESS, {0: empty, 1: empty, 2: damaged})
 
 
+def test_a_damaged_standby_holds_back_only_logs_shorter_than_it_had_replayed() -> None:
+    damaged = Vote("now", EMPTY, proven=False, damaged=True, followed=Position(2, 20))
+    behind = vote(2, 10, proven=False)
+    assert not winners(RECESS, old := {0: damaged, 1: behind, 2: vote(2, 19, proven=False)})
+    assert election.too_much_damage(RECESS, old)
+    assert not election.too_much_damage(RECESS, {0: damaged, 1: behind, 2: None})
+    for enough in vote(2, 20, proven=False), vote(3, 5, proven=False):
+        assert winners(RECESS, {0: damaged, 1: behind, 2: enough}) == {2}
+
+
 def test_a_database_that_was_given_up_is_no_lost_disk_and_no_new_one() -> None:
     empty, surplus = Vote("now", EMPTY, proven=False), Vote("now", EMPTY, proven=False, surplus=True)
     damaged = Vote("now", EMPTY, proven=False, damaged=True)

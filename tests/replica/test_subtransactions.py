@@ -10,14 +10,15 @@ from tests.replica.trio import Trio
 
 
 @pytest.mark.heavy
-async def test_the_store_opens_after_a_power_cut_amid_savepoints(trio: Trio) -> None:
-    """On all three nodes the last checkpoint has met them, and the last sound one is files of log away."""
+@pytest.mark.parametrize("savepoints", [64, 70])
+async def test_the_store_opens_after_a_power_cut_amid_savepoints(trio: Trio, savepoints: int) -> None:
+    """On all three nodes the last checkpoint has met them, and the last without them is files of log away."""
     await trio.healthy()
     async with loaded(trio.address) as load:
         primary, *standbys = await trio.healthy()
         outsider = await dial(trio.nodes[primary], trio.identity)
-        await outsider.execute("CREATE TABLE marks (n int)")
-        await outsider.execute("BEGIN" + "; SAVEPOINT step; INSERT INTO marks VALUES (1)" * 70)
+        await outsider.execute("CREATE TABLE IF NOT EXISTS marks (n int)")
+        await outsider.execute("BEGIN" + "; SAVEPOINT step; INSERT INTO marks VALUES (1)" * savepoints)
         for standby in standbys:
             async with superuser(trio, primary) as admin:
                 await admin.execute("SELECT pg_switch_wal()")

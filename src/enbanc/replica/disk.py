@@ -17,9 +17,10 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from enbanc.files import sync_folder, write_private
 from enbanc.replica import savepoints
+from enbanc.replica.election import EMPTY
 from enbanc.replica.installed import postgres_for
 from enbanc.replica.programs import Process, ProgramFailed, Programs
-from enbanc.replica.timelines import Timelines
+from enbanc.replica.timelines import Timelines, parse_lsn
 from enbanc.wire import address
 
 _POLL_S = 0.1
@@ -30,6 +31,9 @@ _TIMELINES = re.compile(r"(?:checkpoint's TimeLineID|loc's timeline):\s+(\d+)")
 _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
 _HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
 """The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
+_REDO = "SELECT redo_lsn FROM pg_control_checkpoint()"
+_Vet = Callable[[str, Path, int], Awaitable[None]]
+"""Takes a source, the folder with its files, and a place in its log before which they hold every commit."""
 
 log = structlog.get_logger()
 
@@ -80,6 +84,8 @@ class Disk:
             self._origin = os.fstat(lock.fileno())
         self.surplus = self._surplus.exists()
         """Whether the database has been given up. It counts again once it is a copy of the primary's."""
+        self.followed = EMPTY
+        """How far it had last replayed as a standby. What it had received may end in part of a record."""
         self.timelines = Timelines(folder, self.data)
         self.programs = Programs(self.run, self.data)
 
@@ -270,16 +276,15 @@ class Disk:
             await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
             await self._postgres("initdb", "--sync-only", folder)
 
-    async def copy(
-        self, source: str, vet: Callable[[str, Path], Awaitable[None]], *, keep: bool, verify: bool = True
-    ) -> None:
+    async def copy(self, source: str, vet: _Vet, *, keep: bool, verify: bool = True) -> None:
         """`vet` sees the copy before it is used. `keep` sets the old database aside."""
         options = ["--checkpoint=fast", "--no-manifest", "--no-password"]
         options += [] if verify else ["--no-verify-checksums"]
         try:
             async with self._replacing(keep=keep) as folder:
                 await self._postgres("pg_basebackup", *options, "-d", self.login(source), "-D", folder)
-                await vet(source, folder)
+                label = (folder / "backup_label").read_text().removeprefix("START WAL LOCATION:")
+                await vet(source, folder, parse_lsn(label.split()[0]))
         except ProgramFailed as error:
             if "checksum error occurred" in error.output:  # so it got to the end, and has named every file
                 raise BadSource(set(_BAD_CHECKSUM.findall(error.output))) from error
@@ -302,16 +307,20 @@ class Disk:
         for folder in [self.data, self.set_aside] if set_aside_too else [self.data]:
             await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
 
-    async def rewind(self, primary: str) -> None:
+    async def rewind(self, primary: str, vet: _Vet) -> None:
+        """`vet` sees what the primary's files brought. If it objects, only a copy can follow."""
         assert self.surplus
         source = self.login(primary)
-        await self._postgres("psql", "-Xw", "-c", "CHECKPOINT", source)  # pg_rewind goes by the last one
+        # pg_rewind goes by the last checkpoint.
+        answer = await self._postgres("psql", "-XAtw", "-c", "CHECKPOINT", "-c", _REDO, source)
         await asyncio.to_thread(self._mark, self._rewinding, present=True)
         await self._postgres("pg_rewind", "-D", self.data, "--source-server", source)
         label = self.data / "backup_label"  # There is none if nothing had to be rewound.
         start = label.exists() and re.search(r"\(file (\w{24})\)", label.read_text())
         if start and not ((to := await self.lineage()) and self.timelines.unbroken(start[1], to.timeline)):
             raise ProgramFailed("the primary no longer has the log that a rewound database needs")
+        if start:
+            await vet(primary, self.data, parse_lsn(answer.splitlines()[-1]))
         await asyncio.to_thread(self._mark, self._rewinding, present=False)
 
     def _mark(self, marker: Path, *, present: bool) -> None:

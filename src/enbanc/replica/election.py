@@ -61,6 +61,8 @@ class Vote(msgspec.Struct, frozen=True):
     """Whether it votes as empty although it had a database, which may have held the last commits."""
     surplus: bool = False
     """Whether it votes as empty because it gave its database up, having seen both others hold all of it."""
+    followed: Position = EMPTY
+    """If it is damaged, how far it had replayed a primary's log. That primary's disk had as much."""
 
 
 def others_suffice(primary: Position, third: Position) -> bool:
@@ -111,9 +113,14 @@ def too_much_damage(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
 
 
 def _counted(recess: Term, ballots: Mapping[int, Vote | None]) -> dict[int, Vote]:
-    """A damaged disk counts as empty only if no other is lost. Giving up two is the operator's decision."""
+    """A damaged disk counts as empty only if no other is lost, or shown to be old.
+
+    Giving up two is the operator's decision.
+    """
     votes = _cast(recess, ballots)
     several = sum(vote.position == EMPTY and not vote.surplus for vote in votes.values()) > 1
+    if len(votes) == NODES:
+        several |= max(vote.followed for vote in votes.values()) > max(v.position for v in votes.values())
     return {node: vote for node, vote in votes.items() if not (vote.damaged and several)}
 
 

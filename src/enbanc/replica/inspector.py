@@ -22,6 +22,12 @@ _SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.Cannot
 log = structlog.get_logger()
 
 
+def _suggests_a_crash(error: Exception) -> bool:
+    """A standby also ends a connection that holds up its replay, but says so first."""
+    ousted = isinstance(error.__cause__, asyncpg.TransactionRollbackError)
+    return isinstance(error, _SIGNS_OF_A_CRASH) and not ousted
+
+
 class Inspector:
     def __init__(self, config: StoreConfig, disk: Disk, member: Member) -> None:
         self.cut_short = 0
@@ -53,7 +59,7 @@ class Inspector:
             try:
                 found = await pages.damage(self._config.node, self._disk, self._rest)
             except LOST as error:
-                self.cut_short += isinstance(error, _SIGNS_OF_A_CRASH)
+                self.cut_short += _suggests_a_crash(error)
                 if excuse != (excuse := str(error)):
                     log.info("the check of the pages was interrupted", reason=excuse)
                 await asyncio.sleep(1)

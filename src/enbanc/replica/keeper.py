@@ -93,7 +93,7 @@ class Keeper:
             self._disk.give_up()
             if (primary := self._member.working_primary()) is not None and self._member.term == term:
                 log.info("rewinding the database", source=self._config.nodes[primary])
-                return await self._during(term, self._disk.rewind(self._config.nodes[primary]))
+                return await self._during(term, self._disk.rewind(self._config.nodes[primary], self._vet))
         elif ending in ("diverged", "useless"):
             await self._copy()
         elif ending == "failed":
@@ -201,9 +201,9 @@ class Keeper:
             self._member.bad_editions |= {edition} - {""}
             raise
 
-    async def _vet(self, source: str, copy: Path) -> None:
+    async def _vet(self, source: str, copy: Path, written: int) -> None:
         try:
-            if self._config.check_pages and await pages.wrong_outcomes(source, self._disk, copy):
+            if self._config.check_pages and await pages.wrong_outcomes(source, self._disk, copy, written):
                 raise BadSource({"pg_xact"})
         except LOST as error:
             raise ProgramFailed(f"the copy could not be checked: {error}") from error

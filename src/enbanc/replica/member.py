@@ -205,6 +205,8 @@ class Member:
         with contextlib.closing(self._probe(self._config.index)) as probe:
             while True:
                 self.reading = await probe.read()
+                if self.reading and self._role() == "standby":
+                    self._disk.followed = self.reading.position
                 self.bad_editions.update(*(peer.bad_editions for peer in self._peers.current().values()))
                 if self.reading.primary if self.reading else self._promotion_failed():
                     self._promoting_until = 0.0
@@ -337,10 +339,13 @@ class Member:
     async def _cast(self, recess: Term, probe: Probe) -> None:
         if self.empty:
             surplus = self._disk.surplus
-            self._vote = Vote(recess.id, EMPTY, False, damaged=self.damaged and not surplus, surplus=surplus)
+            damaged = self.damaged and not surplus
+            followed = self._disk.followed if damaged else EMPTY
+            self._vote = Vote(recess.id, EMPTY, False, damaged=damaged, surplus=surplus, followed=followed)
             if self._vote.damaged and election.too_much_damage(recess, self._ballots()):
                 await self._implore(
-                    "another store node has lost its database too, so the last commits may be only here; "
+                    "another store node has lost its database too, or has an old one, "
+                    "so the last commits may be only here; "
                     "repair this one and restart it, or give them up by emptying its data_dir"
                 )
             elif surplus and election.all_lost(recess, self._ballots()):

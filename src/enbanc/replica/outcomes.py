@@ -18,7 +18,6 @@ import msgspec
 import structlog
 
 from enbanc.files import sync_folder
-from enbanc.replica.timelines import parse_lsn
 
 _SEAL = "enbanc_outcomes"
 """In the database's own folder, so that a copy or a rewind brings the seal of the history that it brings."""
@@ -88,12 +87,13 @@ async def damage(ask: Ask, data: Path) -> str:
     return await _damage(ask, data, seal, written)
 
 
-async def damage_in_copy(ask: Ask, copy: Path) -> str:
-    """The same for a copy that has not started, whose log begins after its seal. `ask` asks its source."""
-    if not (seal := await asyncio.to_thread(_load, copy)):
-        return ""
-    label = await asyncio.to_thread((copy / "backup_label").read_text)
-    return await _damage(ask, copy, seal, parse_lsn(label.removeprefix("START WAL LOCATION:").split()[0]))
+async def damage_in_copy(ask: Ask, copy: Path, written: int) -> str:
+    """The same for a copy or a rewind that has not started. `ask` asks its source.
+
+    `written` is where the source's last checkpoint began, before any of its files were read.
+    """
+    seal = await asyncio.to_thread(_load, copy)
+    return await _damage(ask, copy, seal, written) if seal else ""
 
 
 async def _damage(ask: Ask, data: Path, seal: _Seal | None, written: int) -> str:

@@ -101,11 +101,11 @@ async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> st
     return found
 
 
-async def wrong_outcomes(source: str, disk: Disk, copy: Path) -> str:
-    """What is wrong with a new copy's `pg_xact`. Only its source has the log that can tell."""
+async def wrong_outcomes(source: str, disk: Disk, copy: Path, written: int) -> str:
+    """What is wrong with the `pg_xact` that a copy or a rewind brought. Its source's log can tell."""
     connection = await _connect(source, disk)
     try:
-        return await outcomes.damage_in_copy(_Inspection(connection, copy, float)._ask, copy)
+        return await outcomes.damage_in_copy(_Inspection(connection, copy, float)._ask, copy, written)
     finally:
         connection.terminate()
 
