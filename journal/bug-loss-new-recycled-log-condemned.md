@@ -8,7 +8,7 @@ A copy made with `check_pages = false`, or by a 0.2.0 node, was condemned at its
 **Cause.** [An earlier fix](bug-loss-new-blank-outcomes.md) assumed that a sound node has the 768 MB of log behind its replay, back to its seal. PostgreSQL keeps a gigabyte behind what it has *received*.
 And a copy that nothing checked, or whose disk was too full for a new seal, has its source's seal without that log.
 
-**Fix.** That part is undone: a missing file of log is no damage, and the node seals its record afresh. Only a wrong checksum or a bad page header in a file that is there counts.
+**Fix.** That part is undone: a missing file of log is no damage, and the node seals its record afresh. Only a wrong checksum or a blank page header in a file that is there counts. Harm that shows in another way, as in the length of a record, is trusted too.
 
 **Test.** `test_a_standby_that_lacks_the_log_since_its_seal_is_sound` failed without it. A full disk was not tried: it leaves the same state.
 

@@ -152,7 +152,7 @@ async def test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_d
     trio.kill()
     seal.write_bytes(earlier)  # in case a check has come between
     flip(data, xid, 1)
-    overwritten(offset, bytes(512))(data / "pg_wal" / file)
+    overwritten(offset - offset % 512, bytes(512))(data / "pg_wal" / file)
     since = [len(trio.log(index)) for index in range(3)]
     trio.start()
     assert (await trio.healthy())[0] != victim
