@@ -42,3 +42,33 @@ A waiting page whose own button reloads it is refused if the provider dates the 
 **Still open.** If the colleague's reload gets a page of the provider's, which then returns him by a script, the return is a new navigation that looks like her own slow login.
 It takes a provider that ignores `prompt=login`, and a login for another application in the last five minutes. `test_a_reloaded_page_of_the_providers_does_not_return_a_colleague` is expected to fail.
 In a browser that allows no service worker a return has no stamp, so an error page can still finish it. Those are the two expected failures of `test_a_return_that_met_an_outage_is_not_finished_by_a_reload`.
+
+## The third fix
+
+**How it showed.** A fourth tester, a model, drove Chromium and Firefox by keystrokes, and a colleague was signed in as her in four ways:
+
+1. The network failed just after her login at an honest provider. F5 on the error page, or Chromium's own retry, finished a login that was up to 97 s old.
+2. A tab that was once refused accepted her later login, though she had made it for another tab and signed out there.
+3. A return waited 45 s for a frozen gateway, and then signed in.
+4. With no service worker, F5 on Firefox's error page finished a return.
+
+**Cause.** A return had five minutes unless the page recognised a reload, and some reloads carry no sign at all. A refusal also let the next try accept a login made before its press.
+
+**Fix.**
+
+- However the return came, the login must be at most 10 s older than the page's arrival, and at most 30 s old.
+- A provider may always date a login before a long wait. So after a slow try the tab's next one has five minutes, for a login made after its own press. The earlier checks still guard that try.
+- No try accepts a login made before its press. She signs out at the provider and presses again, as the message always said.
+- A return whose stamp is over 30 s old is refused, on any try.
+- The button waits at most 20 s for the service worker.
+
+**Tests.** `test_a_late_return_is_refused_whatever_brought_it`, `test_a_return_that_waited_for_the_gateway_is_refused`, `test_a_service_worker_that_never_installs_does_not_stop_a_sign_in`,
+`test_a_refused_try_does_not_admit_a_login_made_before_the_next`, the outage case `redirect-assign-refused-old`, and the first-try case of the reloaded page. All nine cases failed without the fix.
+The tests of waiting pages and scripts, whose logins are 60 s old, now expect her in at the second try. The tester's four scripts now end at the sign-in form.
+
+**Cost.** If a provider dates a login over 10 s before it returns her, she logs in twice. A page that always takes over 30 s to load cannot finish a sign-in.
+
+**Tried and dropped.** Counting the 10 s back from `performance.timeOrigin`. After F5 on its error page, Firefox still counted from the first attempt, and the fourth script got in.
+
+**Still open.** The 10 s themselves, the second try, and a provider with no `auth_time`: nothing in such a return differs from her own. The three expected failures show the first two.
+Firefox holds no reload, probably for want of `isReloadNavigation`. A held reload hides a certificate error, since a worker's `fetch` gives no reason; that is by the code, and HTTPS was not tried.

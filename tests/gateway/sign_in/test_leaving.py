@@ -93,7 +93,8 @@ async def test_a_provider_that_does_not_ask_admits_only_a_login_made_since(
     await page.goto(careless.site)
     await button(page, "Continue with your firm").click()
     await expect(page.get_by_role("alert")).to_contain_text("still signed in at your firm's")
-    careless.claims["auth_time"] = int(time.time())
+    del careless.claims["auth_time"]
+    careless.login_age_s = 0
     await button(page, "Continue with your firm").click()
     await expect(page.locator("#who")).to_have_text("Jo Li · a")
     await button(page, "Sign out").click()
@@ -103,13 +104,15 @@ async def test_a_provider_that_does_not_ask_admits_only_a_login_made_since(
     await expect(page.get_by_role("alert")).to_contain_text("still signed in at your firm's")
 
 
-async def test_a_refused_try_does_not_admit_a_login_for_ever(page: Page, careless: Careless) -> None:
-    careless.claims["auth_time"] = int(time.time()) - 3600
+async def test_a_refused_try_does_not_admit_a_login_made_before_the_next(
+    page: Page, careless: Careless
+) -> None:
+    careless.login_age_s = 3600
     await page.goto(careless.site)
+    await page.evaluate("() => { const now = Date.now; Date.now = () => now() - 200_000; }")
     await button(page, "Continue with your firm").click()
-    await expect(page.get_by_role("alert")).to_contain_text("still signed in at your firm's")
-    await page.evaluate("sessionStorage['enbanc.refused-at'] -= 1800_000")  # Half an hour passes.
-    careless.claims["auth_time"] = int(time.time()) - 900
+    await expect(page.get_by_role("alert")).to_be_visible()
+    careless.login_age_s = 100  # She has logged in for another tab, and gone.
     async with page.expect_response("**/finish") as answer:
         await button(page, "Continue with your firm").click()
     assert (await answer.value).status == 401

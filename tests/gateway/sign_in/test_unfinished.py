@@ -15,28 +15,49 @@ from tests.gateway.sign_in.careless import Careless
 from tests.gateway.sign_in.test_leaving import sign_ins
 
 pytestmark = NEEDS_BROWSER
-UNSTAMPED = pytest.mark.xfail(
+LOOKS_LIKE_HERS = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="'app' == 'sign-in'"),
-    reason="only a service worker can stamp a return",
+    reason="it looks the same as her own return",
 )
+WAITS = {
+    "by its stamp": (0, "{ const now = Date.now; Date.now = () => now() + 45_000; }"),
+    "for the scripts": (45, "performance.now = () => 100_000"),
+    "for the page": (
+        15,
+        "performance.now = () => 15_000; performance.getEntriesByType = () => [{ responseStart: 15_000 }]",
+    ),
+}
+"""Her login's age after each wait, and a script that sets the page's clocks to match."""
 RELOAD_UNPRESSED = """() => {
   const poll = () => (navigator.userActivation.isActive ? setTimeout(poll, 50) : location.reload());
   poll();
 }"""
 
 
-async def depart_and_stay(page: Page, careless: Careless, login_age_s: int = 0) -> str:
-    """Leaves the tab at the provider since two minutes ago. It answers later requests to that address."""
+async def depart_and_stay(
+    page: Page, careless: Careless, login_age_s: int = 0, *, second_try: bool = False, since_s: int = 120
+) -> str:
+    """Leaves the tab at the provider since `since_s` ago. It answers later requests to that address."""
+    if second_try:
+        await returns(page, await depart_and_stay(page, careless, 60))
+        await expect(page.locator("#sign-in-problem, #who").filter(has_text=re.compile("."))).to_contain_text(
+            "Too much time"
+        )
     await page.goto(careless.site)
     await page.route(
         re.compile("/authorization_endpoint"), lambda route: route.fulfill(body="Log in"), times=1
     )
-    await page.evaluate("() => { const now = Date.now; Date.now = () => now() - 120_000; }")
+    await page.evaluate("(s) => { const now = Date.now; Date.now = () => now() - s * 1000; }", since_s)
     await button(page, "Continue with your firm").click()
     await expect(page.locator("body")).to_have_text("Log in")
     careless.login_age_s = login_age_s
     return page.url
+
+
+async def returns(page: Page, provider: str) -> None:
+    """A plain navigation, as the provider's own script makes, and as the browser's error page does."""
+    await page.evaluate("(url) => location.assign(url + '&again')", provider)
 
 
 async def reloads_itself(page: Page) -> None:
@@ -66,7 +87,7 @@ async def test_a_sign_in_ends_one_that_another_tab_began(
     if signs_out:
         await button(other, "Sign out").click()
         await is_kept_out(other, rig, 1)
-    await page.evaluate("(url) => location.assign(url + '&again')", provider)
+    await returns(page, provider)
     await is_kept_out(page, rig, 1)
     assert len(await sign_ins(rig)) == (not signs_out)
 
@@ -79,7 +100,7 @@ async def test_a_sign_out_ends_a_sign_in_that_another_tab_began(
     await sign_in(other, careless.site, rig.user.key)
     await button(other, "Sign out").click()
     await is_kept_out(other, rig)
-    await page.evaluate("(url) => location.assign(url + '&again')", provider)
+    await returns(page, provider)
     await is_kept_out(page, rig)
 
 
@@ -87,7 +108,7 @@ async def test_a_sign_out_ends_a_sign_in_that_another_tab_began(
 async def test_a_providers_waiting_page_may_reload_itself(
     page: Page, careless: Careless, origin: str
 ) -> None:
-    provider = await depart_and_stay(page, careless, 60)
+    provider = await depart_and_stay(page, careless, 60, second_try=True)
     if origin == "the gateway's":
         back = (await page.request.get(provider, max_redirects=0)).headers["location"]
         await page.route("**/waiting", lambda route: route.fulfill(body="Waiting"), times=1)
@@ -107,20 +128,23 @@ async def test_a_providers_form_may_reload_itself_when_she_submits_it(page: Page
 async def test_a_provider_may_return_her_by_a_script(page: Page, careless: Careless, workers: str) -> None:
     if workers == "refused":
         await page.add_init_script("delete Navigator.prototype.serviceWorker")
-    answer = await page.request.get(await depart_and_stay(page, careless, 60), max_redirects=0)
+    provider = await depart_and_stay(page, careless, 60, second_try=True)
+    answer = await page.request.get(provider, max_redirects=0)
     await page.evaluate("(url) => location.assign(url)", answer.headers["location"])
     assert await outcome(page) == "app"
 
 
 @pytest.mark.parametrize(
-    ("lost", "way", "workers"),
+    ("lost", "way", "workers", "login"),
     [
-        ("redirect", "reload", "refused"),
-        ("redirect", "reload", "allowed"),
-        ("redirect", "assign", "allowed"),  # The error page's own button is like this.
-        ("page", "reload", "allowed"),
-        pytest.param("redirect", "assign", "refused", marks=UNSTAMPED),
-        pytest.param("page", "reload", "refused", marks=UNSTAMPED),
+        ("redirect", "reload", "refused", "new"),
+        ("redirect", "reload", "allowed", "new"),
+        ("redirect", "assign", "allowed", "new"),  # The error page's own button is like this.
+        ("page", "reload", "allowed", "new"),
+        ("redirect", "assign", "refused", "old"),
+        ("page", "reload", "refused", "old"),
+        pytest.param("redirect", "assign", "refused", "new", marks=LOOKS_LIKE_HERS),
+        pytest.param("page", "reload", "refused", "new", marks=LOOKS_LIKE_HERS),
     ],
 )
 async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
@@ -131,13 +155,14 @@ async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
     lost: str,
     way: str,
     workers: str,
+    login: str,
 ) -> None:
     if workers == "refused":
         await page.add_init_script("delete Navigator.prototype.serviceWorker")
-    provider = await depart_and_stay(page, careless)
+    provider = await depart_and_stay(page, careless, 0 if login == "new" else 40)
     with monkeypatch.context() as outage:
         outage.setattr(*((routes, "urlencode") if lost == "redirect" else (assets, "_serve")), bad_gateway)
-        await page.evaluate("(url) => location.assign(url + '&again')", provider)
+        await returns(page, provider)
         await expect(page.locator("body")).to_contain_text("Away")
     await page.wait_for_function("(then) => Date.now() - then > 2000", arg=time.time() * 1000)  # She leaves.
     await page.evaluate(f"location.{way}(location.href)")
@@ -153,11 +178,51 @@ async def test_a_waiting_pages_return_does_not_wait_out_an_outage(
     await expect(page.locator("body")).to_contain_text("Away")
 
 
+@pytest.mark.parametrize("workers", ["allowed", "refused"])
+async def test_a_late_return_is_refused_whatever_brought_it(
+    page: Page, rig: Rig, careless: Careless, workers: str
+) -> None:
+    if workers == "refused":
+        await page.add_init_script("delete Navigator.prototype.serviceWorker")
+    await returns(page, await depart_and_stay(page, careless, 40))
+    await is_kept_out(page, rig)
+    careless.login_age_s = 100
+    async with page.expect_response("**/finish") as second_try:
+        await button(page, "Continue with your firm").click()
+    assert (await second_try.value).status == 401
+
+
+@pytest.mark.parametrize("wait", WAITS)
+async def test_a_return_that_waited_for_the_gateway_is_refused(
+    page: Page, rig: Rig, careless: Careless, wait: str
+) -> None:
+    login_age_s, clocks = WAITS[wait]
+    provider = await depart_and_stay(page, careless, login_age_s)
+    await page.add_init_script(clocks)
+    await returns(page, provider)
+    await is_kept_out(page, rig)
+
+
+async def test_a_service_worker_that_never_installs_does_not_stop_a_sign_in(
+    page: Page, careless: Careless
+) -> None:
+    careless.login_age_s = 0
+    await page.add_init_script("""{
+      ServiceWorkerContainer.prototype.register = () => new Promise(() => {});
+      const later = setTimeout;
+      window.setTimeout = (run, ms) => later(run, ms / 100);
+    }""")
+    await page.goto(careless.site)
+    await button(page, "Continue with your firm").click()
+    await expect(page.locator("#who")).to_have_text("Jo Li · a")
+
+
+@pytest.mark.parametrize("second_try", [False, True])
 @pytest.mark.parametrize("way", ["reload", "address bar", "back"])
 async def test_whoever_finds_an_unfinished_sign_in_cannot_finish_it(
-    page: Page, rig: Rig, careless: Careless, way: str
+    page: Page, rig: Rig, careless: Careless, way: str, second_try: bool
 ) -> None:
-    provider = await depart_and_stay(page, careless, 0 if way == "back" else 115)
+    provider = await depart_and_stay(page, careless, 0 if way == "back" else 115, second_try=second_try)
     if way == "back":
         await page.route("**/elsewhere", lambda route: route.fulfill(body="Another site"))
         await page.goto(urljoin(provider, "/elsewhere"))
@@ -165,16 +230,17 @@ async def test_whoever_finds_an_unfinished_sign_in_cannot_finish_it(
     await {"reload": page.reload, "address bar": lambda: page.goto(provider), "back": page.go_back}[way]()
     await is_kept_out(page, rig)
     careless.login_age_s = 115
-    async with page.expect_response("**/finish") as second_try:
+    async with page.expect_response("**/finish") as next_try:
         await button(page, "Continue with your firm").click()
-    assert (await second_try.value).status == 401
+    assert (await next_try.value).status == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks the same as her own slow login")
+@pytest.mark.parametrize("second_try", [False, pytest.param(True, marks=LOOKS_LIKE_HERS)])
 async def test_a_reloaded_page_of_the_providers_does_not_return_a_colleague(
-    page: Page, rig: Rig, careless: Careless
+    page: Page, rig: Rig, careless: Careless, second_try: bool
 ) -> None:
-    answer = await page.request.get(await depart_and_stay(page, careless, 60), max_redirects=0)
+    provider = await depart_and_stay(page, careless, 60, second_try=second_try)
+    answer = await page.request.get(provider, max_redirects=0)
     script = f"<script>location.replace({answer.headers['location']!r})</script>"
     await page.route(
         re.compile("/authorization_endpoint"),
@@ -187,8 +253,7 @@ async def test_a_reloaded_page_of_the_providers_does_not_return_a_colleague(
 async def test_a_tab_left_at_the_provider_admits_no_login_of_long_ago(
     page: Page, rig: Rig, careless: Careless
 ) -> None:
-    provider = await depart_and_stay(page, careless, 1800)
-    await page.add_init_script("{ const now = Date.now; Date.now = () => now() + 3600_000; }")
+    provider = await depart_and_stay(page, careless, 1800, second_try=True, since_s=3600)
     async with page.expect_response("**/finish"):
-        await page.evaluate("(url) => location.assign(url + '&again')", provider)
+        await returns(page, provider)
     await is_kept_out(page, rig)

@@ -44,7 +44,7 @@ class Arrival(msgspec.Struct, forbid_unknown_fields=True):
     code: str
     verifier: Annotated[str, msgspec.Meta(pattern=r"^[0-9A-Za-z_-]{43,128}$")]
     max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    """The seconds since she began to sign in. An older login is refused."""
+    """A login that is older than this many seconds is refused."""
 
 
 def mount(app: web.Application, providers: Providers) -> None:

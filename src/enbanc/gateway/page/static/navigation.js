@@ -1,15 +1,25 @@
 // How the browser came to this page. Whoever uses it next must not be able to repeat what she left.
 
+import { sleep } from "./api.js";
+
+/** A sign-in that takes longer than this to arrive may find that she has gone. */
+export const ARRIVING_MS = 30_000;
 const CLOCKS_MS = 500;
+const INSTALLING_MS = 20_000;
 const WORKER = "assets/worker.js";
-const { type, redirectCount } = performance.getEntriesByType("navigation")[0] ?? {};
+const { type, redirectCount, responseStart = 0 } = performance.getEntriesByType("navigation")[0] ?? {};
 const policy = window.trustedTypes?.createPolicy("worker", { createScriptURL: () => WORKER });
 
 /** Whether this page had begun to load by that time, in Unix milliseconds. */
 export const beganBefore = (time) => performance.timeOrigin < Number(time) + CLOCKS_MS;
 
-/** Wait until the service worker is in place, unless this browser allows none. */
-export async function startWorker() {
+/** The time since this page came. Its `timeOrigin` is earlier by any wait, and in Firefox by an error page's stay. */
+export const sinceArrival = () => performance.now() - responseStart;
+
+/** Wait until the service worker is in place, unless this browser allows none or takes too long. */
+export const startWorker = () => Promise.race([install(), sleep(INSTALLING_MS)]);
+
+async function install() {
   try {
     const script = policy?.createScriptURL("") ?? WORKER;
     const registration = await navigator.serviceWorker.register(script, { scope: "./" });
@@ -28,6 +38,9 @@ export function isRepeat({ returned_at: returnedAt }) {
   // With no stamp, a reload of our own address shows by its redirects: those from another site are not counted.
   return returnedAt ? !beganBefore(returnedAt) : type === "reload" && redirectCount > 0;
 }
+
+/** Whether a provider's return had to wait for the gateway. */
+export const isLate = ({ returned_at: returnedAt }) => Boolean(returnedAt) && Date.now() - returnedAt > ARRIVING_MS;
 
 /** Whether somebody brought a return about with Reload or the address bar. A waiting page reloads with no press. */
 export const isByHand = ({ pressed, from }) => from === "none" || (type === "reload" && Boolean(pressed));

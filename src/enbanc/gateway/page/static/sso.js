@@ -2,23 +2,24 @@
 
 import { ALWAYS, Api, persist } from "./api.js";
 import { element } from "./dom.js";
-import { isByHand, isRepeat, startWorker } from "./navigation.js";
+import { ARRIVING_MS, isByHand, isLate, isRepeat, sinceArrival, startWorker } from "./navigation.js";
 
 const PENDING = "enbanc.signing-in";
 const LAST_FIRM = "enbanc.firm";
 /** One item for each key that a sign-in gave any tab, by its id. It holds the Unix time from which to revoke it. */
 const ISSUED = "enbanc.sign-in/";
-/** In a tab, when the try began that a provider answered with an old login. She is told to log in there first. */
-const REFUSED_AT = "enbanc.refused-at";
+/** In a tab whose last try was too slow. Some providers always are, so its next try gets longer, for a new login. */
+const WAS_SLOW = "enbanc.slow-sign-in";
 /**
  * A sign-in under way is good only while the browser has the mark that it began with. A sign-out removes that.
  * So does a return in any tab, since a login made for one tab would admit whoever finds the other.
  */
 const MARK = "enbanc.signing-in-mark";
-/** After this long, a login is no longer taken for hers. */
-const LOGGING_IN_MS = 5 * 60_000;
-/** The same after a reload by hand. A provider's form that reloads itself when she submits it looks like one. */
-const BY_HAND_MS = 10_000;
+/** Nothing shows who brought a return about, so it must arrive while she who logged in is surely still here. */
+const PRESENT_MS = 10_000;
+/** The age of a login that a second try accepts. */
+const SECOND_TRY_MS = 5 * 60_000;
+const TOO_SLOW = "Too much time has passed since that login. Please start again in this tab, which will now wait longer.";
 const INTERRUPTED = "That sign-in was interrupted. Please start again.";
 const RETURN = "#sign-in?";
 const STILL_SIGNED_IN =
@@ -46,15 +47,15 @@ export async function offerSso(form, onProblem) {
 
 /** Nothing shows whether the person whom the provider remembers is still here, so it must always ask. */
 async function depart(firm, remember) {
-  const refused = Number(sessionStorage.getItem(REFUSED_AT));
-  const since = Date.now() - refused < LOGGING_IN_MS ? refused : Date.now();
   await startWorker();
   const { url, state, verifier } = await post(encodeURIComponent(firm));
-  sessionStorage.removeItem(REFUSED_AT);
+  const [since, second] = [Date.now(), WAS_SLOW in sessionStorage];
+  sessionStorage.removeItem(WAS_SLOW);
   localStorage.setItem(LAST_FIRM, firm);
   const mark = localStorage.getItem(MARK) ?? `${crypto.getRandomValues(new Uint32Array(2))}`;
   localStorage.setItem(MARK, mark);
-  sessionStorage.setItem(PENDING, JSON.stringify({ firm, state, verifier, remember, since, mark, hash: location.hash }));
+  const pending = { firm, state, verifier, remember, since, second, mark, hash: location.hash };
+  sessionStorage.setItem(PENDING, JSON.stringify(pending));
   location.assign(`${url}&prompt=login&max_age=0`);
 }
 
@@ -72,16 +73,16 @@ export async function finishSso() {
     throw new Error("That sign-in did not start in this tab. Please start again.");
   }
   if (answer.error || !answer.code) throw new Error("Your firm did not sign you in. Try again, or ask its help desk.");
-  const { firm, verifier, remember, since } = pending;
-  if (isRepeat(answer) || mark !== pending.mark) throw new Error(INTERRUPTED);
-  const allowed = Math.min(Math.max(0, Date.now() - since), LOGGING_IN_MS);
-  const age = isByHand(answer) ? Math.min(allowed, BY_HAND_MS + performance.now()) : allowed;
-  const body = { code: answer.code, verifier, max_age: age / 1000 };
+  const { firm, verifier, remember, since, second } = pending;
+  if (isRepeat(answer) || isLate(answer) || mark !== pending.mark) throw new Error(INTERRUPTED);
+  const sincePress = Math.max(0, Date.now() - since);
+  const limit = second && !isByHand(answer) ? SECOND_TRY_MS : Math.min(PRESENT_MS + sinceArrival(), ARRIVING_MS);
+  const body = { code: answer.code, verifier, max_age: Math.min(sincePress, limit) / 1000 };
   const user = await post(`${encodeURIComponent(firm)}/finish`, body).catch((error) => {
-    if (error.code !== "still_signed_in") throw error;
-    if (isByHand(answer)) throw new Error(INTERRUPTED); // Or his next try would accept her login.
-    sessionStorage.setItem(REFUSED_AT, since);
-    throw error;
+    if (error.code !== "still_signed_in" || sincePress <= limit) throw error;
+    if (second) throw new Error(INTERRUPTED);
+    sessionStorage.setItem(WAS_SLOW, true);
+    throw new Error(TOO_SLOW);
   });
   localStorage.setItem(ISSUED + user.key_id, user.expires_at);
   return { ...user, remember };
