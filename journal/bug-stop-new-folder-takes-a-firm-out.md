@@ -13,3 +13,15 @@
 **Cost.** None. `enbanc worker check` at first still passed some such models. It now makes the worker's own offer, and `test_a_model_that_a_worker_refuses_fails_the_check`, which was an expected failure, passes. The offer's probe asks about a prefix of one token, so the test's `Stale` back end now takes one.
 
 **Tried and failed.** Nothing.
+
+## StopIteration from a back end
+
+**Found by.** a tester of that fix, a model
+
+**How it showed.** A folder was listed before its copy was whole, and the back end looked for a file with `next`. The worker never loaded or dropped a model again
+
+**Cause.** A future cannot carry `StopIteration`, so the wait for the loading thread never ended. A `CancelledError` from the thread passes for the waiter's own cancelling. A worker's first passes had the same gap
+
+**Fix.** `worker/threads.py` turns those into `RuntimeError`, for loads and for all that runs on the passes' thread
+
+**Test.** `test_an_error_that_no_future_can_carry_is_only_a_folder_that_fails` and `test_a_first_pass_that_fails_ends_it_whatever_the_error`

@@ -16,10 +16,13 @@
 
 **Cause.** No Python code runs then, the signal's handler included.
 
-**Fix.** The C half of the handler still writes to the wake-up pipe. A worker gives that pipe to a small child (`worker/watchdog.py`), and a thread writes to it every second. After a stop signal, 15 s without a byte make the child kill the worker.
+**Still open.** Such a worker needs SIGKILL. `test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it` is expected to fail.
 
-**Test.** `test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it`. Without the watchdog its process was still there at the time-out.
+**Tried and undone.** The C half of the handler still writes to the wake-up pipe. A worker gave that pipe to a small child, and a thread wrote to it every second. After a stop signal, 15 s without a byte made the child kill the worker. That ended the hang, but a tester, a model, found two worse bugs:
 
-**Cost.** One idle Python process for each worker. A stopping worker that is frozen, or holds the lock, for 15 s is killed, and so loses its drain and up to 5 s of its record.
+- The event loop had lost the pipe, so nothing woke it while it had no timer. A worker whose first pass hung, without the lock, ignored SIGTERM and Ctrl-C. `test_a_signal_wakes_a_worker_that_has_no_timer_running` fails with the child and passes without it.
+- A back end's forked helper shared the pipe, so the helper's SIGTERM counted as the worker's. A later load that held the lock for 15 s then killed a worker that nobody had stopped. See `bug-stop-new-forked-helper.md`.
+
+The pipe does not say which process got a signal, and Python's fork hooks miss a fork in C. Nor can a child kill a worker that is a container's first process.
 
 **Considered and not built.** `faulthandler.dump_traceback_later` cannot be armed by a signal, and if always armed would kill a worker that was only frozen for a while. The signal's default action would skip the drain.

@@ -1,4 +1,5 @@
 import asyncio
+import concurrent.futures
 import copy
 import sys
 import weakref
@@ -135,3 +136,18 @@ async def test_a_model_that_cannot_be_offered_is_only_a_folder_that_fails(monkey
     assert reason in failure
     await holdings.follow(lambda: ["old", "new"], None, 0)
     assert [offer.model for offer in holdings.offers] == ["old"]
+
+
+@pytest.mark.parametrize("error", [StopIteration, asyncio.CancelledError, concurrent.futures.CancelledError])
+async def test_an_error_that_no_future_can_carry_is_only_a_folder_that_fails(monkeypatch, error):
+    def load(folder):
+        if folder.name == "broken":
+            raise error
+        return flat(folder.name)
+
+    monkeypatch.setattr(holdings_module, "load_model", load)
+    holdings = Holdings({"old": flat("old")}, 1)
+    for _ in range(2):
+        await asyncio.wait_for(holdings.follow(lambda: ["old", "broken", "new"], None, 0), 30)
+    assert [offer.model for offer in holdings.offers] == ["old", "new"]
+    assert Holdings.load(["old", "broken"], 1)[1] == [error.__name__]

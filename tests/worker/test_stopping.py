@@ -1,10 +1,12 @@
 """A worker that is told to stop does, whatever it is doing."""
 
 import asyncio
+import concurrent.futures
 import signal
 import subprocess
 import sys
 import threading
+from unittest.mock import Mock
 
 import pytest
 
@@ -28,17 +30,40 @@ async def run(stop):
 node._LAST_S = 0.1
 node.serve(run)
 """
-LOCKED = """
-import asyncio, ctypes, os, signal
-from enbanc.cli import node
-from enbanc.worker import watchdog
+WORKER = """
+import asyncio, ctypes, os, signal, sys, threading, time
+from unittest.mock import Mock
+from enbanc.cli import node, worker
 
 async def run(stop):
-    await asyncio.to_thread(ctypes.PyDLL(None).system, b"{command}" % os.getpid())  # with the lock held
-    await stop.wait()
+{body}
 
-watchdog._PATIENCE_S = {patience_s}
-node.serve(watchdog.watched(run))
+node._LAST_S = 0.1
+worker.Credentials = Mock(**{{"return_value.identity.name": "a"}})
+worker.Worker = Mock(**{{"return_value.run": run}})
+worker._serve(Mock(firm="a"), Mock(), Mock())
+"""
+IDLE = """
+    def elsewhere():
+        time.sleep(0.5)  # Any time will do. The longer, the surer that the loop has gone to sleep.
+        signal.raise_signal(int(sys.argv[1]))
+    threading.Thread(target=elsewhere).start()
+    await stop.wait()
+"""
+FORKING = """
+    if not (helper := os.fork()):
+        signal.raise_signal(signal.SIGTERM)
+        os._exit(0)
+    os.waitpid(helper, 0)
+    later = asyncio.Event()  # Signals are handled in turn.
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, later.set)
+    signal.raise_signal(signal.SIGUSR1)
+    await later.wait()
+    assert not stop.is_set()
+"""
+LOCKED = """
+    await asyncio.to_thread(ctypes.PyDLL(None).system, sys.argv[1].encode() % os.getpid())  # with the lock
+    await stop.wait()
 """
 
 
@@ -75,18 +100,43 @@ async def test_a_model_that_hangs_in_its_first_pass_does_not_hold_it(worker, mon
         await running
 
 
+@pytest.mark.parametrize("error", [StopIteration, concurrent.futures.CancelledError])
+async def test_a_first_pass_that_fails_ends_it_whatever_the_error(worker, monkeypatch, error):
+    monkeypatch.setattr(node, "score_one_token", Mock(side_effect=error))
+    with pytest.raises(RuntimeError, match=error.__name__):
+        await asyncio.wait_for(worker.run(asyncio.Event()), 30)
+
+
 @pytest.mark.parametrize("pool", ["None", "ThreadPoolExecutor(1)"])
 def test_no_node_waits_for_a_stuck_thread(pool: str) -> None:
     subprocess.run([sys.executable, "-c", STUCK.format(pool=pool)], check=True, timeout=60)
 
 
-def test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it() -> None:
-    hang = "pid=%d; kill -TERM $pid; while [ $(cut -d' ' -f4 /proc/$$/stat) = $pid ]; do sleep 0.1; done"
-    script = LOCKED.format(command=hang, patience_s=1)
-    ended = subprocess.run([sys.executable, "-c", script], check=False, timeout=120, stderr=subprocess.PIPE)
-    assert (ended.returncode, b"interpreter lock" in ended.stderr) == (-signal.SIGKILL, True)
+def served(body: str, *arguments: str) -> list[str]:
+    """A command that runs `body` in the place of a worker."""
+    return [sys.executable, "-c", WORKER.format(body=body), *arguments]
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_wakes_a_worker_that_has_no_timer_running(number: int) -> None:
+    subprocess.run(served(IDLE, str(int(number))), check=True, timeout=120)
+
+
+def test_a_signal_to_a_back_ends_forked_helper_does_not_stop_the_worker() -> None:
+    subprocess.run(served(FORKING), check=True, timeout=120)
 
 
 def test_a_stop_that_comes_while_the_lock_is_held_for_a_moment_is_an_ordinary_one() -> None:
-    script = LOCKED.format(command="kill -TERM %d", patience_s=100)
-    subprocess.run([sys.executable, "-c", script], check=True, timeout=120, stderr=subprocess.PIPE)
+    subprocess.run(served(LOCKED, "kill -TERM %d"), check=True, timeout=120)
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="no signal handler can run")
+def test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it() -> None:
+    hang = "pid=%d; kill -TERM $pid; echo; while [ $(cut -d' ' -f4 /proc/$$/stat) = $pid ]; do sleep .1; done"
+    with subprocess.Popen(served(LOCKED, hang), stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"\n"
+            process.wait(20)
+        finally:
+            process.kill()

@@ -1,6 +1,8 @@
 """`enbanc worker`, and the commands with which a firm gets ready to run it."""
 
+import asyncio
 import itertools
+import signal
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Annotated
@@ -22,7 +24,6 @@ from enbanc.worker.consortium import consortium_tokenizer
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.join import enrol, read_kit
 from enbanc.worker.node import Worker
-from enbanc.worker.watchdog import watched
 
 app = typer.Typer()
 
@@ -121,4 +122,19 @@ def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], Worker
     credentials = Credentials(settings.identity, Role.FIRM)
     if (certified := credentials.identity.name) != settings.firm:
         raise ConfigError(f'firm: the certificate in {settings.identity} is for "{certified}"; use that name')
-    serve(watched(Worker(settings, credentials, holdings, lambda: read().models).run))
+    server = Worker(settings, credentials, holdings, lambda: read().models)
+
+    async def run(stop: asyncio.Event) -> None:
+        _heed_only_own_signals(stop)
+        await server.run(stop)
+
+    serve(run)
+
+
+def _heed_only_own_signals(stop: asyncio.Event) -> None:
+    """A back end's forked helper shares the loop's wake-up socket, so what comes there must only wake it."""
+    loop = asyncio.get_running_loop()
+    for number in signal.SIGTERM, signal.SIGINT:
+        loop.add_signal_handler(number, lambda: None)  # The loop restores the default when it closes.
+        signal.signal(number, lambda *_: loop.is_closed() or loop.call_soon_threadsafe(stop.set))
+        signal.siginterrupt(number, False)

@@ -14,6 +14,7 @@ from enbanc.models.firms import load_model
 from enbanc.models.offers import offers_of
 from enbanc.wire.link import MAX_MODELS, Offer
 from enbanc.worker.pool import Pool, Pooled
+from enbanc.worker.threads import guarded
 
 _UNUSED_S = 5.0
 """How long an unlisted model must be said to be out of use, so that every coordinator has had its say."""
@@ -43,7 +44,7 @@ class Holdings:
         holdings, reasons = cls({}, coordinators), []
         for folder in folders:
             try:
-                holdings._held[folder] = holdings._hold(load_model(Path(folder)))
+                holdings._held[folder] = holdings._open(folder)
             except (Exception, SystemExit) as error:  # a firm's own back end may raise anything
                 reasons.append(str(error))
         if not holdings._held:
@@ -92,12 +93,15 @@ class Holdings:
 
     async def _load(self, folder: str, now: float) -> None:
         try:
-            self._held[folder] = held = await asyncio.to_thread(lambda: self._hold(load_model(Path(folder))))
+            self._held[folder] = held = await asyncio.to_thread(self._open, folder)
         except (Exception, SystemExit) as error:  # a firm's own back end may raise anything
             self._failed_at[folder] = now
             _log.error("a model cannot be loaded", folder=folder, reason=str(error))
         else:
             _log.info("model loaded", model=held.model.fingerprint, folder=folder)
+
+    def _open(self, folder: str) -> _Held:
+        return guarded(lambda: self._hold(load_model(Path(folder))))
 
     def _hold(self, model: Model) -> _Held:
         offers = offers_of(model, self._coordinators)

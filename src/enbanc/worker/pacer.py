@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from enbanc.config import WorkerConfig
+from enbanc.worker.threads import guarded
 
 _Result = TypeVar("_Result")
 _LATEST = 9
@@ -43,7 +44,7 @@ class Pacer:
         end = started + config.pass_ms / 1e3 + tokens * config.position_us / 1e6
 
         def paced() -> _Result:
-            result = work()
+            result = guarded(work)
             self._sleep_until(end)  # here, because the event loop's timers round to milliseconds
             return result
 
@@ -60,7 +61,7 @@ class Pacer:
 
     async def aside(self, work: Callable[[], None]) -> None:
         """Do work that runs no token through the model, on the thread that the passes use."""
-        await asyncio.get_running_loop().run_in_executor(self._thread, work)
+        await asyncio.get_running_loop().run_in_executor(self._thread, guarded, work)
 
     async def stall_at_random(self) -> None:
         """Freeze `stalls_per_s` times a second on average, busy or idle."""
