@@ -133,7 +133,7 @@ async def test_every_coordinator_unseats_them_while_the_store_takes_no_write(tmp
         consortium.assert_right(session)
 
 
-@pytest.mark.parametrize("dying", ["its finder", "all, and the servers"])
+@pytest.mark.parametrize("dying", ["its finder", "all", "all, and the servers"])
 async def test_a_dispute_outlives_coordinators_that_die_in_an_outage(tmp_path: Path, dying: str) -> None:
     async with installed(tmp_path) as consortium, Witness(consortium) as ada:
         async with disputed_in_an_outage(consortium, ada):
@@ -141,19 +141,25 @@ async def test_a_dispute_outlives_coordinators_that_die_in_an_outage(tmp_path: P
             await until(lambda: len(held(consortium)) >= len(TWINS))
             seated = consortium.log(MULLER).count("event=attached")
             finders = [name for name in COORDINATORS if "servers are in dispute" in consortium.log(name)]
-            for name in finders[:1] if dying == "its finder" else (*COORDINATORS, MULLER):
+            dead = {"its finder": finders[:1], "all": COORDINATORS}.get(dying, (*COORDINATORS, MULLER))
+            for name in dead:
                 consortium.nodes[name].kill()
                 await consortium.nodes.pop(name).wait()
         async with closing(await open_store(consortium.store)) as store, asyncio.timeout(PATIENCE_S):
-            if dying != "its finder":
+            if MULLER in dead:
                 await consortium.start(MULLER, "worker", "--config", f"{MULLER}/worker.toml")
+            if dying != "its finder":
                 await consortium.start_node(COORDINATORS[0])
             while (await Standings(store).read()).disputes.keys() != TWINS or held(consortium):
                 assert consortium.log(MULLER).count("event=attached") == seated
                 await asyncio.sleep(0.05)
 
 
-async def test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust(tmp_path: Path) -> None:
+@pytest.mark.parametrize("trusted", [{ServerId(MULLER, 0)}, TWINS], ids=["one", "both"])
+async def test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust(
+    tmp_path: Path, trusted: set[ServerId]
+) -> None:
+    """Its SQLite process is not frozen and may have saved either, so only "both" surely has a late save."""
     async with installed(tmp_path) as consortium, Witness(consortium) as ada:
         async with disputed_in_an_outage(consortium, ada) as session:
             await consortium.stop("twin")
@@ -164,14 +170,14 @@ async def test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust(t
                 while len((await Standings(store).read()).disputes) < 2:
                     assert all(node.returncode is None for node in consortium.nodes.values())
                     await asyncio.sleep(0.05)
-                for server in TWINS:  # Its SQLite process, which is not frozen, may have saved either.
+                for server in trusted:
                     await consortium.run("status", "--trust", server, expect=None)
                 seated = consortium.log(MULLER).count(f"event=attached to={late}")
                 consortium.nodes[late].send_signal(signal.SIGCONT)
                 while consortium.log(MULLER).count(f"event=attached to={late}") == seated:
-                    assert not (await Standings(store).read()).disputes
+                    assert (await Standings(store).read()).disputes.keys() == TWINS - trusted
                     await asyncio.sleep(0.05)
-                assert not (await Standings(store).read()).disputes
+                assert (await Standings(store).read()).disputes.keys() == TWINS - trusted
         finally:
             consortium.nodes[late].send_signal(signal.SIGCONT)
         (tmp_path / "hang").unlink()

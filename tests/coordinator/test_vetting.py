@@ -103,6 +103,24 @@ async def test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute(
     assert (await desk.store.sessions.get(desk.id)).count == 0
 
 
+async def test_no_reading_of_the_disputes_waits_for_caps_to_be_saved(court: Court, monkeypatch) -> None:
+    standings, vetting, writable = Standings(court.store), Vetting(court.store, court.links), asyncio.Event()
+    put = court.store.registry.put
+
+    async def slowly(*arguments) -> None:
+        await writable.wait()
+        await put(*arguments)
+
+    await before(await court.join(HELLO), Serve)
+    monkeypatch.setattr(court.store.registry, "put", slowly)
+    await asyncio.wait_for(vetting.review(), 30)
+    saving = asyncio.create_task(vetting.save_caps())
+    await asyncio.wait_for(vetting.review(), 30)
+    writable.set()
+    await saving
+    assert (await standings.read()).caps.keys() == {SERVER}
+
+
 def test_a_server_that_cannot_write_holds_a_dispute_until_it_is_recorded(tmp_path) -> None:
     (tmp_path / "file").touch()
     accusations, accused = Accusations(tmp_path / "file"), Accused(0, 7)

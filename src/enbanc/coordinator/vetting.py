@@ -29,6 +29,7 @@ _log = structlog.get_logger()
 class Vetting:
     def __init__(self, store: Store, links: Links) -> None:
         self.hurry = asyncio.Event()
+        self.caps_changed = asyncio.Event()
         self.informed = asyncio.Event()
         """Set once the store has been read. No server may be seated before that."""
         self._standings = Standings(store)
@@ -36,6 +37,8 @@ class Vetting:
         self._unsaved: dict[tuple[ServerId, int], str] = {}
         """The reasons, by server and dispute."""
         self._known: defaultdict[ServerId, set[int]] = defaultdict(set)
+        self._new_caps: dict[ServerId, Cap] = {}
+        """Those that the latest reading lacked."""
         self._read_at = -math.inf
         """When the latest reading that has ended was begun."""
         self._read = asyncio.Event()
@@ -74,8 +77,14 @@ class Vetting:
         }
         links.expect(stored.caps | present)
         self.informed.set()
-        for server, cap in present.items() - stored.caps.items():
-            await self._standings.note_cap(server, cap)
+        self._new_caps = dict(present.items() - stored.caps.items())
+        if self._new_caps:
+            self.caps_changed.set()
+
+    async def save_caps(self) -> None:
+        """It is apart from `review`, for which commits wait."""
+        while self._new_caps:
+            await self._standings.note_cap(*self._new_caps.popitem())
 
     def _dispute(self, reasons: dict[ServerId, str]) -> None:
         for server, reason in reasons.items():
