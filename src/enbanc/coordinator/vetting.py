@@ -66,7 +66,7 @@ class Vetting:
             del self._unsaved[server, number]
             self._tell(server.firm, Recorded(Accused(server.number, number)))
         began = time.monotonic()
-        stored = await self._standings.read()
+        stored = await self._standings.read(urgent=True)
         links.suspend(self._reasons() | stored.disputes)
         self._read_at = began
         self._read.set()

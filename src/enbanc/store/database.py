@@ -65,6 +65,9 @@ class Database(Reader, Protocol):
     async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         """Changes the schema, completely or not at all. `patience_s` replaces the usual time limit."""
 
+    async def read_urgently(self, sql: str) -> Sequence[Row]:
+        """As `read`, but a slow store does not make it wait for other reads. Each may take a connection."""
+
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:

@@ -39,6 +39,9 @@ class HistoryLane:
         reading.add_done_callback(leave)
         return await asyncio.shield(reading)
 
+    async def read_urgently(self, sql: str) -> Sequence[Row]:
+        return await self._usual.read_urgently(sql)
+
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:

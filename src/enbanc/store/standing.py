@@ -38,11 +38,10 @@ class Standings:
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    async def read(self) -> Standing:
+    async def read(self, *, urgent: bool = False) -> Standing:
         standing = Standing({}, {})
-        rows = await self._store.database.read(
-            "SELECT name, content FROM documents WHERE name LIKE 'standing/%'"
-        )
+        read = self._store.database.read_urgently if urgent else self._store.database.read
+        rows = await read("SELECT name, content FROM documents WHERE name LIKE 'standing/%'")
         for name, content in rows:
             firm, _, number = name.split("/", 2)[2].rpartition("/")
             server = ServerId(firm, int(number))

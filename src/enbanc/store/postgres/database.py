@@ -93,6 +93,17 @@ class PostgresDatabase:
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self._ask(_query(sql, arguments, batch), self._readers, repeatable=True)
 
+    async def read_urgently(self, sql: str) -> Sequence[Row]:
+        """A slow store has crowds in the readers' places, so it then takes a writer's."""
+
+        async def work(connection: Connection) -> Sequence[Row]:
+            rows = await self._fetch(connection, _query(sql, (), None))
+            await self._barrier(connection)
+            return rows
+
+        slots = self._writers if self._barrier_s > _SLOW_BARRIER_S else self._readers
+        return await self._run(work, slots, repeatable=True)
+
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:

@@ -55,6 +55,9 @@ class SqliteDatabase:
         reader = min(self._readers, key=lambda child: len(child.waiting))
         return _last(await reader.ask(_statements(sql, arguments, batch)))
 
+    async def read_urgently(self, sql: str) -> Sequence[Row]:
+        return await self.read(sql)
+
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
     ) -> Sequence[Row]:
