@@ -113,9 +113,11 @@ async def test_no_reading_of_the_disputes_waits_for_caps_to_be_saved(court: Cour
 
     await before(await court.join(HELLO), Serve)
     monkeypatch.setattr(court.store.registry, "put", slowly)
-    await asyncio.wait_for(vetting.review(), 30)
+    async with asyncio.timeout(30):
+        await vetting.review()
     saving = asyncio.create_task(vetting.save_caps())
-    await asyncio.wait_for(vetting.review(), 30)
+    async with asyncio.timeout(30):
+        await vetting.review()
     writable.set()
     await saving
     assert (await standings.read()).caps.keys() == {SERVER}

@@ -22,5 +22,6 @@ async def test_disputes_are_read_while_other_reads_fill_a_slow_store(replicated:
         while not store.database._readers.locked():
             await stack.enter_async_context(store.database._readers)
         store.database._barrier_s = 1.0
-        await asyncio.wait_for(Vetting(store, links).review(), 60)
+        async with asyncio.timeout(60):
+            await Vetting(store, links).review()
     links.suspend.assert_called_once_with({server: "it disagreed"})

@@ -148,6 +148,7 @@ async def test_an_error_that_no_future_can_carry_is_only_a_folder_that_fails(mon
     monkeypatch.setattr(holdings_module, "load_model", load)
     holdings = Holdings({"old": flat("old")}, 1)
     for _ in range(2):
-        await asyncio.wait_for(holdings.follow(lambda: ["old", "broken", "new"], None, 0), 30)
+        async with asyncio.timeout(30):
+            await holdings.follow(lambda: ["old", "broken", "new"], None, 0)
     assert [offer.model for offer in holdings.offers] == ["old", "new"]
     assert Holdings.load(["old", "broken"], 1)[1] == [error.__name__]

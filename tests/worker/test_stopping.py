@@ -104,7 +104,8 @@ async def test_a_model_that_hangs_in_its_first_pass_does_not_hold_it(worker, mon
 async def test_a_first_pass_that_fails_ends_it_whatever_the_error(worker, monkeypatch, error):
     monkeypatch.setattr(node, "score_one_token", Mock(side_effect=error))
     with pytest.raises(RuntimeError, match=error.__name__):
-        await asyncio.wait_for(worker.run(asyncio.Event()), 30)
+        async with asyncio.timeout(30):
+            await worker.run(asyncio.Event())
 
 
 @pytest.mark.parametrize("pool", ["None", "ThreadPoolExecutor(1)"])
