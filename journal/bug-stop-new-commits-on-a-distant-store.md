@@ -22,4 +22,4 @@
 
 **Cost.** On a slow store the reading takes one of the coordinator's three places for writers. A store that cannot answer two statements in 15 s still gets no commit.
 
-**Also seen.** In several runs the gateway closed the stream soon after the delay was raised, having logged that it could not reach the store while coordinators could. The script's client does not reconnect. That was not traced.
+**Also seen, and not traced.** In four of nine runs with this fix, the client's stream ended after the delay was raised, while the coordinator carried on. The three logs that were kept show the gateway sending clients elsewhere, as it does when the store has not answered it for a second while commits go on. The script's client does not reconnect. Four runs on the code from before the wait for a reading did not show it. Since then a connection that was idle for 10 s is dialled anew, which takes many round trips and may be the cause.
