@@ -13,3 +13,5 @@
 **Cost.** If a wrapped link does end in a word such as `Payment`, the firms read that word. Other words below a `/` still go with the link.
 
 **Tried and dropped.** Giving a name of one word its own placeholder, which parted `rooms/` from `Kestrel` in a real link.
+
+**With punctuation.** Another tester, a model, showed that `Zorbix's` and `(Zorbix)` were still forgotten. Each word of what the link took is now looked up too. Both cases failed before.

@@ -13,3 +13,5 @@
 **Cost.** One more statement for each connection, and a new connection after 10 s of disuse. A connection that is cut between preparing and running a statement is not idle to the server, and stays until the relay ends it. `test_the_server_ends_a_connection_that_was_left_amid_a_statement` is an expected failure.
 
 **Tried and failed.** Nothing.
+
+**Mended.** The pool at first discarded such a connection unasked. A tester, a model, paused a gateway for 12 s beside a crowded server, which then gave it no new connection. The pool now asks `SELECT 1` on it first, and keeps it if it answers. `test_an_unused_connection_that_still_works_is_kept` failed before. A gateway that is paused for over 20 s does lose its connections, and then waits for room as a new one does.

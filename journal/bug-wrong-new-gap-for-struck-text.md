@@ -13,3 +13,5 @@
 **Cost.** An author who strikes out both spaces around a word joins its neighbours, as accepting the change would.
 
 **Tried and dropped.** Nothing else was tried.
+
+**Between figures.** Another tester, a model, showed the cost at its worst: `year 1`, a struck ` or ` and `250` read `year 1250`. Struck white space now leaves a space between two digits, and nowhere else. The new cases, and the Markdown case that is back in `test_unseen_markdown_keeps_words_apart`, failed without it.

@@ -13,3 +13,5 @@
 **Cost.** Pairing alone took real tags for blanks: see `bug-leak-new-tags-taken-for-blanks.md`.
 
 **Tried and dropped.** Nothing else was tried.
+
+**Left open.** `[Tenant]: <Company>` is a link's definition to Markdown, and is left out with a remark. A blank such as `<code>`, in a file that also closes such a tag, is taken for the tag. Telling them apart was tried, and [undone](bug-leak-new-tags-taken-for-blanks.md). `test_a_blank_that_looks_like_mark_up_is_kept` is an expected failure.

@@ -51,6 +51,8 @@ def test_unseen_space_keeps_words_apart(tmp_path, look, content, between):
         ('"Closing| Date|"', "<w:strike/>", '"Closing"'),
         ("$|1.5 million |2 million", "<w:strike/>", "$2 million"),
         ("5| or 6|%", "<w:strike/>", "5%"),
+        ("year 1| or |250", "<w:strike/>", "year 1 250"),
+        ("$1|5|0,000", "<w:strike/>", "$10,000"),
         ("30| business|-day", "<w:strike/>", "30-day"),
         ("Licens|or and |ee", "<w:strike/>", "Licensee"),
         ("$1|5|0,000", "\n  <w:strike/>\n", "$10,000"),
@@ -68,7 +70,22 @@ def test_struck_markdown_takes_no_room(tmp_path):
     assert markdown(tmp_path, "at 5<del> or 6</del>%").text == "at 5%"
 
 
-@pytest.mark.parametrize("style", ["color: white", "visibility: hidden", "opacity: 0"])
+@pytest.mark.parametrize("content", ["<w:tab/>", "<w:br/>"])
+def test_a_struck_tab_or_break_keeps_figures_apart(tmp_path, content):
+    struck = f"<w:r><w:rPr><w:strike/></w:rPr>{content}</w:r>"
+    body = f"<w:p><w:r><w:t>12</w:t></w:r>{struck}<w:r><w:t>30</w:t></w:r></w:p>"
+    assert read_document(word_file(tmp_path / "a.docx", body)).text == "12 30"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of Markdown's own mark-up")
+@pytest.mark.parametrize("source", ["[Tenant]: <Company>", "Fill <code> in. <code>A1</code>"])
+def test_a_blank_that_looks_like_mark_up_is_kept(tmp_path, source):
+    assert "<" in markdown(tmp_path, f"Fees\n\n{source}").text
+
+
+@pytest.mark.parametrize(
+    "style", ["color: white", "visibility: hidden", "opacity: 0", "text-decoration: line-through"]
+)
 def test_unseen_markdown_keeps_words_apart(tmp_path, style):
     assert markdown(tmp_path, f"12<b style='{style}'> or </b>30").text == "12 30"
 

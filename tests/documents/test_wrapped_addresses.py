@@ -1,12 +1,14 @@
 """Masking follows a link or an email of a precedent over a line break."""
 
 import json
+from unittest.mock import Mock
 from urllib.request import Request, urlopen
 
 import docx
 import pytest
 
-from enbanc.client import Client
+from enbanc.cli import generate
+from enbanc.client import ApiError, Client
 from enbanc.documents import read_document
 from enbanc.documents.document import unwrap
 from tests.client.test_commands import run
@@ -66,3 +68,8 @@ def test_a_published_file_still_matches_and_what_is_added_to_it_is_masked(shared
     sent = json.loads(result.stdout)["masking"]["prompt"]
     assert sent.startswith(published)
     assert [each for each in SECRETS if each in sent] == []
+
+
+def test_a_precedent_that_is_withdrawn_as_the_command_reads_it_is_passed_over():
+    client = Mock(**{"call.side_effect": ApiError(404, "no such precedent")})
+    assert generate._published(client, "gone") == ""

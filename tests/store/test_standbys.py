@@ -4,8 +4,10 @@ import psycopg
 import pytest
 
 from enbanc.store import Store, StoreError, Unavailable, open_store
+from enbanc.store.database import closing
 from enbanc.store.opening import connect
 from enbanc.store.postgres import ordinary, servers
+from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import Nodes, Primary
 from enbanc.store.postgres.standbys import risk
@@ -99,6 +101,16 @@ async def test_the_server_ends_a_connection_that_was_left_amid_a_statement(
         ended = left.is_closed()
         left.terminate()
     assert ended
+
+
+@pytest.mark.heavy
+async def test_an_unused_connection_that_still_works_is_kept() -> None:
+    """A crowded server might give no other."""
+    with Server() as server:
+        (nodes := ordinary.OrdinaryServers(server.address())).reuse_s = 0
+        async with closing(PostgresDatabase(nodes)) as database:
+            first = await database.read("SELECT pg_backend_pid()")
+            assert await database.read("SELECT pg_backend_pid()") == first
 
 
 async def test_the_search_for_a_primary_outlasts_any_error() -> None:

@@ -15,7 +15,7 @@ import typer
 from typer import Argument, Option
 
 from enbanc.cli import remote
-from enbanc.client import Client, ClientError, Done, Paused, Resumed, Session, prompts
+from enbanc.client import ApiError, Client, ClientError, Done, Paused, Resumed, Session, prompts
 from enbanc.domain.layouts import lay_out
 from enbanc.domain.published import as_if_published, with_published_start
 
@@ -200,7 +200,13 @@ def _precedent(client: Client, file: Path | None, published: str | None) -> str:
 
 
 def _published(client: Client, precedent: str) -> str:
-    return client.call("GET", f"/v1/precedents/{quote(precedent, safe='')}", _Published).text
+    """Empty if it has been withdrawn since it was listed."""
+    try:
+        return client.call("GET", f"/v1/precedents/{quote(precedent, safe='')}", _Published).text
+    except ApiError as error:
+        if error.status != 404:
+            raise
+        return ""
 
 
 def _follow(client: Client, session: Session, *, quiet: bool) -> Done:

@@ -14,6 +14,9 @@ _GAP = "\x1e"
 _NEEDLESS_GAP = re.compile(
     rf"(?<=[_(\[\u201c\u2018]){_GAP}+|(?<!{_GAP}){_GAP}++(?=_|[.,;:!?)\]'\u2019\u201d](?!\w)|['\u2019]s\b)"
 )
+STRUCK_SPACE = "\x1c"
+"""White space that was struck out. It takes no room, unless two figures would become one."""
+_BETWEEN_FIGURES = re.compile(rf"(?<=\d){STRUCK_SPACE}++(?=\d)")
 _ADDRESS = re.compile(r"@|https?:|://|www\.|\w\.[a-z]{2}", re.IGNORECASE)
 _AT = re.compile("@")
 UNKNOWN = "\ufffd"
@@ -67,8 +70,12 @@ def gap(unseen: Remark) -> str:
     return " " if unseen is Remark.BLACKED_OUT else _GAP
 
 
+def closed_up(text: str) -> str:
+    return _BETWEEN_FIGURES.sub(" ", text).replace(STRUCK_SPACE, "")
+
+
 def finished(text: str, remarks: Collection[Remark] = ()) -> Document:
-    paragraphs = map(_joined, _BLANK_LINES.split(tidy(_NEEDLESS_GAP.sub("", text))))
+    paragraphs = map(_joined, _BLANK_LINES.split(tidy(_NEEDLESS_GAP.sub("", closed_up(text)))))
     return Document("\n\n".join(filter(None, paragraphs)), [each.value for each in Remark if each in remarks])
 
 

@@ -10,7 +10,7 @@ from selectolax.lexbor import LexborHTMLParser, LexborNode
 
 from enbanc.documents.blanks import LITERAL_BRACKET, definition, protect_blanks
 from enbanc.documents.css import COLOURS, Sheet, may_displace
-from enbanc.documents.document import Document, Remark, finished, gap
+from enbanc.documents.document import STRUCK_SPACE, Document, Remark, closed_up, finished, gap
 from enbanc.documents.numerals import numeral
 from enbanc.documents.paint import Paint
 from enbanc.documents.scripts import subscript, superscript
@@ -80,7 +80,7 @@ def read_markdown(source: str) -> Document:
         page.remarks.add(Remark.FRONT_MATTER)
     page.read(tree.css("html"))
     text = "".join(page.parts).replace(LITERAL_BRACKET, "<").replace(f"<{_END}>", "")
-    return finished(_SPACE.sub(_with_break, text), page.remarks)
+    return finished(_SPACE.sub(_with_break, closed_up(text)), page.remarks)
 
 
 def _with_break(space: re.Match[str]) -> str:
@@ -199,6 +199,7 @@ class _Page:
     def _text(self, data: str) -> None:
         element = self._open[-1]
         if element.absent or element.struck:
+            self.parts.append(STRUCK_SPACE if _SPACE.search(data) and not element.absent else "")
             return
         hidden = element.invisible or element.clear or element.sizeless
         unseen = Remark.HIDDEN if hidden else element.paint.verdict()

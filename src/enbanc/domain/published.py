@@ -1,6 +1,5 @@
 """How far a text starts as a published precedent does."""
 
-import os
 import re
 from collections.abc import Iterable
 
@@ -9,8 +8,12 @@ _WRAP = re.compile(r"(?<!\n)\n(?!\n)")
 
 def shared_lines(text: str, precedents: Iterable[str]) -> int:
     """The length of the whole lines with which both `text` and one of the precedents start."""
-    starts = (os.path.commonprefix([each + "\n", text + "\n"]) for each in precedents)  # noqa: RUF071  # No paths.
-    return max((start.rfind("\n") + 1 for start in starts), default=0)
+    shared, text = 0, text + "\n"
+    for precedent in precedents:
+        if (precedent := precedent + "\n").startswith(text[:shared]):
+            while (end := text.find("\n", shared) + 1) and precedent.startswith(text[shared:end], shared):
+                shared = end
+    return shared
 
 
 def as_if_published(read: str) -> str:

@@ -200,7 +200,7 @@ async def test_a_matter_knows_short_forms_under_any_case_of_its_label(rig: Rig) 
     assert await preview(rig.user, "The Cook shall cook") == "The Cook shall cook"
 
 
-@pytest.mark.parametrize("name", ["Zorbix Widgets Limited", "Zorbix"])
+@pytest.mark.parametrize("name", ["Zorbix Widgets Limited", "Zorbix", "Zorbix's fee", "(Zorbix) pays"])
 async def test_a_matter_remembers_a_name_on_the_line_below_a_link(rig: Rig, name: str) -> None:
     await rig.user.create(f"Notices go to https://example.com/\n{name} at once", matter="Sale", mask=True)
     assert "zorbix" not in await preview(rig.user, "The zorbix account", matter="Sale")

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from xml.etree.ElementTree import Element
 
 from enbanc.documents.colours import why_unseen
-from enbanc.documents.document import UNKNOWN, Remark, gap
+from enbanc.documents.document import STRUCK_SPACE, UNKNOWN, Remark, gap
 from enbanc.documents.scripts import subscript, superscript
 from enbanc.documents.word.drawings import contents
 from enbanc.documents.word.equations import equation
@@ -203,6 +203,8 @@ class Story:
                     self._remarks.add(unseen)
                 if not (look.hidden or look.struck):
                     self._room(element, look, unseen)
+                elif not look.hidden and _is_spaced(element):
+                    self._write(STRUCK_SPACE)
 
     def _room(self, element: Element, look: Look, unseen: Remark) -> None:
         """A break breaks the line in any colour, and whatever else is unseen leaves a gap."""
@@ -326,6 +328,12 @@ class Story:
 
 def _chosen(element: Element) -> list[Element]:
     return list(alternative(element)) if element.tag == "AlternateContent" else [element]
+
+
+def _is_spaced(element: Element) -> bool:
+    if element.tag == "t":
+        return any(map(str.isspace, element.text or ""))
+    return element.tag in ("br", "cr", "tab", "ptab")
 
 
 def _cased(text: str, look: Look) -> str:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import re
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
@@ -203,7 +204,8 @@ def _to_remember(masks: Iterable[Mask], detected: dict[str, str]) -> Iterator[tu
     """Each with its kind, and any name that a link took from the lines below it."""
     for mask in masks:
         own = kind_of(mask.placeholder)
-        taken = mask.text.split()[1:] if own == "Website" else []
+        lines = mask.text.split()[1:] if own == "Website" else []
+        taken = [*lines, *re.findall(r"\w+", " ".join(lines))]
         for term, kind in (mask.text, own), *((word, detected[word]) for word in taken if word in detected):
             if kind not in _FORGOTTEN and len(term) <= LONGEST_TERM:
                 yield term, kind

@@ -16,8 +16,8 @@ _FORM_NAME = (
     r"|(?=[A-Z])(?i:limited|incorporated|corporation))"
 )
 _FORM = rf"{_FORM_NAME}(?![^\W_]| [A-Z]?\d)"
-JOINED_FORMS = re.compile(f"(?i){_FORM_NAME}{{1,4}}")
-"""As in a domain's name: ptyltd."""
+JOINED_FORMS = re.compile(f"{_FORM_NAME}{{1,4}}")
+"""As in a domain's name: Ptyltd. Not those that need capitals, since SE and AB also end lapse and Arab."""
 FORMS = re.compile(rf"(?:(?:,? (?:& )?|-)\(?{_FORM}(?:\.(?=[ ,;)]|$))?(?:\)(?= L))?){{1,4}}")
 """A company's legal form, or several, as in GmbH & Co. KG."""
 PARTICLE = (

@@ -8,9 +8,10 @@ from collections.abc import AsyncIterator
 import asyncpg
 
 from enbanc.store.postgres.room import Room
-from enbanc.store.postgres.servers import CROWDED_S, LOST, Connection, Crowded, Nodes, Primary, Unfit
+from enbanc.store.postgres.servers import CROWDED_S, LOST, Connection, Crowded, Nodes, Primary, Unfit, glance
 
 _SLOW_S = 0.4
+_ANSWER_S = 3.0
 _NEEDED = 2
 """A pool can work with so many connections. A snapshot holds one while it uses another."""
 _GROWS_TO, _YIELDS_AT = 0.75, 0.9
@@ -116,9 +117,8 @@ class Pool:
         while self.primary is primary:
             if self._idle:
                 connection, returned = self._idle.popitem()
-                if time.monotonic() - returned < self._servers.reuse_s:
+                if time.monotonic() - returned < self._servers.reuse_s or await self._works(connection):
                     return connection
-                connection.terminate()
                 continue
             held, now = len(self._lent) + len(self._dialling), time.monotonic()
             if held and now < self._crowded_until:
@@ -139,6 +139,25 @@ class Pool:
                     self._crowded_until = 0.0
                 return connection
         raise ConnectionError("the primary has changed")
+
+    async def _works(self, connection: Connection) -> bool:
+        """For one that has long lain unused. If it does not, all such connections are dropped."""
+        works = False
+        self._lent.add(connection)
+        try:
+            with contextlib.suppress(*LOST):
+                await glance(connection, "SELECT 1", _ANSWER_S)
+                works = connection in self._lent
+        finally:
+            if not works:
+                self._lent.discard(connection)
+                connection.terminate()
+                for each, returned in list(self._idle.items()):
+                    if time.monotonic() - returned >= self._servers.reuse_s:
+                        del self._idle[each]
+                        each.terminate()
+                self._wake()
+        return works
 
     def _wake(self) -> None:
         self._returned.set()
