@@ -13,3 +13,5 @@
 **Cost.** Replacing a backup reads every text of both files: 1.6 s for 10,000 sessions on a loaded machine. A wrong bit in a session that the file lacks is not noticed, since the store keeps no checksum. Nor is damage to rows that may rightly change or go, such as terms, precedents and settings' values.
 
 **Tried and dropped.** Considered and not built: refusing to write any backup of a damaged store, which would leave no way to save the rest; and comparing bytes, since a restored store writes the same tokens in other segments and from other servers.
+
+**A gap.** Another tester, a model, blanked a page of open sessions whose tokens filled no page yet. Their texts were then merely shorter, which was allowed for the sake of restored stores. In the same store that is now damage too. `test_a_store_that_lost_a_short_open_text_replaces_no_sound_backup` failed without it.

@@ -13,3 +13,5 @@
 **Cost.** The route has one more optional field. After such a race she has two valid keys to one account, and both were printed. If the sheet gains her email between the two runs, the race still makes two accounts.
 
 **Tried and dropped.** Considered and not built: refusing the second write, whose printed rows would then be void; and deriving her key from the admin key, which would let a revoked admin work it out.
+
+**A leak that this caused.** A tester, a model, moved an email to another row between two racing runs. Bob's key then opened Alice's account, and so did any request that reused her `person`. The user that a `person` names must now have the request's name and firm, which is checked after the insert, in the same transaction. `test_nobody_gets_a_key_to_the_account_of_another_who_was_that_person` failed without it.

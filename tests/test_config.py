@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.config import ConfigError, GatewayConfig, WorkerConfig, load
+from enbanc.config import ConfigError, GatewayConfig, WorkerConfig, _settle_store, load, store_file
 
 GOOD = 'firm = "Müller"\nmodels = ["model"]\nidentity = "identity"\ncoordinators = ["[::1]:8401"]\n'
 
@@ -52,3 +52,9 @@ def test_a_relative_store_is_relative_to_the_file(
 def test_a_tilde_that_names_no_user_is_only_a_folder_that_is_missing(tmp_path: Path) -> None:
     (file := tmp_path / "worker.toml").write_text(GOOD.replace('"model"', '"~models/new"'), encoding="utf-8")
     assert load(WorkerConfig, file).models == [f"{tmp_path}/~models/new"]
+
+
+@pytest.mark.parametrize("store", ["./site=a/s.db", "./~/s.db", "sqlite://./~/s.db"])
+def test_a_nodes_store_is_the_same_file_when_its_address_is_read_again(tmp_path, monkeypatch, store):
+    monkeypatch.chdir(tmp_path)
+    assert store_file(_settle_store(store, Path())) == store_file(store)

@@ -189,7 +189,8 @@ def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
 def _settle_store(store: str, base: Path) -> str:
     scheme, separator, _ = store.partition("://") if "://" in store else ("", "", store)
     if scheme in ("", "sqlite"):
-        return f"{scheme}{separator}{store_file(store, base)}"
+        # Without its "./", a path could mean something else when the store reads it.
+        return f"{scheme}{separator}{os.path.join(os.curdir, store_file(store, base))}"
     return _IDENTITY.sub(lambda found: quote(_settle_path(unquote(found[0]), base)), store)
 
 

@@ -221,3 +221,13 @@ async def test_imported_keys_are_on_the_disk_before_their_users_exist(
             users.import_, url=rig.url, key=rig.admin.key, ca_file=None, directory=None, file=sheet
         )
     assert "Ann,a," in when_made[0]
+
+
+@pytest.mark.parametrize("other", [{"name": "Bob"}, {"firm": "b"}])
+async def test_nobody_gets_a_key_to_the_account_of_another_who_was_that_person(
+    rig: Rig, other: dict[str, str]
+) -> None:
+    ann = {"name": "Ann", "firm": "a", "person": "1"}
+    user = (await rig.admin.call("POST", "/v1/admin/users", 201, json=ann))["id"]
+    await rig.admin.call("POST", "/v1/admin/users", 400, json=ann | other)
+    assert sum(key.user.id == user for key in await rig.store.accounts.keys()) == 1

@@ -59,6 +59,16 @@ async def test_a_damaged_store_replaces_no_sound_backup(
     assert file.read_bytes() == good
 
 
+async def test_a_store_that_lost_a_short_open_text_replaces_no_sound_backup(
+    store: Store, address: str, tmp_path: Path
+) -> None:
+    assert await accepts(store, append(await create(store), 0, TEXT[:10]))
+    await backups.back_up(address, file := tmp_path / "nightly")
+    await store.database.write("DELETE FROM live")
+    with pytest.raises(StoreError, match="may be damaged"):
+        await backups.back_up(address, file)
+
+
 async def test_a_store_that_lacks_text_is_saved_but_the_backup_fails(
     store: Store, address: str, tmp_path: Path
 ) -> None:

@@ -159,7 +159,9 @@ async def _enrol(request: web.Request, users: Sequence[NewUser]) -> list[Issued]
     except KeyRevoked:
         raise invalid_key() from None
     if made is None:
-        raise RequestError("a key belongs to another user, or is for a person who has been revoked", "key")
+        raise RequestError(
+            "a key belongs to another user, or its person has been revoked or has another name or firm", "key"
+        )
     return [
         Issued(user.id, user.name, user.firm, key, key_id(key), None)
         for key, user in zip(people, made, strict=True)

@@ -133,7 +133,8 @@ class Accounts:
         """Makes all these users with their keys, or none. Each key maps to a name, a firm and an email.
 
         A repeat makes no second user, nor does another key for which `persons` names the same person.
-        None if a key is somebody else's, or is new to a user who has had one revoked. Raises `KeyRevoked`.
+        None if a key or a person is somebody else, or the key is new to a user who has had one revoked.
+        Raises `KeyRevoked`.
         """
         users = {
             key_id(key): User(enrolled_id(key, (persons or {}).get(key)), name, firm, False, email)
@@ -150,6 +151,8 @@ class Accounts:
         theirs = f"""SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {{batch}} CROSS JOIN {_KEYS}
                      WHERE keys.id = key_id
                      AND (users.id, users.name, users.firm) <> (batch.id, batch.name, batch.firm))"""
+        same = """SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {batch} CROSS JOIN users
+                  WHERE users.id = batch.id AND (users.name, users.firm) <> (batch.name, batch.firm))"""
         unrevoked = """SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {batch} CROSS JOIN keys
                        WHERE keys.user_id = batch.id AND revoked_at IS NOT NULL
                        AND NOT EXISTS (SELECT 1 FROM keys AS same WHERE same.id = key_id))"""
@@ -158,6 +161,7 @@ class Accounts:
             Statement(theirs, batch=batch, guard=True),
             Statement(unrevoked, batch=batch, guard=True),
             Statement(add_users, batch=batch),
+            Statement(same, batch=batch, guard=True),
             Statement(add_keys, (time.time(),), batch),
         )
         return list(users.values()) if made else None

@@ -111,9 +111,9 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
         await asyncio.to_thread(seal.seal, draft)
         async with sole_replacer(file):
             if found := await _earlier_backup(file, kind):
-                await _require_superseded(file, found, draft, stamp)
                 if found != replaced and found.taken_at > stamp.taken_at:
                     raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
+                await _require_superseded(file, found, draft, stamp)
             draft.replace(file)
     sync_folder(file.parent)
     if incomplete:

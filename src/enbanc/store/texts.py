@@ -31,13 +31,15 @@ class _Text(NamedTuple):
                     found[at] = token, by if provenance else b""
         return found
 
-    def spoils(self, earlier: "_Text", *, provenance: bool) -> bool:
-        """It may be shorter, since a restored store writes the rest again."""
+    def spoils(self, earlier: "_Text", *, same_store: bool) -> bool:
+        """In a restored store it may be shorter, since that writes the rest again."""
         if self.request != earlier.request or (earlier.whole and not self.whole):
+            return True
+        if same_store and self.length < earlier.length:
             return True
         if self.pieces == earlier.pieces:
             return False
-        now, then = (each.by_position(provenance=provenance) for each in (self, earlier))
+        now, then = (each.by_position(provenance=same_store) for each in (self, earlier))
         return any(now.get(at) != then[at] for at in then if at < self.length)
 
 
@@ -62,7 +64,7 @@ async def spoilt(later: Reader, backup: Reader, same_store: bool, *, sessions: b
     ):
         then, after = await _texts(backup, rows), rows[-1][0]
         for session, text in (await _texts(later, rows)).items():
-            if text.spoils(then[session], provenance=same_store):
+            if text.spoils(then[session], same_store=same_store):
                 return f"session {session}"
     for kind, key in (("roster", "id"), ("tokenizer", "fingerprint")) if same_store else ():
         for (name,) in await backup.read(f"SELECT {key} FROM {kind}s"):
