@@ -29,3 +29,5 @@ It costs a copy one reading of that log, and a node whose old log alone is bad n
 **Left open.** A node that has no seal, or lacks a file of the log since, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. Both cases of `test_a_record_that_nothing_vouches_for_is_not_trusted` are expected failures.
 Condemning such a node was considered and not built: one large restore could condemn all three.
 Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).
+
+**Blank log passed for missing log.** That undoing counted only two of PostgreSQL's errors as damage. A tester, a model, blanked a sector at a record's start, or the page that the seal points to, and a sector of `pg_xact`. That disk won, and 20 confirmed keys were gone. Now every unreadable record in a file that exists is damage, which is the tester's own proposal. The case `at the seal` of `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` failed without it. From the same tester's reading, a rewind now stops if its source's `CHECKPOINT` fails, which has no test.

@@ -137,7 +137,10 @@ async def test_the_longest_log_does_not_win_with_blank_outcomes(trio: Trio, harm
 
 
 @pytest.mark.heavy
-async def test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged(trio: Trio) -> None:
+@pytest.mark.parametrize("blank", ["in a record", "at the seal"])
+async def test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged(
+    trio: Trio, blank: str
+) -> None:
     """Recovery does not read the damaged part, which is before the last checkpoint."""
     victim, *_ = await trio.healthy()
     data = trio.folder(victim) / "postgres"
@@ -146,13 +149,15 @@ async def test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_d
     async with superuser(trio, victim) as admin:
         xid = await admin.fetchval("SELECT txid_current()")
         place = await admin.fetchval("SELECT pg_logical_emit_message(true, '', repeat('x', 100000))")
-        file, offset = await admin.fetchrow("SELECT * FROM pg_walfile_name_offset($1)", place - 50000)
+        place, size = (place - 50000, 512) if blank == "in a record" else (json.loads(earlier)["lsn"], 8192)
+        file, offset = await admin.fetchrow("SELECT * FROM pg_walfile_name_offset($1)", place)
         await admin.execute("CHECKPOINT")
     await outrun(trio, victim)
     trio.kill()
     seal.write_bytes(earlier)  # in case a check has come between
     flip(data, xid, 1)
-    overwritten(offset - offset % 512, bytes(512))(data / "pg_wal" / file)
+    of_the_last_timeline = max((data / "pg_wal").glob("?" * 8 + file[8:]))
+    overwritten(offset - offset % size, bytes(size))(of_the_last_timeline)
     since = [len(trio.log(index)) for index in range(3)]
     trio.start()
     assert (await trio.healthy())[0] != victim

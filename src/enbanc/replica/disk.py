@@ -312,7 +312,9 @@ class Disk:
         assert self.surplus
         source = self.login(primary)
         # pg_rewind goes by the last checkpoint.
-        answer = await self._postgres("psql", "-XAtw", "-c", "CHECKPOINT", "-c", _REDO, source)
+        answer = await self._postgres(
+            "psql", "-XAtw", "-vON_ERROR_STOP=1", "-c", "CHECKPOINT", "-c", _REDO, source
+        )
         await asyncio.to_thread(self._mark, self._rewinding, present=True)
         await self._postgres("pg_rewind", "-D", self.data, "--source-server", source)
         label = self.data / "backup_label"  # There is none if nothing had to be rewound.

@@ -47,9 +47,7 @@ _COMMITS = """
     FROM pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
 """
 _NO_LOG = asyncpg.InternalServerError, asyncpg.UndefinedFileError, asyncpg.InvalidParameterValueError
-_BAD_RECORD = re.compile(
-    r"could not read WAL at \S+: (incorrect resource manager data checksum|invalid magic)"
-)
+_BAD_RECORD = re.compile(r"could not read WAL at \S+: |could not find a valid record")
 """Only this is damage. A sound node may lack any old file of log: it recycled that, or never copied it."""
 
 Ask = Callable[..., Awaitable[Sequence[Any]]]
