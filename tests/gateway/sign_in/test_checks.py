@@ -19,6 +19,10 @@ from tests.gateway.sign_in.careless import Careless
 PROVIDER = providers.Provider("https://id.firm.test", "enbanc")
 KEY, OTHER_KEY, SHARED = ECKey.generate_key(), ECKey.generate_key(), OctKey.generate_key()
 
+TRUSTS_IAT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a login's age is counted from `iat`"
+)
+
 
 def check(key: ECKey | OctKey = KEY, **changes: object) -> str:
     now = int(time.time())
@@ -101,9 +105,11 @@ async def test_user_info_about_somebody_else_admits_nobody(careless: Careless) -
         await careless.finish(status)
 
 
-async def test_a_login_from_before_the_sign_out_is_refused(careless: Careless) -> None:
+@pytest.mark.parametrize("backdated_s", [0, pytest.param(300, marks=TRUSTS_IAT)])
+async def test_a_login_from_before_the_sign_out_is_refused(careless: Careless, backdated_s: int) -> None:
     assert (await careless.finish(401, max_age=60))["error"]["code"] == "login_unconfirmed"
-    careless.claims["auth_time"] = int(time.time()) - 3600
+    now = int(time.time())
+    careless.claims |= {"auth_time": now - 3600, "iat": now - backdated_s}
     assert (await careless.finish(401, max_age=3500))["error"]["code"] == "still_signed_in"
     await careless.finish(201, max_age=3700)
 

@@ -1,5 +1,6 @@
 """Once a lawyer has left a browser, the next person there does not get her drafts."""
 
+import re
 import time
 
 import pytest
@@ -11,6 +12,7 @@ from tests.gateway.rig import Rig, until
 from tests.gateway.sign_in.careless import Careless
 
 pytestmark = NEEDS_BROWSER
+JO, NOT_ASKED, TOO_SLOW = "Jo Li · a", "still signed in at your firm's", "Too much time"
 
 
 async def enter(page: Page, site: str) -> None:
@@ -86,36 +88,80 @@ async def test_signing_out_offline_revokes_every_tabs_key_later(
     await until(revoked)
 
 
+async def stop_the_clock(page: Page, site: str) -> None:
+    """Opens the page with a clock that only `passes` moves, so that a busy machine changes no outcome."""
+    await page.add_init_script("Date.now = () => Number(localStorage.clock ?? 1e12)")
+    await page.goto(site)
+
+
+async def passes(page: Page, seconds: int) -> None:
+    await page.evaluate("(s) => { localStorage.clock = Date.now() + s * 1000; }", seconds)
+
+
+async def tries(page: Page, careless: Careless, login_age_s: int, taking_s: int = 0) -> str:
+    """Her name, or the refusal, once she is back from the provider."""
+    careless.login_age_s = login_age_s
+    await passes(page, taking_s)
+    await page.evaluate("(s) => { const then = Date.now() - s * 1000; Date.now = () => then; }", taking_s)
+    async with page.expect_response("**/finish"):
+        await button(page, "Continue with your firm").click()
+    return await page.locator("#sign-in-problem, #who").filter(has_text=re.compile(".")).inner_text()
+
+
 async def test_a_provider_that_does_not_ask_admits_only_a_login_made_since(
     page: Page, careless: Careless
 ) -> None:
-    careless.claims["auth_time"] = int(time.time()) - 3600
-    await page.goto(careless.site)
-    await button(page, "Continue with your firm").click()
-    await expect(page.get_by_role("alert")).to_contain_text("still signed in at your firm's")
-    del careless.claims["auth_time"]
-    careless.login_age_s = 0
-    await button(page, "Continue with your firm").click()
-    await expect(page.locator("#who")).to_have_text("Jo Li · a")
+    await stop_the_clock(page, careless.site)
+    assert NOT_ASKED in await tries(page, careless, 3600)
+    assert await tries(page, careless, 0) == JO
     await button(page, "Sign out").click()
     await expect(page.get_by_role("status")).to_contain_text("sign out there too")
-    careless.claims["auth_time"] = int(time.time()) - 3600
-    await button(page, "Continue with your firm").click()
-    await expect(page.get_by_role("alert")).to_contain_text("still signed in at your firm's")
+    assert NOT_ASKED in await tries(page, careless, 5)
 
 
+@pytest.mark.parametrize(("taking_s", "refusal"), [(0, NOT_ASKED), (60, TOO_SLOW)], ids=["quick", "slow"])
 async def test_a_refused_try_does_not_admit_a_login_made_before_the_next(
+    page: Page, careless: Careless, taking_s: int, refusal: str
+) -> None:
+    await stop_the_clock(page, careless.site)
+    assert refusal in await tries(page, careless, 3600, taking_s)
+    await passes(page, 200)
+    assert NOT_ASKED in await tries(page, careless, 100)  # She has logged in for another tab, and gone.
+
+
+async def test_a_slow_provider_that_does_not_ask_admits_her_once_she_signs_out_there(
     page: Page, careless: Careless
 ) -> None:
-    careless.login_age_s = 3600
-    await page.goto(careless.site)
-    await page.evaluate("() => { const now = Date.now; Date.now = () => now() - 200_000; }")
-    await button(page, "Continue with your firm").click()
-    await expect(page.get_by_role("alert")).to_be_visible()
-    careless.login_age_s = 100  # She has logged in for another tab, and gone.
-    async with page.expect_response("**/finish") as answer:
-        await button(page, "Continue with your firm").click()
-    assert (await answer.value).status == 401
+    await stop_the_clock(page, careless.site)
+    assert TOO_SLOW in await tries(page, careless, 40, 60)
+    assert NOT_ASKED in await tries(page, careless, 45)
+    assert await tries(page, careless, 40, 60) == JO
+
+
+@pytest.mark.parametrize("end", ["time", "sign-in", "sign-out"])
+async def test_the_longer_wait_ends(page: Page, rig: Rig, careless: Careless, end: str) -> None:
+    await stop_the_clock(page, careless.site)
+    assert TOO_SLOW in await tries(page, careless, 40, 60)
+    other = await page.context.new_page()
+    if end == "time":
+        await passes(page, 601)
+    elif end == "sign-in":
+        await stop_the_clock(other, careless.site)
+        assert await tries(other, careless, 0) == JO
+    else:
+        await sign_in(other, careless.site, rig.user.key)
+        await button(other, "Sign out").click()
+        await expect(other.locator("#sign-in")).to_be_visible()
+    await page.wait_for_function("(end) => end === 'time' || !localStorage['enbanc.slow-sign-in']", arg=end)
+    assert TOO_SLOW in await tries(page, careless, 40, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a login that she left behind")
+async def test_her_own_login_admits_her_though_it_is_dated_before_her_press(
+    page: Page, careless: Careless
+) -> None:
+    await stop_the_clock(page, careless.site)
+    assert JO in (await tries(page, careless, 20, 5), await tries(page, careless, 20, 5))
 
 
 async def test_a_provider_that_reports_no_login_admits_nobody_on_any_try(

@@ -20,6 +20,11 @@ LOOKS_LIKE_HERS = pytest.mark.xfail(
     raises=pytest.RaisesExc(AssertionError, match="'app' == 'sign-in'"),
     reason="it looks the same as her own return",
 )
+LOOKS_LIKE_A_COLLEAGUES = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="'sign-in' == 'app'"),
+    reason="it looks the same as a colleague's reload",
+)
 WAITS = {
     "by its stamp": (0, "{ const now = Date.now; Date.now = () => now() + 45_000; }"),
     "for the scripts": (45, "performance.now = () => 100_000"),
@@ -33,6 +38,16 @@ RELOAD_UNPRESSED = """() => {
   const poll = () => (navigator.userActivation.isActive ? setTimeout(poll, 50) : location.reload());
   poll();
 }"""
+SLOW_LINK = """{
+  const stamp = Number(new URLSearchParams(location.hash).get("returned_at"));
+  if (stamp) {
+    const [page, scripts] = JSON.parse(localStorage.waits);
+    Date.now = () => stamp + (page + scripts) * 1000;
+    performance.now = () => (page + scripts) * 1000;
+    performance.getEntriesByType = () => [{ responseStart: page * 1000 }];
+  }
+}"""
+"""Sets a return's clocks as if its page, and then its scripts, had taken `localStorage.waits` seconds."""
 
 
 async def depart_and_stay(
@@ -118,8 +133,11 @@ async def test_a_providers_waiting_page_may_reload_itself(
     assert await outcome(page) == "app"
 
 
-async def test_a_providers_form_may_reload_itself_when_she_submits_it(page: Page, careless: Careless) -> None:
-    await depart_and_stay(page, careless)
+@pytest.mark.parametrize("login_age_s", [0, pytest.param(60, marks=LOOKS_LIKE_A_COLLEAGUES)])
+async def test_a_providers_form_may_reload_itself_when_she_submits_it(
+    page: Page, careless: Careless, login_age_s: int
+) -> None:
+    await depart_and_stay(page, careless, login_age_s, second_try=login_age_s > 0)
     await page.evaluate("location.reload()")
     assert await outcome(page) == "app"
 
@@ -201,6 +219,26 @@ async def test_a_return_that_waited_for_the_gateway_is_refused(
     await page.add_init_script(clocks)
     await returns(page, provider)
     await is_kept_out(page, rig)
+
+
+async def test_a_second_try_waits_longer_for_the_scripts_but_not_for_the_page(
+    page: Page, careless: Careless
+) -> None:
+    careless.login_age_s = 0
+    await page.add_init_script(SLOW_LINK)
+    await page.goto(careless.site)
+    await page.evaluate("navigator.serviceWorker.ready.then(() => {})")
+    for waits, said in [
+        ([12, 30], "Too much time"),
+        ([42, 0], "in a new tab"),
+        ([12, 80], "in a new tab"),
+        ([12, 30], "Jo Li"),
+    ]:
+        await page.evaluate("(waits) => { localStorage.waits = JSON.stringify(waits); }", waits)
+        async with page.expect_event("domcontentloaded"):
+            await button(page, "Continue with your firm").click()
+        shown = page.locator("#sign-in-problem, #who").filter(has_text=re.compile("."))
+        assert said in await shown.inner_text()
 
 
 async def test_a_service_worker_that_never_installs_does_not_stop_a_sign_in(

@@ -175,7 +175,7 @@ def one_line(value: object, most: int) -> str:
 
 
 def _require_login(claims: Claims, max_age: float) -> None:
-    """Some providers ignore `prompt=login`. Both times are the provider's, so no clocks need agree."""
+    """Some providers ignore `prompt=login`. Both times are taken to be by one clock of the provider's."""
     if not isinstance(logged_in_at := claims.get("auth_time"), int | float):
         message = "your firm's sign-in service does not say whether it asked who you are; tell the operator"
         raise ApiError(401, "login_unconfirmed", message)

@@ -39,8 +39,8 @@ export function isRepeat({ returned_at: returnedAt }) {
   return returnedAt ? !beganBefore(returnedAt) : type === "reload" && redirectCount > 0;
 }
 
-/** Whether a provider's return had to wait for the gateway. */
-export const isLate = ({ returned_at: returnedAt }) => Boolean(returnedAt) && Date.now() - returnedAt > ARRIVING_MS;
+/** How long a provider's return has waited for the gateway. With no stamp, nothing tells. */
+export const sinceReturn = ({ returned_at: returnedAt }) => (returnedAt ? Date.now() - returnedAt : 0);
 
 /** Whether somebody brought a return about with Reload or the address bar. A waiting page reloads with no press. */
 export const isByHand = ({ pressed, from }) => from === "none" || (type === "reload" && Boolean(pressed));
