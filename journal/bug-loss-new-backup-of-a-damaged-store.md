@@ -15,3 +15,5 @@
 **Tried and dropped.** Considered and not built: refusing to write any backup of a damaged store, which would leave no way to save the rest; and comparing bytes, since a restored store writes the same tokens in other segments and from other servers.
 
 **A gap.** Another tester, a model, blanked a page of open sessions whose tokens filled no page yet. Their texts were then merely shorter, which was allowed for the sake of restored stores. In the same store that is now damage too. `test_a_store_that_lost_a_short_open_text_replaces_no_sound_backup` failed without it.
+
+**Two backups that cross.** With two staged stalls, a tester, a model, had the backup with the older moment finish last under the later date. It was rightly refused, but said that the store may be damaged. Such a refusal now begins by saying that another backup was written meanwhile. That wording has no test.

@@ -45,8 +45,22 @@ The table above is the sum of `04c607f`'s speed work and the fixes, so it does n
 The first row's loss is close to the 12% and 13% that the simulator gave for copies with four servers. Its first two runs had a contended host. Beside them `ae456bf`, which waits for its drafter and has no homes, gave 4.1, 5.3 and 6.6.
 The second row is one run on a faster machine, whose workers took 0.31 of a core each against 0.49 here. It cannot tell a cost from that difference.
 
+## On the replicated store
+
+`small-drafter` with `--up '--store postgres'`, on a fresh machine of the same size, 0.2.0 and `8c8b51c` in turns. Every run compared ten sessions with the reference, and none differed.
+
+| | 0.2.0 | `8c8b51c` |
+| --- | --- | --- |
+| Slowest 1% | 19.85, 20.71, 20.84 | 21.14, 21.59, 21.40 |
+| Median | 22.33, 23.33, 23.42 | 24.04, 24.41, 24.33 |
+| First token, p99 | 1.61, 1.13, 1.35 s | 1.16, 1.26, 1.22 s |
+| Longest pause, p99 | 1.84, 1.43, 1.92 s | 1.54, 1.39, 1.38 s |
+| The store's cores | 1.60, 1.48, 1.39 | 1.63, 1.63, 1.60 |
+| The whole command | 178, 124, 124 s | 193, 142, 142 s |
+
+In 0.2.0's first turn the vCPUs waited 39 s for the host, against 2 to 8 s in the others. This too is the sum of the speed work and the fixes. The command takes 18 s longer, outside its window; where was not traced.
+
 ## Not measured
 
-- The replicated store (`--up '--store postgres'`), so these runs say nothing of what its fixes cost.
 - `workday`, and firms with two servers, where the simulator says that copies cost most.
-- Commits after `421f7dc`, which changed the gateway and the stores.
+- SQLite and `large-models` after `421f7dc`.

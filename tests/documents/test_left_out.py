@@ -53,6 +53,7 @@ def test_unseen_space_keeps_words_apart(tmp_path, look, content, between):
         ("5| or 6|%", "<w:strike/>", "5%"),
         ("year 1| or |250", "<w:strike/>", "year 1 250"),
         ("$1|5|0,000", "<w:strike/>", "$10,000"),
+        ("$1|0 million or $2|5 million", "<w:strike/>", "$15 million"),
         ("30| business|-day", "<w:strike/>", "30-day"),
         ("Licens|or and |ee", "<w:strike/>", "Licensee"),
         ("$1|5|0,000", "\n  <w:strike/>\n", "$10,000"),
@@ -68,6 +69,7 @@ def test_a_gap_is_left_only_where_a_reader_sees_one(tmp_path, pieces, look, seen
 
 def test_struck_markdown_takes_no_room(tmp_path):
     assert markdown(tmp_path, "at 5<del> or 6</del>%").text == "at 5%"
+    assert markdown(tmp_path, "in 20<s><b>23</b> or <b>20</b></s>24").text == "in 2024"
 
 
 @pytest.mark.parametrize("content", ["<w:tab/>", "<w:br/>"])

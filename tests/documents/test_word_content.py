@@ -207,6 +207,12 @@ def test_notes_are_numbered_in_the_order_of_their_marks(tmp_path):
     assert read_document(file) == (text, [Remark.CHANGES.value, Remark.NOTE.value])
 
 
+def test_two_marks_stay_apart_across_struck_words(tmp_path):
+    body = paragraph(run("Fee"), cite("footnote", 2), run(" on demand", "<w:strike/>"), cite("footnote", 3))
+    footnotes = note("footnote", 2, "Net.") + note("footnote", 3, "Gross.")
+    assert read_document(word_file(tmp_path / "a.docx", body, footnotes=footnotes)).text.startswith("Fee¹ ²")
+
+
 def test_each_section_numbers_its_notes_in_its_own_way(tmp_path):
     def section(settings, *notes):
         marks = (run(" A") + cite("footnote", each) for each in notes)

@@ -1,5 +1,8 @@
 """Your own PostgreSQL confirms nothing that a failover could lose, and keeps no dead connection."""
 
+from unittest.mock import AsyncMock
+
+import asyncpg
 import psycopg
 import pytest
 
@@ -111,6 +114,23 @@ async def test_an_unused_connection_that_still_works_is_kept() -> None:
         async with closing(PostgresDatabase(nodes)) as database:
             first = await database.read("SELECT pg_backend_pid()")
             assert await database.read("SELECT pg_backend_pid()") == first
+
+
+@pytest.mark.parametrize("yielding", [False, True])
+async def test_only_a_coordinator_hurries_back_to_a_full_server(
+    monkeypatch: pytest.MonkeyPatch, yielding: bool
+) -> None:
+    """Each try takes one of the places that are left, if only for a moment."""
+
+    class Full(Nodes):
+        async def dial(self, node: str) -> None:
+            raise asyncpg.TooManyConnectionsError("too many connections")
+
+    pause = AsyncMock(side_effect=servers.Unfit("enough"))
+    monkeypatch.setattr(servers.asyncio, "sleep", pause)
+    with pytest.raises(servers.Unfit):
+        await Pool(Full(["a:1"]), yielding=yielding).search()
+    assert (pause.call_args.args[0] >= servers.CROWDED_S) == yielding
 
 
 async def test_the_search_for_a_primary_outlasts_any_error() -> None:

@@ -10,7 +10,7 @@ from selectolax.lexbor import LexborHTMLParser, LexborNode
 
 from enbanc.documents.blanks import LITERAL_BRACKET, definition, protect_blanks
 from enbanc.documents.css import COLOURS, Sheet, may_displace
-from enbanc.documents.document import STRUCK_SPACE, Document, Remark, closed_up, finished, gap
+from enbanc.documents.document import Document, Remark, closed_up, finished, gap, struck_out
 from enbanc.documents.numerals import numeral
 from enbanc.documents.paint import Paint
 from enbanc.documents.scripts import subscript, superscript
@@ -199,7 +199,7 @@ class _Page:
     def _text(self, data: str) -> None:
         element = self._open[-1]
         if element.absent or element.struck:
-            self.parts.append(STRUCK_SPACE if _SPACE.search(data) and not element.absent else "")
+            self.parts.append("" if element.absent else struck_out(data))
             return
         hidden = element.invisible or element.clear or element.sizeless
         unseen = Remark.HIDDEN if hidden else element.paint.verdict()

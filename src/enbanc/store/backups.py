@@ -113,7 +113,14 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
             if found := await _earlier_backup(file, kind):
                 if found != replaced and found.taken_at > stamp.taken_at:
                     raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
-                await _require_superseded(file, found, draft, stamp)
+                try:
+                    await _require_superseded(file, found, draft, stamp)
+                except StoreError as error:
+                    if found == replaced:
+                        raise
+                    raise StoreError(
+                        f"another backup was written meanwhile, so run this again: {error}"
+                    ) from None
             draft.replace(file)
     sync_folder(file.parent)
     if incomplete:

@@ -52,6 +52,7 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
             "[Name 1]ⁱⁱ, ᵃ[Name 1], [Name 1]sᵢ, [Name 1]project",
         ),
         ("kqv", "kqvptyltd, kqvcoltd", "[Name 1]ptyltd, [Name 1]coltd"),
+        ("kqv", "kqvptylimited, kqvgmbhcokg", "[Name 1]ptylimited, [Name 1]gmbhcokg"),
         ("RIN", "rinse, rinab", "rinse, rinab"),
         ("kqv", "kqvco, kqvltd, kqvgmbh", "[Name 1]co, [Name 1]ltd, [Name 1]gmbh"),
         ("AXA", "AXA, taxable", "[Name 1], taxable"),

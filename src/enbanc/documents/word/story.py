@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from xml.etree.ElementTree import Element
 
 from enbanc.documents.colours import why_unseen
-from enbanc.documents.document import STRUCK_SPACE, UNKNOWN, Remark, gap
+from enbanc.documents.document import UNKNOWN, Remark, closed_up, gap, struck_out
 from enbanc.documents.scripts import subscript, superscript
 from enbanc.documents.word.drawings import contents
 from enbanc.documents.word.equations import equation
@@ -203,8 +203,8 @@ class Story:
                     self._remarks.add(unseen)
                 if not (look.hidden or look.struck):
                     self._room(element, look, unseen)
-                elif not look.hidden and _is_spaced(element):
-                    self._write(STRUCK_SPACE)
+                elif not look.hidden:
+                    self._write(struck_out(_typed(element)))
 
     def _room(self, element: Element, look: Look, unseen: Remark) -> None:
         """A break breaks the line in any colour, and whatever else is unseen leaves a gap."""
@@ -258,7 +258,7 @@ class Story:
 
     def _mark(self, mark: str) -> None:
         """It is raised whatever its formatting, and kept apart from a raised number just before it."""
-        text, script = self._line[-1] if self._line else ("", "")
+        text, script = next((each for each in reversed(self._line) if closed_up(each[0])), ("", ""))
         self._write(" " * (script == "superscript" and text[-1:].isalnum()) + mark, "superscript")
 
     def _drawing(self, drawing: Element) -> None:
@@ -330,10 +330,8 @@ def _chosen(element: Element) -> list[Element]:
     return list(alternative(element)) if element.tag == "AlternateContent" else [element]
 
 
-def _is_spaced(element: Element) -> bool:
-    if element.tag == "t":
-        return any(map(str.isspace, element.text or ""))
-    return element.tag in ("br", "cr", "tab", "ptab")
+def _typed(element: Element) -> str:
+    return (element.text or "") if element.tag == "t" else " " * (element.tag in ("br", "cr", "tab", "ptab"))
 
 
 def _cased(text: str, look: Look) -> str:

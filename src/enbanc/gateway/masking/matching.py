@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs
-from enbanc.gateway.masking.runs import JOINED_FORMS
+from enbanc.gateway.masking.runs import is_joined_form
 from enbanc.gateway.masking.words import CALENDAR, GRAMMAR, Ordinary
 
 MOST_MATCHES = 200_000
@@ -138,7 +138,7 @@ class Haystack:
             last += 1
         rest = text[first:start] + text[end:last]
         compound = (first == start or last == end) and len(rest) > 2 and self._ordinary(rest)
-        compound |= first == start and bool(JOINED_FORMS.fullmatch(rest.title()))
+        compound |= first == start and is_joined_form(rest)
         return (telling or compound) and not all(map(self._ordinary, _WORD.findall(text[first:last])))
 
     def _located(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:

@@ -16,8 +16,7 @@ _FORM_NAME = (
     r"|(?=[A-Z])(?i:limited|incorporated|corporation))"
 )
 _FORM = rf"{_FORM_NAME}(?![^\W_]| [A-Z]?\d)"
-JOINED_FORMS = re.compile(f"{_FORM_NAME}{{1,4}}")
-"""As in a domain's name: Ptyltd. Not those that need capitals, since SE and AB also end lapse and Arab."""
+_JOINED_FORMS = f"{_FORM_NAME}{{1,4}}"
 FORMS = re.compile(rf"(?:(?:,? (?:& )?|-)\(?{_FORM}(?:\.(?=[ ,;)]|$))?(?:\)(?= L))?){{1,4}}")
 """A company's legal form, or several, as in GmbH & Co. KG."""
 PARTICLE = (
@@ -34,6 +33,11 @@ _DAY = re.compile(r"\d(?:st|nd|rd|th)?(?: day of| of)? \Z")
 _HAS_A_SEAT = ("bank", "university", "college", "institute", "society", "school", "church", "estate")
 _LONGEST = 12
 """Words."""
+
+
+def is_joined_form(letters: str) -> bool:
+    """As in a domain's name: ptyltd. A short one must need no capitals: SE and AB end lapse and Arab."""
+    return bool(re.fullmatch(_JOINED_FORMS, letters.title(), re.IGNORECASE if len(letters) > 4 else 0))
 
 
 def runs(reading: Reading) -> Iterator[Run]:

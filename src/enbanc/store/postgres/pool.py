@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import AsyncIterator
 
@@ -61,7 +62,7 @@ class Pool:
         try:
             connection = await self._take(primary)
             self._lent.add(connection)
-            if self._has_spare() and not self._giving_back:
+            if (self._has_spare() or self._is_sharing()) and not self._giving_back:
                 self._giving_back = asyncio.create_task(self._give_back())
             yield connection
         except Exception as error:
@@ -91,14 +92,20 @@ class Pool:
     def _has_spare(self) -> bool:
         return len(self._idle) + len(self._lent) > _NEEDED
 
+    def _is_sharing(self) -> bool:
+        return bool(self._idle or self._lent) and time.monotonic() < self._crowded_until
+
     async def _give_back(self) -> None:
-        """Busy or idle, a pool that grew while there was room shrinks once there is none."""
+        """Busy or idle, a pool that grew while there was room shrinks once there is none.
+
+        It also puts off the next dial meanwhile, since a dial takes a coordinator's place while it asks.
+        """
         try:
-            while self._has_spare():
+            while self._has_spare() or self._is_sharing():
                 await asyncio.sleep(CROWDED_S)
                 with contextlib.suppress(*LOST, Unfit):
-                    while self._has_spare() and await self._drop_one_if_crowded():
-                        self._crowded_until = time.monotonic() + CROWDED_S
+                    while (self._idle or self._lent) and await self._drop_one_if_crowded():
+                        pass
         finally:
             self._giving_back = None
 
@@ -106,7 +113,12 @@ class Pool:
         """If the question fails, that costs only its own connection, and no statement that is under way."""
         async with self.borrow() as connection:
             with contextlib.suppress(*LOST):
-                if await self._room.taken(connection) <= _GROWS_TO or not self._has_spare():
+                needs_more = len(self._idle) + len(self._lent) < _NEEDED
+                share = (self._first_share or math.inf) if needs_more else _GROWS_TO
+                if await self._room.taken(connection) <= share:
+                    return False
+                self._crowded_until = time.monotonic() + 2 * CROWDED_S
+                if not self._has_spare():
                     return False
             self._lent.discard(connection)
             connection.terminate()
@@ -164,7 +176,12 @@ class Pool:
         self._returned.clear()
 
     async def _dial_within(self, node: str, share: float | None) -> Connection:
-        connection = await self._servers.dial(node)
+        try:
+            connection = await self._servers.dial(node)
+        except asyncpg.TooManyConnectionsError as error:
+            if share:  # Only a coordinator may hurry to try again.
+                raise Crowded(str(error)) from None
+            raise
         try:
             if share and await self._room.taken(connection) > share:
                 raise Crowded("the database has few connections left, and those are kept for coordinators")

@@ -1,0 +1,15 @@
+# Gateways that asked for room kept a coordinator out of a crowded PostgreSQL
+
+**Found by.** a CI run, in `test_a_coordinator_can_beat_however_many_gateways_want_connections`.
+
+**How it showed.** A coordinator got "too many connections" for 3 s, although the gateways held only their nine tenths.
+
+**Cause.** A gateway learnt of room by dialling and asking, which takes one of the coordinators' places for a few round trips. Every busy pool did so each second, and one that the server refused outright tried five times a second. On a slow machine the places were never free.
+
+**Fix.** A pool asks on a connection that it has, and puts off its next dial while the answer is no. Only a coordinator retries quickly at a full server.
+
+**Test.** That test is unchanged. Its steps were timed 40 times each, on one core with two busy loops. The heartbeat took up to 3.7 s before (median 1.3), up to 5.9 s with only the first half of the fix (median 0.4), and up to 1.2 s with both (median 0.4). `test_only_a_coordinator_hurries_back_to_a_full_server` failed without the second half. The first has no test of its own.
+
+**Cost.** One small query a second from each pool while the server is crowded. A pool may notice new room a second later.
+
+**Tried and failed.** Nothing.
