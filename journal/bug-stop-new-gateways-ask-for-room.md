@@ -8,7 +8,7 @@
 
 **Fix.** A pool asks on a connection that it has, and puts off its next dial while the answer is no. Only a coordinator retries quickly at a full server.
 
-**Test.** That test is unchanged. Its steps were timed 40 times each, on one core with two busy loops. The heartbeat took up to 3.7 s before (median 1.3), up to 5.9 s with only the first half of the fix (median 0.4), and up to 1.2 s with both (median 0.4). `test_only_a_coordinator_hurries_back_to_a_full_server` failed without the second half. The first has no test of its own.
+**Test.** That test is unchanged. Its steps were timed 40 times each, on one core with two busy loops. The heartbeat took up to 3.7 s before (median 1.3), up to 5.9 s with only the first half of the fix (median 0.4), and up to 1.2 s with both (median 0.4). `test_only_a_coordinator_hurries_back_to_a_full_server` failed without the second half. A reviewer, a model, then showed that the first half did nothing at exactly the limit, where pools settle, since it did not count the connection that a dial would add. With that mended, 80 tries took up to 0.8 s (median 0.3). `test_a_pool_at_exactly_its_share_puts_off_its_next_dial` failed without it.
 
 **Cost.** One small query a second from each pool while the server is crowded. A pool may notice new room a second later.
 

@@ -17,3 +17,5 @@
 **Between figures.** Another tester, a model, showed the cost at its worst: `year 1`, a struck ` or ` and `250` read `year 1250`. Struck white space now leaves a space between two digits, and nowhere else. The new cases, and the Markdown case that is back in `test_unseen_markdown_keeps_words_apart`, failed without it.
 
 **Inside a figure.** A third tester, a model, showed that this split `20~~23 or 20~~24`, and joined two footnote marks around a struck phrase. Struck text with a digit in it now leaves no space, and a mark looks past struck text. The three new cases failed before.
+
+A reviewer, a model, showed that `1~~ or 2 ~~250` was then joined again. Struck text with a space at both ends keeps figures apart whatever it holds. That case failed before.

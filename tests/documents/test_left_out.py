@@ -54,6 +54,7 @@ def test_unseen_space_keeps_words_apart(tmp_path, look, content, between):
         ("year 1| or |250", "<w:strike/>", "year 1 250"),
         ("$1|5|0,000", "<w:strike/>", "$10,000"),
         ("$1|0 million or $2|5 million", "<w:strike/>", "$15 million"),
+        ("year 1| or 2 |250", "<w:strike/>", "year 1 250"),
         ("30| business|-day", "<w:strike/>", "30-day"),
         ("Licens|or and |ee", "<w:strike/>", "Licensee"),
         ("$1|5|0,000", "\n  <w:strike/>\n", "$10,000"),

@@ -16,6 +16,7 @@ from enbanc.store.opening import connect
 from enbanc.store.postgres import ordinary
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.ordinary import OrdinaryServers
+from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import Connection
 from enbanc.wire.authority import Authority
 from enbanc.wire.credentials import Role
@@ -113,6 +114,25 @@ async def test_real_nodes_leave_the_last_tenth_to_a_coordinator_and_its_heartbea
         for each in others:
             each.terminate()
         await nodes.logged("gateway", "event=serving")
+
+
+@pytest.mark.heavy
+async def test_a_pool_at_exactly_its_share_puts_off_its_next_dial(monkeypatch: pytest.MonkeyPatch) -> None:
+    with Server() as server:
+        server.sql(LIMITS["role"])
+        nodes = OrdinaryServers(server.address())
+        held = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'drafting'"
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback((pool := Pool(nodes, yielding=True)).close)
+            monkeypatch.setattr(pool, "_suspect", lambda _: None)  # A search would take a connection too.
+            await pool.search()
+            async with pool.borrow():
+                await until(lambda: int(server.sql(held)) == 1)
+            for more, is_put_off in (16, False), (1, True):
+                for _ in range(more):
+                    stack.callback((await nodes.dial(server.host)).terminate)
+                assert not await pool._drop_one_if_crowded()
+                assert (pool._crowded_until > 0) == is_put_off
 
 
 @pytest.mark.heavy

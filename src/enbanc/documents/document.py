@@ -72,7 +72,9 @@ def gap(unseen: Remark) -> str:
 
 def struck_out(text: str) -> str:
     """What stands for it until the text is `closed_up`."""
-    return _STRUCK_FIGURE if re.search(r"\d", text) else _STRUCK_SPACE if re.search(r"\s", text) else ""
+    if re.search(r"\d", text) and not (text[0].isspace() and text[-1].isspace()):
+        return _STRUCK_FIGURE
+    return _STRUCK_SPACE if re.search(r"\s", text) else ""
 
 
 def closed_up(text: str) -> str:

@@ -115,10 +115,10 @@ class Pool:
             with contextlib.suppress(*LOST):
                 needs_more = len(self._idle) + len(self._lent) < _NEEDED
                 share = (self._first_share or math.inf) if needs_more else _GROWS_TO
-                if await self._room.taken(connection) <= share:
+                if await self._room.taken(connection, more=1) <= share:
                     return False
                 self._crowded_until = time.monotonic() + 2 * CROWDED_S
-                if not self._has_spare():
+                if await self._room.taken(connection) <= _GROWS_TO or not self._has_spare():
                     return False
             self._lent.discard(connection)
             connection.terminate()
