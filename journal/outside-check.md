@@ -387,3 +387,8 @@ The seventeen rules cover the five promises, idempotency, refusals, cancellation
 - A seed that the gateway picks, the 422 for a reused idempotency key, and the ending of a revoked key's open streams.
 - Every promise of speed, such as what the others keep beside a heavy user.
 - Old, empty and slow store disks, wrong clocks and Transformers models, which this timetable lacks. [Slow disks](half-working.md#the-two-open-rows-with-24-firms) ran apart.
+
+## The run before 0.3.0
+
+`9db87d4` on one machine with nothing else on it: 24 firms of two servers, 400 clients, the replicated store and 30 faults, with no masked prompts and no heavy user. All 17 rules held over 20,078 sessions and 6,638,848 tokens, and all 17 forgeries were caught.
+Killing every process paused sessions for up to 21.8 s, and killing the store's primary for 6.7 s. An earlier run, of `1f6029b`, had broken one rule with [a 500 in a failover](bug-other-new-dropped-inside-the-driver.md).
