@@ -10,8 +10,16 @@
 
 **Test.** `test_a_coordinator_that_cannot_read_of_a_dispute_commits_nothing_from_it` had 2 tokens committed without the fix. `test_unsaved_tokens_of_a_disputed_server_are_decided_again` covers the sessions
 
-**Cost.** After an outage, or while a reading takes over a second, a commit waits for one more reading. A session that is let go pauses for about two rounds of heartbeats. A batch that has gone to the store is not called back, and a coordinator that no server tells can commit for up to a second more. Those are the two expected failures of `test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute`. For the cost on a distant store, see `bug-stop-new-commits-on-a-distant-store.md`
+**Cost.** After an outage, or while a reading takes over a second, a commit waits for one more reading. A session that is let go pauses for about two rounds of heartbeats. For the cost on a distant store, see `bug-stop-new-commits-on-a-distant-store.md`
 
-**Still open.** `Ledger._settle` repeats a batch whose outcome is unknown, even if a dispute has come since. That is one batch, decided before the dispute was known. A check before each repeat was considered and not built: the store itself holds a write for up to 15 s until it finds a primary, so most failovers would pass that check and still send it late
+## The last second, and batches under way
 
-**Tried and failed.** Considered and not built: a condition in the store's append. It would close that last second, but adds a search of the documents to every commit, and tokens from before anyone noticed the fault stay anyway.
+**How it showed.** A batch that had gone to the store, or that `Ledger._settle` repeated, was not called back. A coordinator that no server told could commit for up to a second more.
+
+**Fix.** The append names the disputes that its coordinator has heeded, and the store refuses it if it has another. A refused session is read again at the same epoch, so a first attempt whose outcome was unknown could have landed beside the new tokens. `_settle` therefore raises the epoch of what its repeat did not write.
+
+**Test.** Two cases of `test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute` were expected failures, and now pass. `test_an_append_must_have_heeded_every_dispute` covers both databases. `test_an_append_that_a_dispute_refused_in_an_outage_cannot_land_later` fails without the raised epoch.
+
+**Cost.** Every commit looks for disputes among the documents, by the index where the collation is C. Settling after an outage takes one more write. All sessions of a refused batch pause, whether or not that server had a part in them. Tokens from before anyone noticed the fault stay, as do those of a statement that had begun before the dispute was saved.
+
+**Considered and not built.** A check before each repeat: the store itself holds a write for up to 15 s until it finds a primary, so most failovers would pass that check and still send it late.

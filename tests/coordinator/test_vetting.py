@@ -14,9 +14,6 @@ from tests.coordinator.court import HELLO, Court, Server, until
 from tests.coordinator.test_sessions import Desk, desk  # noqa: F401
 
 SERVER, TWIN = ServerId("a", 0), ServerId("a", 1)
-UNCHECKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the store's append ignores disputes"
-)
 
 
 async def before(server: Server, last: type) -> list[object]:
@@ -69,10 +66,7 @@ async def test_trust_settles_every_dispute_that_was_saved(court: Court, overrule
     assert not (await standings.read()).disputes
 
 
-@pytest.mark.parametrize(
-    ("when", "reading_age_s"),
-    [("unsent", 2), pytest.param("unsent", 0.5, marks=UNCHECKED), pytest.param("sent", 2, marks=UNCHECKED)],
-)
+@pytest.mark.parametrize(("when", "reading_age_s"), [("unsent", 2), ("unsent", 0.5), ("sent", 2)])
 async def test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute(
     court: Court,
     desk: Desk,  # noqa: F811
@@ -99,7 +93,7 @@ async def test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute(
     appends = desk.sessions.trusted(appends)
     if when == "sent":
         await standings.dispute(SERVER, "it disagreed", 7)
-    await desk.store.ledger.append(appends)
+    await desk.store.ledger.append(appends, list(map(str, court.links.disputed)))
     assert (await desk.store.sessions.get(desk.id)).count == 0
 
 

@@ -17,9 +17,9 @@ def coordinator_acknowledges_before_the_write(patch: Patch) -> None:
 
     append = Ledger.append
 
-    async def behind(self: Ledger, appends: Sequence[Any]) -> Receipt:
+    async def behind(self: Ledger, appends: Sequence[Any], *rest: Any) -> Receipt:
         earlier, self.unwritten = getattr(self, "unwritten", []), appends
-        refused = (await append(self, earlier)).refused if earlier else []
+        refused = (await append(self, earlier, *rest)).refused if earlier else []
         return Receipt([Committed(*astuple(each)) for each in appends], refused)
 
     patch(Ledger, "append", behind)

@@ -46,7 +46,7 @@ def coordinator_dies_around_a_commit(patch: Patch) -> None:
         database._statements = statements
         return [*statements(*arguments), (_ENDLESS, (), False)]
 
-    async def dying(self: Ledger, appends: Sequence[Any]) -> Any:
+    async def dying(self: Ledger, appends: Sequence[Any], *rest: Any) -> Any:
         loop = asyncio.get_running_loop()
         if _take("before"):
             _die()
@@ -55,7 +55,7 @@ def coordinator_dies_around_a_commit(patch: Patch) -> None:
         if _take("in_transaction"):
             database._statements = never_committing
             loop.call_later(0.3, lambda: _die(with_children=True))
-        receipt = await append(self, appends)
+        receipt = await append(self, appends, *rest)
         if _take("after"):
             _die()
         return receipt
@@ -72,7 +72,7 @@ def coordinator_is_overtaken_in_a_commit(patch: Patch) -> None:
 
     append, overtook = Ledger.append, []
 
-    async def racing(self: Ledger, appends: Sequence[Any]) -> Any:
+    async def racing(self: Ledger, appends: Sequence[Any], *rest: Any) -> Any:
         while overtook and not _take("arrived"):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         overtook.clear()
@@ -81,7 +81,7 @@ def coordinator_is_overtaken_in_a_commit(patch: Patch) -> None:
             _give(f"held-{first.session}")
             while not _take("overtaken"):
                 time.sleep(0.05)  # noqa: ASYNC251
-        receipt = await append(self, appends)
+        receipt = await append(self, appends, *rest)
         if late:
             _give("late-write-refused" if first in receipt.refused else "late-write-accepted")
             _give("arrived")

@@ -2,11 +2,13 @@
 
 import asyncio
 import random
+from functools import partial
 
 import pytest
 
 from enbanc.domain.session import Span
 from enbanc.store import Lease, Store, Unavailable, open_store
+from enbanc.store.standing import ServerId, Standings
 from tests.store.samples import FIRMS, ROSTER, accepts, append, claim, create, expected, tokens
 
 
@@ -153,3 +155,36 @@ async def test_an_unknown_outcome_is_settled_and_never_doubled(
     receipt = await store.ledger.append(batch)
     assert receipt == expected(batch[:2], batch[2:])
     assert [await tokens(store, session) for session in (going, ending, stale)] == [[7], [8], []]
+
+
+@pytest.mark.parametrize(
+    ("heeded", "saved"),
+    [([], False), (["a/1"], False), (["a/10", "b_a/1"], False), (["c/2", "a/1", "a/10"], True)],
+)
+async def test_an_append_must_have_heeded_every_dispute(store: Store, heeded: list[str], saved: bool) -> None:
+    session = await create(store)
+    for number in 1, 10:
+        await Standings(store).dispute(ServerId("a", number), "it disagreed", 7)
+    batch = [append(session, 0, [7])]
+    assert await store.ledger.append(batch, heeded) == (expected(batch, []) if saved else expected([], batch))
+    assert await tokens(store, session) == [7] * saved
+
+
+async def test_an_append_that_a_dispute_refused_in_an_outage_cannot_land_later(
+    store: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session, server = await create(store), ServerId("a", 0)
+    write, held = store.database.write, []
+
+    async def holding(*arguments, **options):
+        monkeypatch.setattr(store.database, "write", write)
+        held.append(partial(write, *arguments, **options))
+        await Standings(store).dispute(server, "it disagreed", 7)
+        raise Unavailable("connection lost")
+
+    monkeypatch.setattr(store.database, "write", holding)
+    batch = [append(session, 0, [7])]
+    assert await store.ledger.append(batch) == expected([], batch)
+    await Standings(store).settle(server)
+    await held[0]()
+    assert await tokens(store, session) == []

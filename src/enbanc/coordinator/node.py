@@ -178,7 +178,8 @@ class Coordinator:
             if appends := self._sessions.appends():
                 await self._vetting.catch_up()
             if appends := self._sessions.trusted(appends):
-                receipt = await self._store.ledger.append(appends)
+                heeded = list(map(str, self._links.disputed))
+                receipt = await self._store.ledger.append(appends, heeded)
                 if commits := self._sessions.saved(receipt):
                     self._audience.tell(Commits(commits))
 

@@ -1,7 +1,7 @@
 """Sessions as coordinators see them: who may write each, and the fenced append."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import structlog
@@ -13,6 +13,8 @@ from enbanc.store.database import Batch, Database
 from enbanc.store.errors import Unavailable
 from enbanc.store.sessions import Sessions
 
+DISPUTE = "standing/dispute/"
+"""A disputed server has a document of this name, followed by its own."""
 _RETRY_S = 0.1
 
 
@@ -59,7 +61,7 @@ class Committed(Append, frozen=True):
 class Receipt(msgspec.Struct, frozen=True):
     committed: list[Committed]
     refused: list[Append]
-    """The session has ended, has another epoch, or is at another position: stop writing it."""
+    """The session has ended, has another epoch or position, or met an unheeded dispute: stop writing it."""
 
 
 class Ledger:
@@ -103,31 +105,37 @@ class Ledger:
             *(session, owner, failure),
         )
 
-    async def append(self, appends: Sequence[Append]) -> Receipt:
+    async def append(self, appends: Sequence[Append], heeded: Iterable[str] = ()) -> Receipt:
         """Saves at most one append a session, all in one write.
+
+        `heeded` names the disputed servers that had no part in them. If the store has a dispute with any
+        other, all are refused.
 
         It waits out any outage, so its caller never has to handle an unknown outcome.
         """
         if len({append.session for append in appends}) != len(appends):
             raise ValueError("a batch holds at most one append for each session")
         batch = Batch(_APPEND_COLUMNS, [_row(append) for append in appends])
+        known = "".join(f"{DISPUTE}{server}|" for server in heeded)
         try:
-            rows = await self._database.write(_APPEND, batch=batch, repeatable=False)
+            rows = await self._database.write(_APPEND, known, batch=batch, repeatable=False)
             saved = {session for (session,) in rows}
         except Unavailable as error:
             structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
-            saved = await self._settle(appends, batch)
+            saved = await self._settle(appends, known, batch)
         return Receipt(
             [Committed(*astuple(append)) for append in appends if append.session in saved],
             [append for append in appends if append.session not in saved],
         )
 
-    async def _settle(self, appends: Sequence[Append], batch: Batch) -> set[str]:
+    async def _settle(self, appends: Sequence[Append], known: str, batch: Batch) -> set[str]:
         """Repeats a write whose outcome is unknown, then looks at which appends took effect either time."""
         by_session = {append.session: append for append in appends}
         while True:
             try:
-                await self._database.write(_APPEND, batch=batch)
+                await self._database.write(_APPEND, known, batch=batch)
+                # If a dispute refused the repeat, the first write may yet land, and must not.
+                await self._database.write(_FENCE, batch=batch)
                 sessions = await self._sessions.get_many(list(by_session))
             except Unavailable:
                 await asyncio.sleep(_RETRY_S)
@@ -137,13 +145,16 @@ class Ledger:
 
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
                      finish_reason TEXT, failure TEXT, cached INTEGER"""
-_APPEND = """
-    UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {blob}),
+_AT_START = "live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start"
+_APPEND = f"""
+    UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {{blob}}),
                     dropped = live.dropped + batch.dropped,
                     finish_reason = batch.finish_reason, failure = batch.failure, cached = batch.cached
-    FROM {batch} WHERE live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start
+    FROM {{batch}} WHERE {_AT_START} AND NOT EXISTS (
+        SELECT 1 FROM documents WHERE name LIKE '{DISPUTE}%' AND replace($1, name || '|', '') = $1)
     RETURNING live.id
 """
+_FENCE = f"UPDATE live SET epoch = live.epoch + 1 FROM {{batch}} WHERE {_AT_START} RETURNING live.id"
 
 
 def _reflects(session: Session, append: Append) -> bool:

@@ -6,8 +6,9 @@ from typing import NamedTuple
 import msgspec
 
 from enbanc.store.base import Store
+from enbanc.store.ledger import DISPUTE
 
-_DISPUTE, _CAP, _SETTLED = "standing/dispute/", "standing/cap/", "settled/"
+_CAP, _SETTLED = "standing/cap/", "settled/"
 
 
 class ServerId(NamedTuple):
@@ -45,7 +46,7 @@ class Standings:
         for name, content in rows:
             firm, _, number = name.split("/", 2)[2].rpartition("/")
             server = ServerId(firm, int(number))
-            if name.startswith(_DISPUTE):
+            if name.startswith(DISPUTE):
                 standing.disputes[server] = bytes(content).partition(b"\0")[0].decode(errors="replace")
             else:
                 with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
@@ -62,15 +63,15 @@ class Standings:
             f"""INSERT INTO documents (name, content) SELECT $1, $2
                 WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = $3)
                 ON CONFLICT (name) DO UPDATE SET content = CAST({both} AS {{blob}})""",
-            *(f"{_DISPUTE}{server}", f"{reason}\0{number}\0".encode(), f"{_SETTLED}{server}/{number}"),
+            *(f"{DISPUTE}{server}", f"{reason}\0{number}\0".encode(), f"{_SETTLED}{server}/{number}"),
         )
         await self._store.registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
         registry = self._store.registry
-        for number in set((await registry.get(f"{_DISPUTE}{server}") or b"").split(b"\0")[1::2]):
+        for number in set((await registry.get(f"{DISPUTE}{server}") or b"").split(b"\0")[1::2]):
             await registry.put(f"{_SETTLED}{server}/{int(number)}", b"")
-        await registry.delete(f"{_DISPUTE}{server}")
+        await registry.delete(f"{DISPUTE}{server}")
         await registry.note_change()
 
     async def note_cap(self, server: ServerId, cap: Cap) -> None:
