@@ -8,10 +8,10 @@
 
 **Fix.** A repeat takes back no Hide whose stamp is in the future.
 
-**Left open.** If the clock steps forward, the gateway that saw the first attempt converts its time with the new difference, and so dates it after the Hide. The first attempt may never have reached the store, so the old difference is not known. A repeat at any other gateway takes back nothing.
+**A step forward.** The gateway that saw the first attempt converted its time with the new difference between the clocks, and so dated it after the Hide. So did a request that only waited through the step, as in a failover. A gateway now reads the difference every second, a request keeps the one that was known when it came, and the smaller of that and the present one dates it (`gateway/masking/clock.py`).
 
-**Test.** `test_a_repeat_spares_a_later_hide_when_the_stores_clock_steps`. Both backward cases failed without the fix, and the forward one at the same gateway is an expected failure.
+**Test.** `test_a_repeat_spares_a_later_hide_when_the_stores_clock_steps`. Both backward cases failed without the first fix. The forward one at the same gateway, and `test_a_waiting_release_spares_a_later_hide_when_the_stores_clock_steps`, failed without the second.
 
-**Cost.** After the clock has gone back, a repeated release may leave a term hidden.
+**Cost.** One small read a second for each gateway. After the clock has gone back, a repeated release may leave a term hidden. So may a release that comes within a second after a step forward, or before its gateway has first read the clock.
 
-**Tried and failed.** Having the same gateway's repeat take back nothing would close it, but then no release would hold through a failover of the store. Not built.
+**Considered and not built.** Having the same gateway's repeat take back nothing: then no release would hold through a failover of the store.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import re
 import socket
 import time
 from dataclasses import replace
@@ -20,6 +21,7 @@ from enbanc.files import locked
 from enbanc.gateway import outage
 from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
+from enbanc.gateway.masking.masker import Context, Masker
 from enbanc.gateway.replies import StoreAway
 from enbanc.store import Unavailable, open_store
 from tests.gateway.rig import Client, Rig, until
@@ -189,7 +191,7 @@ async def test_a_repeat_at_the_same_gateway_takes_back_only_earlier_hides(
         (-600, False),
         (-600, True),
         (600, True),
-        pytest.param(600, False, marks=open_bug("the first attempt's time moves with the clock")),
+        (600, False),
     ],
 )
 async def test_a_repeat_spares_a_later_hide_when_the_stores_clock_steps(
@@ -206,6 +208,30 @@ async def test_a_repeat_spares_a_later_hide_when_the_stores_clock_steps(
         "POST", "/v1/sessions", 201, json=body, headers=once | {"Retry-Count": "1"}
     )
     assert session["masking"]["prompt"] == "The [Name 1]"
+
+
+@pytest.mark.usefixtures("no_detection")
+async def test_a_waiting_release_spares_a_later_hide_when_the_stores_clock_steps(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As in a failover to a machine whose clock is fast. The Hide that came before is still taken back."""
+    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
+    begin, waiting, resumed = Masker.begin, asyncio.Event(), asyncio.Event()
+
+    async def held(masker: Masker, context: Context, first_sent: Any) -> None:
+        if context.asked.release:
+            waiting.set()
+            await resumed.wait()
+        await begin(masker, context, first_sent)
+
+    monkeypatch.setattr(Masker, "begin", held)
+    body = {"prompt": "The elk and owl", "matter": "Sale", "mask": {"release": ["elk", "owl"]}}
+    releasing = asyncio.create_task(rig.user.call("POST", "/v1/sessions", 201, json=body))
+    await waiting.wait()
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+    monkeypatch.setattr(rig.store.terms, "now", AsyncMock(side_effect=lambda: time.time() + 600))
+    resumed.set()
+    assert re.fullmatch(r"The \[Name \d\] and owl", (await releasing)["masking"]["prompt"])
 
 
 @pytest.mark.usefixtures("no_detection")

@@ -1,7 +1,5 @@
 """The HTTP application: its routes, and what every request passes through."""
 
-import time
-
 import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -37,7 +35,7 @@ def build(gateway: Gateway) -> web.Application:
 
 @web.middleware
 async def _count(request: web.Request, handler: Handler) -> web.StreamResponse:
-    request[ARRIVED] = time.time()
+    request[ARRIVED] = request.app[GATEWAY].intake.clock.now()
     response = await handler(request)
     request.app[GATEWAY].metrics.requests.labels(_route(request), response.status).inc()
     if request.method != "GET" and request.path.startswith("/v1/admin/") and response.status < 300:

@@ -1,7 +1,6 @@
 """What a handler gets from its request: the gateway's parts, the caller and checked input."""
 
 import asyncio
-import math
 import re
 import time
 from collections.abc import AsyncIterator, Callable
@@ -21,6 +20,7 @@ from enbanc.gateway.idempotency import Attempts
 from enbanc.gateway.intake import Asker, Intake
 from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares, visit
+from enbanc.gateway.masking.clock import UNKNOWN, Moment
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.replies import ApiError, invalid_key
 from enbanc.gateway.revocation import KeyWatch
@@ -36,7 +36,7 @@ ID = "{id:[0-9A-Za-z_-]+}"
 GO_ON_IF_ISOLATED = web.RequestKey[Callable[[], None]]("go on if isolated")
 CALLER = web.RequestKey("caller", User)
 """Set once the key has been checked. Until then, the request has changed nothing."""
-ARRIVED = web.RequestKey("arrived", float)
+ARRIVED = web.RequestKey("arrived", Moment)
 _ASKER = web.RequestKey("asker", Asker)
 _CHECKED = web.RequestKey[tuple[float, bool]]("checked")
 """When the key was last found valid, and whether the whole request had come before that."""
@@ -118,8 +118,8 @@ async def asking(request: web.Request) -> AsyncIterator[Asker]:
     """For a block that draws up sessions for the `caller`. It ends with a 401 if her key is revoked."""
     if _ASKER not in request:
         arrived = request[ARRIVED]
-        first_sent = -math.inf if _is_repeat(request) else arrived
-        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived, first_sent)
+        first_sent = UNKNOWN if _is_repeat(request) else arrived
+        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived.at, first_sent)
     async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
         yield request[_ASKER]
 

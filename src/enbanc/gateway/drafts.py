@@ -19,6 +19,7 @@ from enbanc.domain.request import (
 from enbanc.domain.session import NewSession
 from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
+from enbanc.gateway.masking.clock import Moment
 from enbanc.gateway.masking.masker import Context, Masker
 from enbanc.gateway.masking.sources import Sources
 from enbanc.gateway.tokenizing import Tokenizing
@@ -59,7 +60,7 @@ class Drafts:
 
     @contextlib.asynccontextmanager
     async def context(
-        self, user: User, request: SessionRequest, arrived: float, first_sent: float, *, starts: bool = True
+        self, user: User, request: SessionRequest, arrived: float, first_sent: Moment, *, starts: bool = True
     ) -> AsyncIterator[Context | None]:
         """None if the request is not masked."""
         sources = await self._sources(user, request)

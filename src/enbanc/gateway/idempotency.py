@@ -13,6 +13,7 @@ from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
 from enbanc.domain.turn import today
+from enbanc.gateway.masking.clock import Moment
 from enbanc.gateway.replies import ApiError
 
 _BLANK = msgspec.structs.asdict(SessionRequest())
@@ -23,10 +24,10 @@ class Attempts:
     """When each request that may yet be repeated first came, so that a repeat is no later choice."""
 
     def __init__(self) -> None:
-        self._first: OrderedDict[tuple[str, str, bytes], float] = OrderedDict()
+        self._first: OrderedDict[tuple[str, str, bytes], Moment] = OrderedDict()
 
     @contextlib.contextmanager
-    def first(self, user: str, key: str | None, request: SessionRequest, arrived: float) -> Iterator[float]:
+    def first(self, user: str, key: str | None, request: SessionRequest, arrived: Moment) -> Iterator[Moment]:
         """Gives that time, and forgets it if the block succeeds or refuses the request for good."""
         if key is None or not (isinstance(request.mask, Terms) and request.mask.release):
             yield arrived

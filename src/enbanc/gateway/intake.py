@@ -25,6 +25,7 @@ from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.drafts import Draft, Drafts
 from enbanc.gateway.limits.admission import Admission
+from enbanc.gateway.masking.clock import Moment
 from enbanc.gateway.masking.masker import Context
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait
@@ -51,7 +52,7 @@ class Asker:
     key_id: str
     arrived: float
     """Unix time."""
-    first_sent: float
+    first_sent: Moment
     """The same, unless it is known to repeat an earlier attempt."""
     idempotency_key: str | None = None
     deletions: int | None = None
@@ -87,6 +88,7 @@ class Intake:
         self._sessions = sessions
         self._metrics = metrics
         self._drafts = Drafts(store, catalog, self.limits)
+        self.clock = self._drafts.masker.clock
         self._writing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._errands: set[asyncio.Task[Any]] = set()
 

@@ -20,6 +20,7 @@ from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
 from enbanc.gateway.masking import choices
+from enbanc.gateway.masking.clock import Moment, StoreClock
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.hiding import OWN, Hidden, hide, kind_of
 from enbanc.gateway.masking.matching import Effort
@@ -63,6 +64,7 @@ class Masked(NamedTuple):
 class Masker:
     def __init__(self, store: Store) -> None:
         self._store = store
+        self.clock = StoreClock(store)
         self.detector = Detector()
         self._under_way: dict[str, list[Context]] = {}
 
@@ -78,10 +80,10 @@ class Masker:
             if not hers:
                 del self._under_way[context.user]
 
-    async def begin(self, context: Context, first_sent: float) -> None:
+    async def begin(self, context: Context, first_sent: Moment) -> None:
         """Learns which Hides came before the request's first attempt. Its releases take back no others."""
-        is_repeat = first_sent < context.stamp
-        skew = await self._skew() if context.asked.hide or context.asked.release else 0
+        is_repeat = first_sent.at != context.stamp
+        skew = await self.clock.skew() if context.asked.hide or context.asked.release else 0
         context.stamp += skew
         if context.key or context.sources.matters:
             await self._store.terms.give_keys(context.user)
@@ -90,12 +92,7 @@ class Masker:
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
         # A stamp in the future is from before the clock went back, which may be after a first attempt.
         read_at = math.inf if is_repeat else time.time() + skew
-        context.followed = choices.preceding(known, first_sent + skew, read_at)
-
-    async def _skew(self) -> float:
-        """The least by which the store's clock is ahead of this gateway's."""
-        before, theirs, after = time.time(), await self._store.terms.now(), time.time()
-        return theirs - min(max(theirs, before), after)
+        context.followed = choices.preceding(known, first_sent.earliest(skew), read_at)
 
     async def refresh(self, context: Context) -> None:
         keys = filter(None, {context.key, *map(matter_key, context.sources.matters)})
