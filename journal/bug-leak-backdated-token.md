@@ -1,4 +1,4 @@
-# A backdated token lets a colleague in (open)
+# A backdated token lets a colleague in (partly fixed)
 
 **Found by** a tester of the sign-in fixes, a model, with a real gateway, a browser and mock providers.
 
@@ -6,6 +6,12 @@
 
 **Cause.** `_require_login` takes `iat` less `auth_time` for the login's age, so an early `iat` makes an old login look new.
 
-**Not fixed.** No fix was tried. Refusing an `auth_time` that is later than `iat` would catch only part, and would refuse her own login too. Counting from the gateway's clock would refuse everybody whose provider's clock is behind.
+**Fix.** An `iat` that precedes `auth_time` must be backdated, so the gateway then counts the age by its own clock. That covers the time for which the old login passed for new, but for its last moments.
 
-**Test.** The backdated case of `test_a_login_from_before_the_sign_out_is_refused` is expected to fail.
+**Test.** `test_a_token_that_is_dated_before_its_login_does_not_make_that_look_new` failed without the fix.
+
+**Cost.** If such a provider's clock is also behind the gateway's, her login looks older by that much, and can be refused.
+
+**Still open.** When the login's age is within some seconds of the backdating, `iat` is at or just after `auth_time`, as in an honest token from a provider whose clock is behind. The backdated case of `test_a_login_from_before_the_sign_out_is_refused` is expected to fail.
+
+**Considered and not built.** Always counting from the gateway's clock, or from the answer's `Date`, would refuse everybody whose provider backdates both times or has a slow clock.

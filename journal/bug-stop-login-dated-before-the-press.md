@@ -7,6 +7,7 @@ and she logged in at the portal of a provider that does not ask, and then presse
 
 **Cause.** Since the third fix in [the unfinished sign-in](bug-leak-new-unfinished-sign-in.md), no try accepts a login that seems over 2 s older than its press.
 
-**Not fixed.** No fix was tried. More slack would admit her, but a colleague would get the same time after her sign-out.
+**Tried and undone.** With 22 s of slack she was admitted. So was a colleague 5 s after her sign-out, and `test_a_provider_that_does_not_ask_admits_only_a_login_made_since` failed. The two tokens differ in nothing that the gateway sees, and the leak is worse.
+That run also showed that the expected failure pressed the button again after she was in, so it could never have passed. It now stops at the first success.
 
 **Test.** `test_her_own_login_admits_her_though_it_is_dated_before_her_press` is expected to fail.

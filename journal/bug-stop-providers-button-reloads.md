@@ -6,6 +6,6 @@
 
 **Cause.** A script's reload just after a click reaches the gateway as a press of Reload does. So it gets 10 s, even on a second try.
 
-**Not fixed.** No fix was tried. Giving it longer would admit a colleague who reloads a tab that she left, which `test_whoever_finds_an_unfinished_sign_in_cannot_finish_it` forbids.
+**Tried and undone.** Giving a reload the second try's five minutes admitted her. It also admitted a colleague who reloaded a tab that she had left, or pressed Enter in its address bar: two cases of `test_whoever_finds_an_unfinished_sign_in_cannot_finish_it` failed. The leak is worse.
 
 **Test.** The 60 s case of `test_a_providers_form_may_reload_itself_when_she_submits_it` is expected to fail.

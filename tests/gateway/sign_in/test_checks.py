@@ -114,6 +114,13 @@ async def test_a_login_from_before_the_sign_out_is_refused(careless: Careless, b
     await careless.finish(201, max_age=3700)
 
 
+async def test_a_token_that_is_dated_before_its_login_does_not_make_that_look_new(careless: Careless) -> None:
+    now = int(time.time())
+    careless.claims |= {"auth_time": now - 200, "iat": now - 300}
+    assert (await careless.finish(401, max_age=190))["error"]["code"] == "still_signed_in"
+    await careless.finish(201, max_age=290)
+
+
 async def test_an_operator_can_vouch_only_for_a_login_with_no_time(rig: Rig, tmp_path: Path) -> None:
     silent = await Careless(rig).start(tmp_path, "always_asks = true")
     await silent.finish(201, max_age=60)

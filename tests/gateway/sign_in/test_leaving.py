@@ -161,7 +161,7 @@ async def test_her_own_login_admits_her_though_it_is_dated_before_her_press(
     page: Page, careless: Careless
 ) -> None:
     await stop_the_clock(page, careless.site)
-    assert JO in (await tries(page, careless, 20, 5), await tries(page, careless, 20, 5))
+    assert await tries(page, careless, 20, 5) == JO or await tries(page, careless, 20, 5) == JO
 
 
 async def test_a_provider_that_reports_no_login_admits_nobody_on_any_try(

@@ -76,12 +76,13 @@ class RelyingParty:
 
         With `max_age`, she must have logged in at the provider within that many seconds.
         """
+        asked_at = time.time()
         provider, metadata = self.provider, await self._discover()
         tokens = await self._exchange(metadata, code, verifier)
         keys = await self._ask(metadata.jwks_uri, Claims)  # Never cached, so a rotation needs no handling.
         claims = verified(tokens.id_token, keys, provider, verifier)
         if max_age is not None and ("auth_time" in claims or not provider.always_asks):
-            _require_login(claims, max_age)
+            _require_login(claims, max_age, asked_at)
         if metadata.userinfo_endpoint and not claims.keys() >= {"name", *provider.claims}:
             bearer = {"Authorization": f"Bearer {tokens.access_token}"}
             more = await self._ask(metadata.userinfo_endpoint, Claims, headers=bearer)
@@ -174,12 +175,13 @@ def one_line(value: object, most: int) -> str:
     return "".join(character if character.isprintable() else " " for character in text)
 
 
-def _require_login(claims: Claims, max_age: float) -> None:
+def _require_login(claims: Claims, max_age: float, asked_at: float) -> None:
     """Some providers ignore `prompt=login`. Both times are taken to be by one clock of the provider's."""
     if not isinstance(logged_in_at := claims.get("auth_time"), int | float):
         message = "your firm's sign-in service does not say whether it asked who you are; tell the operator"
         raise ApiError(401, "login_unconfirmed", message)
-    if claims["iat"] - logged_in_at > max_age + _ROUNDING_S:
+    is_backdated = claims["iat"] + _ROUNDING_S < logged_in_at  # Then only our own clock can tell the age.
+    if (asked_at if is_backdated else claims["iat"]) - logged_in_at > max_age + _ROUNDING_S:
         message = (
             "somebody is still signed in at your firm's sign-in service, which did not ask "
             "who you are; sign out there, and then try again"
