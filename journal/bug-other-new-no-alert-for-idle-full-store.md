@@ -6,10 +6,12 @@
 
 **Cause.** `NothingCommitted` needs open sessions.
 
-**Fix.** None in the rules. No promise covers it, and a new alert is a feature. The runbook now says to watch `/ready` too.
+**Fix.** `WritesFailing` fires when a request got 504 and no token has been committed since. On a real cluster whose SQLite file could not grow, a new session got 504, and the gateway's counter showed it while no session was open.
 
-**Test.** None.
+**Test.** Two cases in `deploy/prometheus/alerts.test.yml`. The first failed without the rule.
 
-**Cost.** None.
+**Cost.** It also pages for five minutes if an idle store failed one request and has recovered.
+
+**Left.** No metric says that the store is full, so nothing fires until a request has failed. `/ready` shows it sooner.
 
 **Tried and failed.** Nothing.

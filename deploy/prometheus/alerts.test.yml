@@ -35,6 +35,31 @@ tests:
         eval_time: 10m
         exp_samples: [{value: 2}]
 
+  - name: a full store with no open session is one alert, from its first failed request
+    interval: 10s
+    input_series:
+      - {series: 'up{job="enbanc", instance="a"}', values: 1x180}
+      - {series: 'enbanc_http_requests_total{job="enbanc", instance="a", status="504"}', values: _x60 1x59 2x60}
+      - {series: enbanc_sessions, values: 0x180}
+      - {series: enbanc_engine_committed_total, values: 500x180}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 9m}
+      - {expr: 'count(ALERTS{alertname="WritesFailing", alertstate="firing"})', eval_time: 11m, exp_samples: [{value: 1}]}
+      - {expr: count(ALERTS), eval_time: 18m}
+      - {expr: count(ALERTS), eval_time: 21m, exp_samples: [{value: 1}]}
+
+  - name: a failed write is no alert if it is old, or tokens have followed it, or another alert covers it
+    interval: 10s
+    input_series:
+      - {series: 'up{job="enbanc", instance="a"}', values: 1x180}
+      - {series: 'enbanc_http_requests_total{job="enbanc", instance="a", status="504"}', values: 7x59 8x59 9x60}
+      - {series: enbanc_sessions, values: 0x110 3x69}
+      - {series: enbanc_engine_committed_total, values: 500x62 600x117}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WritesFailing}
+      - {eval_time: 11m, alertname: WritesFailing}
+      - {eval_time: 21m, alertname: WritesFailing}
+
   - name: a firm's second server is missed
     interval: 1m
     input_series:

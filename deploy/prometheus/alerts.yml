@@ -30,6 +30,17 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Sessions that wait for no silent firm are open, but no token is committed."}
 
+      # A gateway's first 504 begins a series, in which `increase` sees no rise.
+      - alert: WritesFailing
+        expr: >-
+          count(increase(enbanc_http_requests_total{status="504"}[5m]) > 0
+          or (enbanc_http_requests_total{status="504"} unless enbanc_http_requests_total offset 5m)
+          and on (job, instance) up offset 5m == 1)
+          unless sum(increase(enbanc_engine_committed_total[5m])) > 0
+          unless count(ALERTS{alertname="NothingCommitted"})
+        labels: {severity: page}
+        annotations: {summary: "The store has failed to save a request, and no token has been committed since."}
+
       - alert: SessionsPaused
         expr: >-
           max(enbanc_sessions_paused) > 0
