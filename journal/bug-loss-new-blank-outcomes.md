@@ -26,8 +26,12 @@ Now a copy is checked, and sealed, against its source's log before it is used. A
 `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` and `test_a_copy_does_not_take_over_a_wrong_outcome` failed without that.
 It costs a copy one reading of that log, and a node whose old log alone is bad now copies the database.
 
-**Left open.** A node that has no seal, or lacks a file of the log since, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. Both cases of `test_a_record_that_nothing_vouches_for_is_not_trusted` are expected failures.
-Condemning such a node was considered and not built: one large restore could condemn all three.
+**A lost seal.** One missing or blank file was enough to end the check, so the seal is now written twice, and either copy serves. An older seal vouches as well as a newer one, so nothing new is condemned.
+The cases `the seal` and `the seal's content` of `test_a_record_that_nothing_vouches_for_is_not_trusted` failed without that. It costs each check one more small flush. It only narrows the gap below.
+
+**Left open.** A node that has neither copy of its seal, or lacks a file of the log since, takes its record on trust and seals that. A standby with a slow disk puts its checks off, and can get so far. Those two cases of `test_a_record_that_nothing_vouches_for_is_not_trusted` are expected failures.
+Condemning a node for missing log was built, and [failed](bug-loss-new-recycled-log-condemned.md): it condemned sound nodes, and tokens were lost. It covered only log that a sound node was thought to keep. Condemning for any gap was not built, since one large restore could condemn all three.
+Nor was condemning a node with no seal: every new or upgraded database begins without one.
 Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).
 
-**Blank log passed for missing log.** That undoing counted only two of PostgreSQL's errors as damage. A tester, a model, blanked a sector at a record's start, or the page that the seal points to, and a sector of `pg_xact`. That disk won, and 20 confirmed keys were gone. Now every unreadable record in a file that exists is damage, which is the tester's own proposal. The case `at the seal` of `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` failed without it. From the same tester's reading, a rewind now stops if its source's `CHECKPOINT` fails, which has no test.
+**Blank log passed for missing log.** That undoing counted only two of PostgreSQL's errors as damage. A tester, a model, blanked a sector at a record's start, or the page that the seal points to, and a sector of `pg_xact`. That disk won, and 20 confirmed keys were gone. Now every unreadable record in a file that exists is damage, which is the tester's own proposal. The case `at the seal` of `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` failed without it. From the same tester's reading, a rewind now stops if its source's `CHECKPOINT` fails, which `test_no_rewind_begins_if_its_source_cannot_make_a_checkpoint` shows on real nodes. It failed with that fix taken out.

@@ -9,13 +9,12 @@
 
 **Test.** In `tests/replica/test_blank_outcomes.py`, `test_a_standby_that_lost_its_newest_file_of_outcomes_is_condemned` uses real nodes, and
 `test_damage_that_hides_an_extension_does_not_end_the_check` a real standby, from which the extension's row is withheld.
-All three cases failed without the fix. `test_only_files_that_a_vacuum_removes_may_be_missing` covers several files, removed ones and wraparound, with a stand-in for PostgreSQL. No test has a real vacuum remove a file. All three failed with the two fixes taken out.
+All three cases failed without the fix. `test_only_files_that_a_vacuum_removes_may_be_missing` covers several files, removed ones and wraparound, with a stand-in for PostgreSQL. All three failed with the two fixes taken out.
 
 **Cost.** Two small queries for each check. A superuser who drops `pg_walinspect` makes every node count as damaged.
 
 **Tried and dropped.** These were considered and not built. The control file's oldest transaction lags a vacuum's removal of files, so it would condemn sound nodes.
 So would taking any seal as proof of the extension: a restarted standby can let clients in before it has replayed as far as it once had.
 
-**Left open.** A node with no seal yet still cannot tell a hidden extension from none. By reading, a standby that crashes just after a vacuum has removed a file, and is checked before it has
-replayed that vacuum again, is taken for damaged, and copies the database.
+**Left open.** A node with no seal yet still cannot tell a hidden extension from none. The first fix also [condemned a standby that crashed just after a vacuum](bug-stop-new-vacuum-condemned.md).
 The tester also read that any error in reading the log since the seal makes a node trust its record, so damage to both goes unnoticed. That was [shown and mended later](bug-loss-new-blank-outcomes.md), but for a node that has no seal or is far past it.

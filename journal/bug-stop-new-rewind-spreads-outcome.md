@@ -12,4 +12,4 @@
 
 **Cost.** A rewind reads the primary's log since its last check. If that reading is interrupted, a copy follows.
 
-**Left.** By the code, if the primary ends another checkpoint and another check while the files are read, its seal is too new to compare with. That check has just found its record sound.
+It [missed a source that sealed again meanwhile](bug-stop-new-later-seal-unchecked.md).

@@ -49,11 +49,11 @@ def committed(trio: Trio, node: int, xid: int) -> bool:
     return (trio.folder(node) / "postgres/pg_xact/0000").read_bytes()[xid // 4] >> xid % 4 * 2 & 3 == 1
 
 
-async def administrator(trio: Trio, node: int) -> Connection:
-    """In the database that has the extensions."""
+async def administrator(trio: Trio, node: int, database: str = "enbanc") -> Connection:
+    """By default in the database that has the extensions."""
     host, port = address.split(trio.nodes[node])
     ssl = tls(trio.folder(node) / "run/identity")
-    return await connect(host=host, port=port, ssl=ssl, user="postgres", database="enbanc", direct_tls=False)
+    return await connect(host=host, port=port, ssl=ssl, user="postgres", database=database, direct_tls=False)
 
 
 async def restartpoint(trio: Trio, primary: int, standby: int) -> None:
@@ -211,6 +211,35 @@ async def test_a_rewind_does_not_take_over_a_wrong_outcome(trio: Trio) -> None:
 
 
 @pytest.mark.heavy
+async def test_a_copy_is_checked_though_its_source_has_sealed_again(trio: Trio, tmp_path: Path) -> None:
+    """The copy's record is read before the source's next checkpoint and check, and its seal after them."""
+    primary, *_ = await trio.healthy()
+    admin = await administrator(trio, primary)
+    ask, record = functools.partial(fetch, admin), trio.folder(primary) / "postgres/pg_xact"
+    source, copy = tmp_path / "source", tmp_path / "copy"
+    xid = await admin.fetchval("SELECT txid_current()")
+    await admin.execute("CHECKPOINT")
+    [(written,)] = await ask(outcomes._WRITTEN)
+    shutil.copytree(record, copy / "pg_xact")
+    await burn(trio, primary, xid + 16 * SECTOR)
+    await admin.execute("CHECKPOINT")
+    shutil.copytree(record, source / "pg_xact")
+    assert await outcomes.damage(ask, source) == ""
+    await burn(trio, primary, xid + 17 * SECTOR)
+    shutil.copy(source / "enbanc_outcomes", copy)
+    flip(copy, xid, 1)
+    assert "pg_xact/0000" in await outcomes.damage_in_copy(ask, copy, written)
+    flip(copy, xid, 1)
+    (copy / "pg_xact/0FFF").write_bytes(b"\0\1")  # as if a vacuum had since removed it from the source
+    assert await outcomes.damage_in_copy(ask, copy, written) == ""
+    (copy / "pg_xact/0FFF").unlink()
+    await admin.execute("CHECKPOINT")
+    shutil.copytree(record, copy / "pg_xact", dirs_exist_ok=True)  # as replay would leave it
+    assert await outcomes.damage(ask, copy) == ""
+    admin.terminate()
+
+
+@pytest.mark.heavy
 async def test_a_standby_that_lacks_the_log_since_its_seal_is_sound(trio: Trio, tmp_path: Path) -> None:
     """A new copy with an older seal stands for one that was not checked, or whose replay lags."""
     primary, standby, _ = await trio.healthy()
@@ -229,7 +258,10 @@ async def test_a_standby_that_lacks_the_log_since_its_seal_is_sound(trio: Trio, 
 
 
 @pytest.mark.heavy
-async def test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed(trio: Trio) -> None:
+@pytest.mark.parametrize("restarted", [False, True])
+async def test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed(
+    trio: Trio, restarted: bool
+) -> None:
     """Both other nodes come back with old disks, and then with their newer ones."""
     _, victim, _ = await trio.healthy()
     others = sorted({0, 1, 2} - {victim})
@@ -253,6 +285,11 @@ async def test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed
         (trio.root / f"old {node}").rename(trio.folder(node))
     trio.start(*others)
     await until(lambda: re.search("has an old one|copying the database", trio.log(victim)[since:]))
+    if restarted:
+        trio.kill(victim)
+        since = len(trio.log(victim))
+        trio.start(victim)
+        await until(lambda: re.search("has an old one|copying the database", trio.log(victim)[since:]))
     assert "primary" not in await trio.roles()
     trio.kill(*others)
     for node in others:
@@ -262,10 +299,23 @@ async def test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed
     await trio.healthy()
     async with await open_store(trio.address) as store:
         assert await store.registry.get("late")
+    assert not list(trio.folder(victim).glob("followed-*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left to compare it with")
-@pytest.mark.parametrize("lost", ["a file of log", "the seal"])
+_UNVOUCHED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing is left to compare it with"
+)
+
+
+@pytest.mark.parametrize(
+    "lost",
+    [
+        "the seal",
+        "the seal's content",
+        pytest.param("its spare too", marks=_UNVOUCHED),
+        pytest.param("a file of log", marks=_UNVOUCHED),
+    ],
+)
 async def test_a_record_that_nothing_vouches_for_is_not_trusted(tmp_path: Path, lost: str) -> None:
     now = {outcomes._WRITTEN: 100, outcomes._END: 110, outcomes._OLDEST: 3}
 
@@ -279,6 +329,11 @@ async def test_a_record_that_nothing_vouches_for_is_not_trusted(tmp_path: Path, 
     await outcomes.damage(ask, tmp_path)
     if lost == "the seal":
         (tmp_path / "enbanc_outcomes").unlink()
+    elif lost == "the seal's content":
+        (tmp_path / "enbanc_outcomes").write_bytes(bytes(512))
+    elif lost == "its spare too":
+        for name in "enbanc_outcomes", "enbanc_outcomes_spare":
+            (tmp_path / name).unlink(missing_ok=True)
     else:
         now |= {outcomes._WRITTEN: 2 << 24, outcomes._END: 2 << 24}
     flip(tmp_path, 4, 1)
@@ -420,6 +475,47 @@ async def test_a_standby_that_lost_its_newest_file_of_outcomes_is_condemned(
         trio.start(victim)
         await trio.healthy()
         assert condemned_since(trio, [0, 0, 0]) == [victim]
+
+
+@pytest.mark.heavy
+async def test_a_standby_that_has_yet_to_replay_a_vacuum_again_is_sound(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    """The vacuum removed a file of outcomes just before a power cut. Replay is held while it is checked."""
+    with Trio(tmp_path_factory.mktemp("store")) as trio:
+        primary, *_ = await trio.healthy()
+        await burn(trio, primary, (1 << 20) + SECTOR)
+        primary, victim, _ = await trio.healthy()
+        data = trio.folder(victim) / "postgres"
+        await until((seal := data / "enbanc_outcomes").exists)
+        earlier = seal.read_bytes()
+        async with superuser(trio, primary) as admin:
+            await admin.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+            for database in "template0", "template1", "enbanc":
+                other = await administrator(trio, primary, database)
+                await other.execute("VACUUM FREEZE")
+                other.terminate()
+            await restartpoint(trio, primary, victim)
+            await admin.execute("CREATE TABLE public.last_commit ()")
+            await admin.execute("VACUUM (FREEZE, TRUNCATE false)")  # or a restart would open after it
+        await until(lambda: not (data / "pg_xact/0000").exists())
+        trio.kill()
+        seal.write_bytes(earlier)  # in case a check has come between
+        with (data / "postgresql.auto.conf").open("a") as settings:
+            settings.write("recovery_min_apply_delay = '1h'\n")  # Patroni removes it
+        since = len(trio.log(victim))
+        trio.start(victim)
+        await trio.logged(victim, "ready to accept read-only connections", since)
+        async with superuser(trio, victim) as admin, asyncio.timeout(120):
+            held = "SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryApplyDelay'"
+            while not await admin.fetch(held):  # noqa: ASYNC110
+                await asyncio.sleep(0.02)
+        (replay := trio.program(victim, "startup")).suspend()
+        trio.start(*{0, 1, 2} - {victim})
+        await until(lambda: "disagrees with the log" in trio.log(victim)[since:])
+        replay.resume()
+        await trio.healthy()
+        assert condemned_since(trio, [0, 0, 0]) == []
 
 
 @pytest.mark.heavy

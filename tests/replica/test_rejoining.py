@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import signal
 
 import psutil
@@ -184,3 +185,20 @@ async def test_a_former_primary_whose_log_is_gone_copies_at_once(trio: Trio) -> 
     async with asyncio.timeout(120), await open_store(trio.address) as store:
         await trio.healthy()
         assert await store.registry.get("note") == note
+
+
+async def test_no_rewind_begins_if_its_source_cannot_make_a_checkpoint(trio: Trio) -> None:
+    """pg_rewind would go by an earlier one. A busy machine can choose a copy, which needs one too."""
+    first, second = await depose(trio)
+    since = len(trio.log(first))
+    needed = trio.folder(second) / "postgres/pg_logical/snapshots"
+    hidden = needed.rename(trio.root / needed.name)
+    try:
+        trio.signal(first, signal.SIGCONT)
+        await until(lambda: re.search("checkpoint request failed|caught up", trio.log(first)[since:]))
+        said = trio.log(first)[since:]
+    finally:
+        hidden.rename(needed)
+    assert "checkpoint request failed" in said
+    assert "rewinding the database" not in said or re.search("psql failed: .*checkpoint request", said)
+    await trio.healthy()

@@ -1,10 +1,14 @@
 """enbanc makes no subtransactions in PostgreSQL, but another client of its database may."""
 
+import contextlib
+from pathlib import Path
+
+import asyncpg
 import pytest
 
 from enbanc.store.postgres.servers import dial
 from tests.replica.load import loaded
-from tests.replica.test_blank_outcomes import condemned_since, restartpoint
+from tests.replica.test_blank_outcomes import administrator, condemned_since, restartpoint
 from tests.replica.test_rejoining import superuser
 from tests.replica.trio import Trio
 
@@ -32,3 +36,28 @@ async def test_the_store_opens_after_a_power_cut_amid_savepoints(trio: Trio, sav
     assert await owner.fetchval("SELECT count(*) FROM marks") == 0
     owner.terminate()
     assert condemned_since(trio, [0, 0, 0]) == []
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=asyncpg.CannotConnectNowError, reason="no complete list is left")
+async def test_a_database_opens_though_savepoints_have_outlasted_its_log(tmp_path: Path) -> None:
+    """A node that does not open cannot vote, and a power cut leaves all three so."""
+    with Trio(tmp_path) as trio:
+        primary, standby, _ = await trio.healthy()
+        with contextlib.ExitStack() as stack:
+            stack.callback((outsider := await administrator(trio, primary)).terminate)
+            await outsider.execute("CREATE TABLE public.marks (n int)")
+            await outsider.execute("BEGIN" + "; SAVEPOINT step; INSERT INTO public.marks VALUES (1)" * 70)
+            async with superuser(trio, primary) as admin:
+                await admin.execute("SELECT pg_switch_wal()")
+                await restartpoint(trio, primary, standby)
+                first = await admin.fetchval("SELECT pg_walfile_name(redo_lsn) FROM pg_control_checkpoint()")
+            trio.kill()
+        for file in (trio.folder(standby) / "postgres/pg_wal").glob("?" * 24):
+            if file.name[8:] < first[8:]:
+                file.unlink()  # as a gigabyte of writes would
+        since = len(trio.log(standby))
+        trio.start(standby)
+        await trio.logged(standby, "waiting for WAL to become available", since)
+        async with superuser(trio, standby):
+            pass

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from enbanc.files import sync_folder, write_private
 from enbanc.replica import savepoints
-from enbanc.replica.election import EMPTY
+from enbanc.replica.election import EMPTY, Position
 from enbanc.replica.installed import postgres_for
 from enbanc.replica.programs import Process, ProgramFailed, Programs
 from enbanc.replica.timelines import Timelines, parse_lsn
@@ -31,6 +31,7 @@ _TIMELINES = re.compile(r"(?:checkpoint's TimeLineID|loc's timeline):\s+(\d+)")
 _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
 _HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
 """The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
+_FOLLOWED = re.compile(r"followed-(\d+)-(\d+)")
 _REDO = "SELECT redo_lsn FROM pg_control_checkpoint()"
 _Vet = Callable[[str, Path, int], Awaitable[None]]
 """Takes a source, the folder with its files, and a place in its log before which they hold every commit."""
@@ -84,7 +85,7 @@ class Disk:
             self._origin = os.fstat(lock.fileno())
         self.surplus = self._surplus.exists()
         """Whether the database has been given up. It counts again once it is a copy of the primary's."""
-        self.followed = EMPTY
+        self.followed = max(self._kept_places().values(), default=EMPTY)
         """How far it had last replayed as a standby. What it had received may end in part of a record."""
         self.timelines = Timelines(folder, self.data)
         self.programs = Programs(self.run, self.data)
@@ -290,6 +291,18 @@ class Disk:
                 raise BadSource(set(_BAD_CHECKSUM.findall(error.output))) from error
             raise
 
+    def keep_followed(self) -> None:
+        """Until the database is replaced. It is all in a file's name, which a full disk still takes."""
+        if self.followed != EMPTY:
+            try:
+                self._mark(self.data.with_name("followed-{}-{}".format(*self.followed)), present=True)
+            except OSError as error:
+                log.error("a restart would forget how far the damaged database had got", reason=str(error))
+
+    def _kept_places(self) -> dict[Path, Position]:
+        names = {path: _FOLLOWED.fullmatch(path.name) for path in self.data.parent.iterdir()}
+        return {path: Position(int(name[1]), int(name[2])) for path, name in names.items() if name}
+
     def give_up(self) -> None:
         """Only after this may the database be changed in place, or removed."""
         try:
@@ -352,7 +365,8 @@ class Disk:
     def _install(self) -> None:
         self._complete.rename(self.data)
         sync_folder(self.data.parent)
-        self._rewinding.unlink(missing_ok=True)
+        for outdated in self._rewinding, *self._kept_places():
+            outdated.unlink(missing_ok=True)
         self._mark(self._surplus, present=False)
         self.surplus = False
         self.programs.postgres = postgres_for(self.data)  # a copy has the primary's version

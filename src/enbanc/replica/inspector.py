@@ -48,10 +48,12 @@ class Inspector:
             await asyncio.sleep(POLL_S)
 
     async def _inspect(self, condemn: Callable[[str], None]) -> None:
-        member, due, excuse = self._member, 0.0, ""
+        """Files can be ahead of a replay that has begun again, so what is found during that must recur."""
+        member, due, excuse, found = self._member, 0.0, "", ""
         while True:
             await asyncio.sleep(POLL_S)
-            if not member.reading or member.damaged:
+            reading = member.reading
+            if not reading or member.damaged or (found and reading.recovering):
                 continue
             if self._rest() and (time.monotonic() < due or member.duty() == "slow standby"):
                 continue
@@ -64,7 +66,9 @@ class Inspector:
                     log.info("the check of the pages was interrupted", reason=excuse)
                 await asyncio.sleep(1)
                 continue
-            if found:
+            if found and reading.recovering:
+                log.info("the check will be repeated once the log has been replayed", found=found)
+            elif found:
                 condemn(found)
             member.inspected, member.inspected_in = not found, "" if found else reign
             self.cut_short, due = 0, time.monotonic() + _EVERY_S

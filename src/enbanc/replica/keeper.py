@@ -128,11 +128,14 @@ class Keeper:
             self._condemn(found.cause)
 
     def _condemn(self, cause: str) -> None:
+        self._disk.keep_followed()
         log.error("the database is damaged", cause=cause, set_aside_as=str(self._disk.set_aside))
         self._member.damaged = True
 
     async def _obtain(self) -> None:
         """Only when all three nodes say they have never had a database is a new one created."""
+        if self._member.damaged:
+            self._disk.keep_followed()  # it went on replaying until it had stopped
         self._member.empty = True
         while self._member.working_primary() is None and not self._may_create():  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)

@@ -346,7 +346,8 @@ class Member:
                 await self._implore(
                     "another store node has lost its database too, or has an old one, "
                     "so the last commits may be only here; "
-                    "repair this one and restart it, or give them up by emptying its data_dir"
+                    "bring the other's disk back, repair this one and restart it, "
+                    "or give them up by emptying this one's data_dir"
                 )
             elif surplus and election.all_lost(recess, self._ballots()):
                 await self._implore(

@@ -19,8 +19,9 @@ import structlog
 
 from enbanc.files import sync_folder
 
-_SEAL = "enbanc_outcomes"
-"""In the database's own folder, so that a copy or a rewind brings the seal of the history that it brings."""
+_SEALS = "enbanc_outcomes", "enbanc_outcomes_spare"
+"""In the database's own folder, so that a copy or a rewind brings the seal of the history that it brings.
+It is kept twice, since the fault that harms the record may take a file too."""
 _IN_FILE = 1 << 20
 _FILES = 1 << 12
 """After so many, their numbers wrap around."""
@@ -82,35 +83,42 @@ async def damage(ask: Ask, data: Path) -> str:
     if seal and seal.lsn > written:  # replay began at an earlier checkpoint, as after a rewind
         await ask("CHECKPOINT")
         [(written,)] = await ask(_WRITTEN)
+    if seal and seal.lsn > written:
+        return ""  # it came with a copy or a rewind, from a node that was a checkpoint ahead
     return await _damage(ask, data, seal, written)
 
 
 async def damage_in_copy(ask: Ask, copy: Path, written: int) -> str:
     """The same for a copy or a rewind that has not started. `ask` asks its source.
 
-    `written` is where the source's last checkpoint began, before any of its files were read.
+    `written` is where the source's last checkpoint began, before any of its files were read. The seal may
+    be of a later one. It then moves back, so that the copy's first check can use it.
     """
     seal = await asyncio.to_thread(_load, copy)
     return await _damage(ask, copy, seal, written) if seal else ""
 
 
 async def _damage(ask: Ask, data: Path, seal: _Seal | None, written: int) -> str:
-    if seal and seal.lsn > written:
-        return ""  # it came with a copy or a rewind, from a node that was a checkpoint ahead
     record = await asyncio.to_thread(_read, data)
     [(end,)] = await ask(_END)
+    if seal and seal.lsn > max(written, end):
+        return ""  # the source is a standby that has yet to replay as far as its own seal
     try:
-        commits = await _commits(ask, seal.lsn, end) if seal else None
+        commits = await _commits(ask, min(seal.lsn, written), end) if seal else None
         recent = await _commits(ask, written, end) if commits is None else commits
     except _BadLog:
         return "the log that must vouch for pg_xact is damaged"
     if seal and commits is not None:
         [(oldest,)] = await ask(_OLDEST)
-        # Replay takes a missing file for a blank one.
-        record = {(oldest // _IN_FILE + later) % _FILES: b"" for later in range(_FILES // 2)} | record
-        if wrong := await asyncio.to_thread(_wrong_files, record, seal, commits, written):
+        needed = {(oldest // _IN_FILE + later) % _FILES: b"" for later in range(_FILES // 2)}
+        record = needed | record  # Replay takes a missing file for a blank one.
+        if seal.lsn > written:
+            wrong = await asyncio.to_thread(_wrong_by_later_seal, record, seal, commits) & needed.keys()
+        else:
+            wrong = await asyncio.to_thread(_wrong_files, record, seal, commits, written)
+        if wrong:
             return f"pg_xact/{min(wrong):04X} disagrees with the log about which transactions committed"
-    if recent is not None and (not seal or seal.lsn < written):
+    if recent is not None and (not seal or seal.lsn != written):
         later = [xid for xid, lsn in recent.items() if lsn >= written]
         digests = await asyncio.to_thread(_digests, record, later)
         kept = {file: digest for file, digest in digests.items() if digest}
@@ -148,6 +156,17 @@ def _wrong_files(record: _Record, seal: _Seal, commits: dict[int, int], written:
     return wrong
 
 
+def _wrong_by_later_seal(record: _Record, seal: _Seal, commits: dict[int, int]) -> set[int]:
+    """Those of the `commits` that are sealed need not be in the record yet, so they are put in."""
+    full = {file: bytearray(content) for file, content in record.items()}
+    for file, at, bit in (_place(xid) for xid, lsn in commits.items() if lsn < seal.lsn):
+        content = full.setdefault(file, bytearray())
+        content.extend(bytes(max(0, at + 1 - len(content))))
+        content[at] |= bit
+    unsealed = {xid: lsn for xid, lsn in commits.items() if lsn >= seal.lsn}
+    return _wrong_files({file: bytes(content) for file, content in full.items()}, seal, unsealed, seal.lsn)
+
+
 def _digests(record: _Record, without: Iterable[int]) -> dict[int, int]:
     """That of a file with no commit is 0."""
     rest = {file: bytearray(content) for file, content in record.items()}
@@ -170,18 +189,19 @@ def _read(data: Path) -> _Record:
 
 
 def _load(data: Path) -> _Seal | None:
-    try:
-        return msgspec.json.decode((data / _SEAL).read_bytes(), type=_Seal)
-    except (FileNotFoundError, msgspec.DecodeError):
-        return None
+    for name in _SEALS:
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.json.decode((data / name).read_bytes(), type=_Seal)
+    return None
 
 
 def _save(data: Path, seal: _Seal) -> None:
     draft = data / "pgsql_tmp.outcomes"  # copies and rewinds skip this prefix
-    with draft.open("wb") as file:
-        file.write(msgspec.json.encode(seal))
-        file.flush()
-        os.fchown(file.fileno(), data.stat().st_uid, -1)
-        os.fsync(file.fileno())
-    draft.replace(data / _SEAL)
+    for name in _SEALS:
+        with draft.open("wb") as file:
+            file.write(msgspec.json.encode(seal))
+            file.flush()
+            os.fchown(file.fileno(), data.stat().st_uid, -1)
+            os.fsync(file.fileno())
+        draft.replace(data / name)
     sync_folder(data)

@@ -65,6 +65,11 @@ class Reading(NamedTuple):
     def position(self) -> Position:
         return Position(self.timeline, self.lsn)
 
+    @property
+    def recovering(self) -> bool:
+        """Whether it may have yet to replay again what it had before it started."""
+        return not (self.primary or self.streaming or self.idle)
+
     def at_rest_in(self, recess: str, *, unled: bool) -> bool:
         """`unled` says that nothing is left that could make it follow an earlier primary."""
         joined = recess_socket(recess) in self.source or (unled and not self.source)
