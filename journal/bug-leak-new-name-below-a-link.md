@@ -15,3 +15,7 @@
 **Tried and dropped.** Giving a name of one word its own placeholder, which parted `rooms/` from `Kestrel` in a real link.
 
 **With punctuation.** Another tester, a model, showed that `Zorbix's` and `(Zorbix)` were still forgotten. Each word of what the link took is now looked up too. Both cases failed before.
+
+**A last line such as `Bid`.** The rule for contract words also cut a link that wrapped after `Kestrel-`, `Kestrel_` or `part=`, and the firms read `Bid`. It no longer applies after a sign in which a link hardly ends. Three cases of `test_a_link_or_a_wrapped_email_is_hidden_whole` failed without that. A clause's first word is now hidden below a link that does end in one such sign.
+
+The same was built for a `/`, and undone. It hid `Bid` below `rooms/`, but also `Payment` in `Payment is due` below `www.example.com/terms/`, which is this bug again. `test_a_link_that_wraps_after_a_slash_keeps_a_last_word_of_any_contract` is an expected failure.

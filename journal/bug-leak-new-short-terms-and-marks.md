@@ -18,6 +18,8 @@
 
 Another model checked that change of the test. It had also dropped `kqvco`, unsaid, and `kqvltd` and `kqvllc` were sent too. A short term now also shows before a company's legal form, and that case is back, having failed without the fix. `mykqv` and `kqvbidco` stay readable, as in 0.2.0: nothing tells them from a word that the list lacks.
 
-A tester, a model, then showed that `bpag`, `bpaps` and `bpptyltd` were still sent: those forms matched only in their own case, or with a space between them. Up to four forms may now be joined, and that case failed without the fix. Matching them in any case was tried and undone: another tester, a model, got `[Party 1]se` for lapse and `[Party 1]ab Emirates`, which changes the text and spells the term out. So `bpag` stays readable, as the manual says. The `rinse` case failed before that was undone.
+A tester, a model, then showed that `bpag`, `bpaps` and `bpptyltd` were still sent: those forms matched only in their own case, or with a space between them. Up to four forms may now be joined, and that case failed without the fix. Matching them in any case was tried and undone: another tester, a model, got `[Party 1]se` for lapse and `[Party 1]ab Emirates`, which changes the text and spells the term out. So `bpag` stayed readable. The `rinse` case failed before that was undone.
 
 That undoing left `bpptylimited` readable, as one more tester, a model, showed. Joined forms of five letters or more match in any case again, and that case failed without it.
+
+**Narrowed.** A short form in lower case now counts where the whole can be no English word: the term starts with two consonants that start none (`bpag`), or the form ends none (`ingnv`). The BP and ING cases failed without it. Of the 285,977 words in Debian's `wamerican-huge`, the new rule would split only `HBase` and `mdse`, for someone who hides HB or MD. `sapse` has the form of lapse, and stays readable: `test_a_short_term_is_hidden_before_a_legal_form_that_also_ends_words` is an expected failure.

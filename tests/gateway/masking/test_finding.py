@@ -112,6 +112,7 @@ def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
         "https://deals.example.com/view?ids=4471,\n88213",
         "https://deals.example.com/view;\nOkonkwo's",
         "www.\nkestrel.law",
+        *(f"https://deals.example.com/{start}\nBid" for start in ("Kestrel-", "Kestrel_", "open?part=")),
         *(
             f"https://deals.example.com/br\n{rest}"
             for rest in ("and/or/kestrel", "and/or\n/kestrel", "(acme)the", "(ii)kestrel")
@@ -138,6 +139,8 @@ async def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
         ("see www.example.com/terms;\n(ii)the fee", "see [Website 1];\n(ii)the fee"),
         ("it starts with https://\nand is safe", "it starts with https://\nand is safe"),
         ("see www.example.com/\nPayment is due", "see [Website 1]\nPayment is due"),
+        ("see www.example.com/terms/\nPayment is due", "see [Website 1]\nPayment is due"),
+        ("see www.example.com/terms--\nPayment is due", "see [Website 1]--\nPayment is due"),
         ("www.example.com/\nZorbix Widgets Limited pays", "[Website 1]\n[Party 1] pays"),
         ("see www.example.com/\n$5,000 is due", "see [Website 1]\n[Amount 1] is due"),
         ("see www.example.com/\n2.1 The fee", "see [Website 1]\n2.1 The fee"),
@@ -147,6 +150,11 @@ async def test_a_link_or_a_wrapped_email_is_hidden_whole(detail: str) -> None:
 )
 async def test_a_link_does_not_take_in_the_prose_below_it(text: str, expected: str) -> None:
     assert await masked(text) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads the same as a link above a clause")
+async def test_a_link_that_wraps_after_a_slash_keeps_a_last_word_of_any_contract() -> None:
+    assert "Bid" not in await masked("send it to https://deals.example.com/rooms/\nBid at once")
 
 
 def test_a_long_link_that_overlaps_itself_is_refused_before_it_is_looked_at_everywhere() -> None:

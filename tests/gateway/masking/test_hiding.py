@@ -54,6 +54,10 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
         ("kqv", "kqvptyltd, kqvcoltd", "[Name 1]ptyltd, [Name 1]coltd"),
         ("kqv", "kqvptylimited, kqvgmbhcokg", "[Name 1]ptylimited, [Name 1]gmbhcokg"),
         ("RIN", "rinse, rinab", "rinse, rinab"),
+        ("BP", "bpag, bpaps, bpse", "[Name 1]ag, [Name 1]aps, [Name 1]se"),
+        ("ING", "ingnv, ingbv, ingcokg", "[Name 1]nv, [Name 1]bv, [Name 1]cokg"),
+        ("SN", "snag, snaps", "snag, snaps"),
+        ("FT", "FTSE", "FTSE"),
         ("kqv", "kqvco, kqvltd, kqvgmbh", "[Name 1]co, [Name 1]ltd, [Name 1]gmbh"),
         ("AXA", "AXA, taxable", "[Name 1], taxable"),
         ("TUI", "TUI, gratuity", "[Name 1], gratuity"),
@@ -69,6 +73,11 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
 )
 def test_short_terms_marks_and_umlauts(term: str, text: str, expected: str) -> None:
     assert hide([text], {}, Terms((term,)), (), ordinary).texts == [expected]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of a word such as lapse")
+def test_a_short_term_is_hidden_before_a_legal_form_that_also_ends_words() -> None:
+    assert hide(["sapse"], {}, Terms(("SAP",)), (), ordinary).texts == ["[Name 1]se"]
 
 
 @given(

@@ -18,6 +18,8 @@ _NEXT_LINE = re.compile(
 _INNER_SIGN = re.compile(r"[/=&%_#?]|\.[a-z]{2,5}\Z")
 _NUMBERING = re.compile(r"\d{1,2}(?:\.\d{1,2})*|\(\w{1,4}")
 _ITEM = re.compile(r"\A\((?:[ivx]{1,4}|[a-z]|\d{1,2})\)")
+_UNFINISHED = re.compile("[-\u2010\u2011\xad_&=#%+~]")
+"""A line of a link that ends in one of these is hardly its last. One that ends in / often is."""
 _HAS_PATH = re.compile(r"[^/]/(?!/)(?<!:/)|[?#]")
 
 
@@ -39,7 +41,9 @@ def _goes_on(line: re.Match[str], has_path: bool, ordinary: Ordinary) -> bool:
     piece, last = line["piece"], line.string[line.end("edge") - 1]
     if LINK.match(piece) or _NUMBERING.fullmatch(piece) or piece.lower() in GRAMMAR:
         return False
-    if (_is_grammar(piece) or _opens_a_clause(piece)) and not _NEXT_LINE.match(line.string, line.end()):
+    is_cut = _UNFINISHED.fullmatch(line["edge"] or last)
+    is_prose = _is_grammar(piece) or (_opens_a_clause(piece) and not is_cut)
+    if is_prose and not _NEXT_LINE.match(line.string, line.end()):
         return False
     if _INNER_SIGN.search(piece) or plain(last).text in "/-_&=#%+~":  # A soft hyphen becomes nothing.
         return True

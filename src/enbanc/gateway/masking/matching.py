@@ -138,7 +138,7 @@ class Haystack:
             last += 1
         rest = text[first:start] + text[end:last]
         compound = (first == start or last == end) and len(rest) > 2 and self._ordinary(rest)
-        compound |= first == start and is_joined_form(rest)
+        compound |= first == start and is_joined_form(text[start:end], rest)
         return (telling or compound) and not all(map(self._ordinary, _WORD.findall(text[first:last])))
 
     def _located(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:

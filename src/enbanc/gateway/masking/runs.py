@@ -30,14 +30,21 @@ _FORM_AHEAD = re.compile(rf"(?: (?:of )?[A-Z]\w+){{0,2}},? {_FORM}")
 _SHORT_WORDS = re.compile(r"(?: [a-z]{1,4}){1,2} ")
 _YEAR = re.compile(r" (?:19|20)\d\d ")
 _DAY = re.compile(r"\d(?:st|nd|rd|th)?(?: day of| of)? \Z")
+_STARTS_NO_WORD = re.compile("(?i)[bcdfghjklmnpqrtvwxz][bcdfgjkmpqstvxz]")
+_ENDS_NO_WORD = re.compile(r"(?:[bn]v|k[gk]|kft|ulc|fze|fzco|jsc)\Z")
 _HAS_A_SEAT = ("bank", "university", "college", "institute", "society", "school", "church", "estate")
 _LONGEST = 12
 """Words."""
 
 
-def is_joined_form(letters: str) -> bool:
-    """As in a domain's name: ptyltd. A short one must need no capitals: SE and AB end lapse and Arab."""
-    return bool(re.fullmatch(_JOINED_FORMS, letters.title(), re.IGNORECASE if len(letters) > 4 else 0))
+def is_joined_form(name: str, letters: str) -> bool:
+    """As in a domain's name: ptyltd.
+
+    SE and AB also end lapse and Arab, so a short form that needs its capitals counts only in what is no word.
+    """
+    is_no_word = letters.islower() and (_STARTS_NO_WORD.match(name) or _ENDS_NO_WORD.search(letters))
+    any_case = len(letters) > 4 or is_no_word
+    return bool(re.fullmatch(_JOINED_FORMS, letters.title(), re.IGNORECASE if any_case else 0))
 
 
 def runs(reading: Reading) -> Iterator[Run]:
