@@ -10,6 +10,8 @@
 
 **Test.** `test_a_rule_that_cannot_show_text_does_not_bring_it_back` and the one after it, in `tests/documents/test_left_out.py`.
 
-**Cost.** A rule such as `@media print {body {color: #000}}` still keeps a redaction that sets only its background, with two remarks. That case of `test_a_rule_that_cannot_show_text_does_not_bring_it_back` is an expected failure.
+**Cost.** A rule that may give the letters another colour keeps a redaction that sets only its background, with two remarks.
 
 **Tried and dropped.** Nothing else was tried.
+
+**A rule for black.** `@media print {body {color: #000}}` kept such a redaction too. A rule that may blacken letters now puts their colour in doubt only if they are not black anyway. Two cases of the first test failed without that, and four of the second show what is still read.

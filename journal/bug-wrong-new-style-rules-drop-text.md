@@ -13,3 +13,5 @@
 **Cost.** A keyframe that sets a colour keeps a redaction that is made by a class, with remarks. White text whose background comes from a rule under a missing wrapper is left out, with remarks.
 
 **Tried and dropped.** Nothing else was tried.
+
+**The missing wrapper.** A fix was built and undone: where the first part of a selector matched nothing, its background was put in doubt for the rest. `.page h1 {background: navy}` then kept a white heading. But `.dark p {background: navy}`, a theme that is not in use, brought back white text that no browser shows. The file does not say which wrapper a viewer adds, and sending hidden text is the worse error. That case is now in `test_a_rule_that_cannot_show_text_does_not_bring_it_back`, and `test_white_text_is_read_if_a_viewers_wrapper_gives_it_a_background` is an expected failure.

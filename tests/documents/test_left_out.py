@@ -80,9 +80,14 @@ def test_a_struck_tab_or_break_keeps_figures_apart(tmp_path, content):
     assert read_document(word_file(tmp_path / "a.docx", body)).text == "12 30"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of Markdown's own mark-up")
 @pytest.mark.parametrize("source", ["[Tenant]: <Company>", "Fill <code> in. <code>A1</code>"])
 def test_a_blank_that_looks_like_mark_up_is_kept(tmp_path, source):
+    assert "<" in markdown(tmp_path, f"Fees\n\n{source}").text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of Markdown's own mark-up")
+@pytest.mark.parametrize("source", ["[Tenant]: <Occupier>", "Fill <summary> in. <summary>A1</summary>"])
+def test_a_rarer_blank_that_looks_like_mark_up_is_kept(tmp_path, source):
     assert "<" in markdown(tmp_path, f"Fees\n\n{source}").text
 
 
@@ -144,13 +149,10 @@ def test_a_theme_may_give_white_as_the_colour_of_a_window(tmp_path):
         ("", "background: black none repeat scroll 0% 0%"),
         ("", "background: rgba(0, 0, 0, .95)"),
         ("", "color: white; -webkit-text-stroke: #ffffff"),
-        pytest.param(
-            "@media print {body {color: #000}}",
-            "background: black",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="its colour counts as unknown"
-            ),
-        ),
+        ("@media print {body {color: #000}}", "background: black"),
+        ("b {color: #111} @media print {* {color: black !important}}", "background: black"),
+        ("p b {color: black}", "color: white"),
+        (".dark p {background: navy}", "color: white"),
     ],
 )
 def test_a_rule_that_cannot_show_text_does_not_bring_it_back(tmp_path, rules, style):
@@ -166,11 +168,21 @@ def test_a_rule_that_cannot_show_text_does_not_bring_it_back(tmp_path, rules, st
         ":is(i, b) {color: red}",
         "@media screen {p {color: red}}",
         "p b {background: white !important}",
+        "p b {color: red} @media print {b {color: #000}}",
+        "p b {color: red} @media print {b {color: #000 !important}}",
+        "b {color: white} @media print {b {color: #000}}",
+        "p {color: white; background: navy} @media print {b {color: #000}}",
     ],
 )
 def test_text_that_a_rule_may_show_is_read_with_a_remark(tmp_path, rules):
     source = f"<style>{rules}</style>\n\nPay <b style='background: black'>90</b>"
     assert markdown(tmp_path, source) == ("Pay 90", said("STYLE_SHEET FAINT"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a viewer could add that wrapper")
+def test_white_text_is_read_if_a_viewers_wrapper_gives_it_a_background(tmp_path):
+    source = "<style>h1 {color: white} .page h1 {background: navy}</style>\n\n# Fees"
+    assert markdown(tmp_path, source).text == "Fees"
 
 
 @pytest.mark.parametrize(
@@ -190,6 +202,14 @@ def test_text_that_a_rule_may_show_is_read_with_a_remark(tmp_path, rules):
         ),
         ("Fees[^1]\n\n[^1]: Ibid.", "Fees[^1]\n\n[^1]: Ibid.", ""),
         ("Fees\n\n[Tenant]: Northwind", "Fees", "DEFINITION"),
+        ("[Tenant]: <Name>\n[On]: <date>\n\n(a) Fees", "[Tenant]: <Name>\n\n[On]: <date>\n\n(a) Fees", ""),
+        ("Fees\n\n[a]: <Name> (ask Bob)\n[b]: <Date>\n  'and Jo'\n[c]: <Zorbix>", "Fees", "DEFINITION"),
+        ("<style>code {opacity: 0}</style>\n\nFees <code>1</code> <code>2", "Fees", "HIDDEN"),
+        (
+            "<style>p a {color: #000}</style>\n\n<a href='a' style='background: #000'>Fees</a>",
+            "Fees",
+            "STYLE_SHEET FAINT",
+        ),
         ("<b>1. Rent</b> is due. <b>2. Term<b> runs", "1. Rent is due. 2. Term runs", ""),
         ("<p><s>5</s> 6</p><table><tr><td><s>900<td>Fee</table>", "6\n\nFee", "STRUCK TABLE"),
         ("Fill <del>`OLD`</del>`NEW` in", "Fill NEW in", "STRUCK"),

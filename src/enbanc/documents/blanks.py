@@ -11,8 +11,17 @@ _ATTRIBUTE = re.compile(r"""\w=|=\s*["']""")
 _TAG = re.compile(r"(?<!\]\()<(?P<end>/?)(?P<name>[A-Za-z][A-Za-z0-9-]*)(?P<rest>[\s/][^<>]*)?>")
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _ALSO_BLANKS = {"title", "address", "time"}
+_BLANKS_IF_UNSTYLED = {"code", "label", "data", "quote", "section", "article"}
+"""Only a style rule could make one of these hide its content."""
 _SWITCHES = ("hidden", "open", "reversed")
-_BLANK_OR_FOOTNOTE = re.compile(r"\[(?:\^|(?!//|comment\])[^\]]*\]:\s*(?:__|\\_|\.{3}|[\u2026\[]))")
+_USUAL_BLANK = (
+    rf"{LITERAL_BRACKET}(?i:name|company|party|address|date|title|amount|number|signature|email|insert)>"
+    r"""(?![ \t]*\n?[ \t>]*["'(])"""
+)
+"""Any other word there may be a hidden comment, and so may a link's title after it."""
+_BLANK_OR_FOOTNOTE = re.compile(
+    rf"\[(?:\^|(?!//|comment\])[^\]]*\]:\s*(?:__|\\_|\.{{3}}|[\u2026\[]|{_USUAL_BLANK}))"
+)
 
 
 def protect_blanks(source: str) -> str:
@@ -23,6 +32,7 @@ def protect_blanks(source: str) -> str:
     closed = _closed(source)
     ended = {tag["name"] for tag in _TAG.finditer(source) if tag["end"]}
     names = set(map(str.lower, ended))
+    also_blanks = _ALSO_BLANKS if "style" in names else _ALSO_BLANKS | _BLANKS_IF_UNSTYLED
 
     def protect(tag: re.Match[str]) -> str:
         name, rest = tag["name"].lower(), _rest(tag)
@@ -32,7 +42,7 @@ def protect_blanks(source: str) -> str:
             real = rest == "/" or bool(_ATTRIBUTE.search(rest))
         else:
             real = tag.start() in closed or name in _NEVER_CLOSED
-            real |= tag["name"] in ended and name not in _ALSO_BLANKS
+            real |= tag["name"] in ended and name not in also_blanks
         return tag[0] if real or tag["end"] else LITERAL_BRACKET + tag[0][1:]
 
     return _TAG.sub(protect, source)

@@ -6,6 +6,11 @@ from typing import NamedTuple
 
 from selectolax.lexbor import LexborHTMLParser, LexborNode, SelectolaxError
 
+from enbanc.documents.colours import BLACK, colour
+
+MAY_BE_BLACK = ":black"
+"""Is set where a rule that was not applied may blacken the letters. No file can set it."""
+_BLACK_IF_APPLIED = "var(BLACK)"
 _COMMENT = re.compile(r"/\*.*?(?:\*/|\Z)|<!--|-->", re.DOTALL)
 _SHEET_PIECE = re.compile(r"([^{}]*)([{}]|\Z)")
 _SIMPLE_SELECTOR = re.compile(r"(?:\*|[A-Za-z][\w-]*|[.#][\w-]+)(?:[.#][\w-]+)*")
@@ -24,7 +29,7 @@ _LONG_FORMS = {
     "-webkit-text-stroke-width": "-webkit-text-stroke",
 }
 COLOURS = {"color", "background", "background-image", "background-clip", "text-shadow"}
-COLOURS |= {"-webkit-text-fill-color", "-webkit-text-stroke"}
+COLOURS |= {"-webkit-text-fill-color", "-webkit-text-stroke", MAY_BE_BLACK}
 _PASSED_ON = {"visibility", "font-size", *COLOURS}
 _TELLING = {"display", "mso-hide", "opacity", "text-decoration", *_PASSED_ON}
 _ABOVE_ANY_RULE = (0, 1 << 30)
@@ -115,6 +120,10 @@ class Sheet:
         found += self._doubts.get(element.mem_id, ())
         found += _declarations(_COMMENT.sub("", given.get("style") or ""), (1,), 0)
         strongest = {each.name: each.value for each in sorted(found)}
+        if strongest.get("color") == _BLACK_IF_APPLIED:
+            others = (each for each in sorted(found) if each.value != _BLACK_IF_APPLIED)
+            strongest["color"] = {each.name: each.value for each in others}.get("color", "")
+            strongest[MAY_BE_BLACK] = "yes"
         return {name: value for name, value in strongest.items() if value}
 
 
@@ -126,6 +135,8 @@ def _unknown(stated: _Declaration) -> _Declaration:
     value = f"var({stated.name})" if stated.name in _PASSED_ON else ""
     if stated.name in ("background-image", "background-clip"):
         value = stated.value
+    if stated.name == "color" and colour(stated.value) == BLACK:
+        value = _BLACK_IF_APPLIED
     return stated._replace(weight=_ABOVE_ANY_RULE, order=int(value != "none"), value=value)
 
 

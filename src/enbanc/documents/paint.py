@@ -5,6 +5,7 @@ import re
 from typing import NamedTuple
 
 from enbanc.documents.colours import BLACK, CLEAR, WHITE, brightness, colour, of_channels, why_unseen
+from enbanc.documents.css import MAY_BE_BLACK
 from enbanc.documents.document import Remark
 
 _HEX_WITH_ALPHA = re.compile("(#[0-9a-f]{6})([0-9a-f]{2})|(#[0-9a-f]{3})([0-9a-f])")
@@ -19,7 +20,7 @@ _LAYOUT = re.compile(
 )
 """What a background may state beside its colour, outside of brackets."""
 _INHERITED = {"", "inherit", "unset", "revert"}
-_CURRENT, _PICTURE = "CURRENTCOLOR", "?"
+_CURRENT, _PICTURE, _UNKNOWN = "CURRENTCOLOR", "?", "VAR(COLOR)"
 _TRACE = 0.02
 """An opacity, or a transparency, that nobody notices."""
 
@@ -40,6 +41,7 @@ class Paint(NamedTuple):
         own = {name: value for name, value in style.items() if value not in _INHERITED}
         ink = _letters(own.get("color"), self.ink, BLACK)
         ink = self.ink if ink == _CURRENT else ink
+        ink = _UNKNOWN if MAY_BE_BLACK in own and ink != BLACK else ink
         shadow, stroke = own.get("text-shadow"), own.get("-webkit-text-stroke")
         return Paint(
             ink,
