@@ -10,6 +10,8 @@
 
 **Test.** `test_a_file_with_a_run_for_each_word_and_space_is_read_up_to_the_limit` in `tests/documents/test_word_layout.py`, which failed without the fix.
 
-**Cost.** A file whose runs all differ can still pass the limit on memory, and is refused as too long. `test_a_file_whose_runs_all_differ_is_read_up_to_the_limit` is an expected failure.
+**Cost.** The reader's limits on memory and time remain. A file with several settings that each differ in every run, or a run for each letter, may still pass them.
 
-**Tried and dropped.** Nothing else was tried.
+**Runs that all differ.** With 196,000 runs of as many colours, the reader took 542 MiB, of which 25 are the uncompressed file. Formats now also share their equal settings, only the first 20,000 formats and looks are remembered, and equal texts are shared and keep no attributes. That file takes 186 MiB. `test_a_file_whose_runs_all_differ_is_read_up_to_the_limit` failed before.
+
+**Tried and dropped.** Forgetting all formats after each 10,000: a file that cycles through 12,000 went from 138 to 224 MiB beside the file itself, and would have been refused. It now takes 86 MiB in all.

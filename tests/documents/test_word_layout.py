@@ -74,7 +74,6 @@ def test_a_file_with_a_run_for_each_word_and_space_is_read_up_to_the_limit(tmp_p
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only equal formatting is shared")
 def test_a_file_whose_runs_all_differ_is_read_up_to_the_limit(tmp_path):
     looks = (f"<w:color w:val='{n:06X}'/><w:spacing w:val='-4'/><w:sz w:val='20'/>" for n in range(196_000))
     paragraphs = (

@@ -12,6 +12,9 @@ from collections.abc import Iterator
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
+MOST_FORMATS = 20_000
+"""That are remembered. A file in which all differ would otherwise take several times the memory."""
+_MOST_SETTINGS = 1_000
 _MAX_PART_BYTES = 256 << 20
 _FORMATS = "rPr", "pPr", "tcPr", "trPr"
 _OFF = "0", "false", "off"
@@ -44,16 +47,19 @@ class Package:
         entry = self._entries[name]
         if entry.file_size > _MAX_PART_BYTES:
             raise OSError(0, f"it unpacks to more than {_MAX_PART_BYTES >> 20} MiB")
-        formats: dict[object, Element] = {}
+        formats = _Formats()
         with self._archive.open(entry) as content:
             for _, element in ElementTree.iterparse(content):
                 element.tag = _local(element.tag)
-                if attributes := element.items():
-                    element.attrib = {_local(key): text for key, text in attributes}
+                if element.tag == "t" and not len(element):  # Its white space is kept whatever it says.
+                    text = element.text and sys.intern(element.text)
+                    element.clear()
+                    element.text = text
+                elif attributes := element.items():
+                    element.attrib = {_local(key): stated for key, stated in attributes}
                 # A long file has few formats, and each would take more memory than the text that it is for.
                 if len(element) and element[0].tag in _FORMATS and element[0].find("sectPr") is None:
-                    key = tuple((each.tag, len(each), *each.items()) for each in element[0].iter())
-                    element[0] = formats.setdefault(key, element[0])
+                    element[0] = formats.shared(element[0])
         root: Element = element
         return root
 
@@ -68,6 +74,28 @@ class Package:
             )
             for link in (self._part(index) if index in self._entries else ())
         }
+
+
+class _Formats:
+    def __init__(self) -> None:
+        self._whole: dict[str, Element] = {}
+        self._settings: dict[str, Element] = {}
+        """The latest."""
+
+    def shared(self, own: Element) -> Element:
+        """An equal format that came before, or else this one, with any of its settings that did."""
+        if (content := _content(own)) in self._whole:
+            return self._whole[content]
+        if len(self._whole) < MOST_FORMATS:
+            self._whole[content] = own
+        if len(self._settings) > _MOST_SETTINGS:
+            self._settings.clear()
+        own[:] = [self._settings.setdefault(_content(setting), setting) for setting in own]
+        return own
+
+
+def _content(element: Element) -> str:
+    return repr([(each.tag, len(each), *each.items()) for each in element.iter()])
 
 
 def _local(name: str) -> str:

@@ -6,7 +6,7 @@ from xml.etree.ElementTree import Element
 
 from enbanc.documents.colours import BLACK, CLEAR, WHITE, brightness, colour
 from enbanc.documents.word.effects import filling, is_edged
-from enbanc.documents.word.package import find, is_on, number, value
+from enbanc.documents.word.package import MOST_FORMATS, find, is_on, number, value
 from enbanc.documents.word.theme import Theme
 
 MIXED, LIGHT = "mixed", "light"
@@ -89,9 +89,11 @@ class Styles:
 
     def look(self, direct: list[Element], paragraph_style: str, of_table: tuple[Element, ...]) -> Look:
         """`direct` is the run's own formatting, and `of_table` its cell's, each the strongest first."""
-        if (key := (tuple(direct), paragraph_style, of_table)) not in self._looks:
-            self._looks[key] = self._look(direct, paragraph_style, of_table)
-        return self._looks[key]
+        key = tuple(direct), paragraph_style, of_table
+        look = self._looks.get(key) or self._look(direct, paragraph_style, of_table)
+        if len(self._looks) < MOST_FORMATS:
+            self._looks[key] = look
+        return look
 
     def _look(self, direct: list[Element], paragraph_style: str, of_table: tuple[Element, ...]) -> Look:
         names = value_in(direct, "rStyle"), paragraph_style
