@@ -14,4 +14,4 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**A lead that was followed.** A response's instructions are cut from its stored prompt by their tidied length (`gateway/openai/messages.py`). Before a user's message, 200,000 random pairs of awkward texts were all cut in the right place. Straight before an assistant's message, the cut can be one character out if that message begins with a variation selector or the second half of a Hangul syllable. No whole text begins so, and it was left. `test_instructions_leave_the_first_letter_of_an_assistants_message` is an expected failure.
+**A lead that was followed.** A response's instructions are cut from its stored prompt by their tidied length (`gateway/openai/messages.py`). Before a user's message, 200,000 random pairs of awkward texts were all cut in the right place. Straight before an assistant's message, the cut was one character out if that message began with a variation selector or the second half of a Hangul syllable. A line end now parts the two where tidying would join them, and no other prompt changes. `test_instructions_leave_the_first_letter_of_an_assistants_message` failed without it. In 60,000 random pairs of awkward texts, the stored prompt always began with the whole instructions. Responses that were stored before keep their joined letter.

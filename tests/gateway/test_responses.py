@@ -79,7 +79,6 @@ async def test_instructions_last_for_one_response(rig: Rig, old: str) -> None:
     assert third["prompt"] == "The Licensee shall pay\n\nAlso shall pay\n\nLast"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="instructions are cut off by their length")
 async def test_instructions_leave_the_first_letter_of_an_assistants_message(rig: Rig) -> None:
     """The message begins with a Hangul vowel, which joins the consonant that ends the instructions."""
     first = await answered(
@@ -124,6 +123,21 @@ async def test_a_reference_to_a_masked_response_is_masked(rig: Rig, monkeypatch:
     monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))  # The model is a large download.
     first = await answered(rig, input="Heron", mask={"hide": ["Heron"]})
     later = await answered(rig, input=[{"role": "user", "content": "Heron"}, {"id": f"msg_{first['id']}"}])
+    assert "Heron" not in rig.puppet.tokenizer.decode(later["prompt_token_ids"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response's id is its session's")
+async def test_a_turn_stays_masked_in_langchains_old_format(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """With `output_version="v0"` it passes a message's id back only if the response's starts with resp_."""
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))
+    first = await answered(rig, input="Heron", mask={"hide": ["Heron"]})
+    response = await rig.user.get(f"/v1/responses/{first['id']}")
+    [said] = response["output"]
+    if not response["id"].startswith("resp_"):
+        del said["id"]
+    later = await answered(rig, input=[said, {"role": "user", "content": "Heron"}])
     assert "Heron" not in rig.puppet.tokenizer.decode(later["prompt_token_ids"])
 
 

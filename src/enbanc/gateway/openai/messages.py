@@ -7,6 +7,8 @@ from enbanc.domain.session import Session
 from enbanc.gateway.openai.shapes import Message
 
 _PARAGRAPH = "\n\n"
+_SEAM = 64
+"""The characters after a text that may change its end when both are tidied."""
 _BINDS_TO_NEXT = "([{“‘-–—/$€£"
 _BINDS_TO_PREVIOUS = ".,;:!?)]}”’'-–—/%…"
 
@@ -34,6 +36,12 @@ def as_prompt(messages: list[Message]) -> str:
 
 def stored_length(instructions: str) -> int | None:
     return len(tidy(instructions).rstrip(" ")) if instructions else None
+
+
+def kept_apart(instructions: str, conversation: list[Message]) -> str:
+    """With a line end, if tidying would join them to what follows. They could not be cut off again."""
+    start = as_prompt([Message("system", instructions), *conversation])[: len(instructions) + _SEAM]
+    return instructions if tidy(start).startswith(tidy(instructions).rstrip(" ")) else f"{instructions}\n"
 
 
 def so_far(session: Session, text: str) -> list[Message]:

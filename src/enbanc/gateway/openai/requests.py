@@ -15,7 +15,7 @@ from enbanc.domain.request import (
     SessionRequest,
     convert,
 )
-from enbanc.gateway.openai.messages import as_prompt, as_turns, stored_length
+from enbanc.gateway.openai.messages import as_prompt, as_turns, kept_apart, stored_length
 from enbanc.gateway.openai.shapes import (
     MAX_CHOICES,
     MODEL,
@@ -89,10 +89,13 @@ def response_sessions(
     templated: bool,
 ) -> list[SessionRequest]:
     """`conversation` is all that follows the instructions."""
+    instructions = request.instructions
+    if instructions and not templated:
+        instructions = kept_apart(instructions, conversation)
     # A template may insist that roles alternate, so a reply with no text keeps its turn.
     messages = [
         each
-        for each in (Message("system", request.instructions), *conversation)
+        for each in (Message("system", instructions), *conversation)
         if each.content or (each.role == "assistant" and each is not conversation[-1])
     ]
     session = _session(request, _conversation(messages, templated), _cap(request, request.max_output_tokens))
