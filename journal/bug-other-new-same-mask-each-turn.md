@@ -10,6 +10,8 @@
 
 **Test.** `test_the_same_choices_in_every_turn_do_not_use_up_the_limit_on_terms` in `tests/store/test_choices.py`, with a lower limit. It failed without the fix.
 
-**Cost.** If all eight releases were refused, a ninth is not seen, and the term is hidden. `test_a_confirmed_release_counts_after_eight_refused_ones` is an expected failure. 500 Hides in each of 640 turns still reach the limit.
+**Cost.** If all eight releases were refused, a ninth was not seen, and the term was hidden. 500 Hides in each of 640 turns still reach the limit.
 
 **Tried and dropped.** Counting only distinct terms was weighed. The copies would then be held without bound.
+
+**Narrowed.** A request now holds up to 10,000 further releases as spares. They are checked for refusal like the rest, and one counts only when an earlier one is passed over. `test_a_confirmed_release_counts_after_eight_refused_ones` failed without that. Past the bound the term is still hidden: `test_a_confirmed_release_counts_however_many_copies_came_before` is an expected failure.

@@ -17,3 +17,5 @@
 **Tried and dropped.** Two ideas were weighed. With no limit, a program that sends its Hides with every request makes each slower than the last. A release of everything older than its stamps would free a Hide from another matter.
 
 A later model weighed two more, and built neither. If a stamp names its matter, a matter that is deleted and made again under that label speaks for Hides that it never saw, and a release there frees them. That trades a needless Hide for a leak. Keeping each forgotten stamp in a table that is only looked up would be exact, but needs a migration, and a place in backups, restores and deletions.
+
+One fix was then built and undone: a matter whose stamps are full spoke for every draft that is continued in it. The open test passed. But a Hide that was made outside the matter, and that its release never saw, was freed too, and the term was sent. `test_a_matter_with_many_hides_does_not_release_one_that_it_never_saw` failed with that change, and now guards against it.

@@ -314,12 +314,28 @@ async def test_no_copy_of_a_refused_release_frees_its_term(
         assert masking["terms"]["release"] == ["kite"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first eight equal releases are kept")
 def test_a_confirmed_release_counts_after_eight_refused_ones() -> None:
     copies, refused = Copies(), [f"refused-{number}" for number in range(8)]
     copies.add(Choice("elk", RELEASE, (1.0,), by) for by in [*refused, "confirmed"])
     copies.pass_over(set(refused))
     assert copies.requests() == {"confirmed"}
+
+
+def test_every_copy_of_a_release_that_may_come_to_count_is_checked_first() -> None:
+    copies = Copies()
+    copies.add(Choice("elk", RELEASE, (1.0,), f"by-{number}") for number in range(20_000))
+    assert len(list(copies)) == 8 < len(copies.requests()) < 20_000
+    copies.pass_over(copies.requests())
+    assert not list(copies)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies that a request holds are bounded")
+def test_a_confirmed_release_counts_however_many_copies_came_before() -> None:
+    copies, refused = Copies(), [f"refused-{number}" for number in range(8)]
+    copies.add(Choice("kite", RELEASE, (), f"by-{number}") for number in range(20_000))
+    copies.add(Choice("elk", RELEASE, (1.0,), by) for by in [*refused, "confirmed"])
+    copies.pass_over(set(refused))
+    assert "confirmed" in copies.requests()
 
 
 @pytest.mark.parametrize("matter", ["", "Lease"])
@@ -392,6 +408,14 @@ async def test_a_release_holds_against_an_old_copy_of_a_hide_outside_its_matter(
         await hide()
     await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})
     assert "elk" in await sent(rig, matter="Sale", parent=outside)
+
+
+async def test_a_matter_with_many_hides_does_not_release_one_that_it_never_saw(rig: Rig) -> None:
+    outside = await rig.user.create(PROMPT, mask={"hide": ["elk"]})
+    for _ in range(33):
+        await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
+    await rig.user.create(PROMPT, matter="Sale", mask={"release": ["elk"]})
+    assert "elk" not in await sent(rig, matter="Sale", parent=outside)
 
 
 async def test_a_continuation_hides_what_was_found_elsewhere_in_its_parents_matter(

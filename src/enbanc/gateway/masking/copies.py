@@ -1,9 +1,13 @@
 """The choices of many sessions, which are mostly copies of each other's, each kept once."""
 
 from collections.abc import Iterable, Iterator, Set
+from itertools import islice
 
 from enbanc.domain.masks import HIDE, RELEASE, Choice
 from enbanc.gateway.masking.choices import MOST_RELEASES, MOST_STAMPS
+
+_MOST_SPARES = 10_000
+"""Releases after the first few of their kind, which count only once some of those are passed over."""
 
 
 class Copies:
@@ -11,7 +15,8 @@ class Copies:
         self._hides: dict[tuple[str, str, bool], set[float]] = {}
         """The stamps by label and spelling. Those from before 0.3.0 stay apart, for `unforgotten`."""
         self._releases: dict[tuple[str, str, tuple[float, ...]], dict[str, None]] = {}
-        """The first few requests that took back the same stamps. One that was not refused is enough."""
+        """The requests that took back the same stamps. One that was not refused is enough."""
+        self._spares = 0
 
     def add(self, choices: Iterable[Choice], label: str = "") -> None:
         """`label` is that of their session's matter."""
@@ -19,8 +24,12 @@ class Copies:
             if each.kind == HIDE:
                 name = label, each.term, max(each.stamps, default=0) > 0
                 self._hides.setdefault(name, set()).update(each.stamps)
-            elif len(made := self._releases.setdefault((label, each.term, each.stamps), {})) < MOST_RELEASES:
+                continue
+            made = self._releases.setdefault((label, each.term, each.stamps), {})
+            is_spare = len(made) >= MOST_RELEASES
+            if each.by not in made and not (is_spare and self._spares >= _MOST_SPARES):
                 made[each.by] = None
+                self._spares += is_spare
 
     def __iter__(self) -> Iterator[Choice]:
         return (choice for _, choice in self.labelled())
@@ -29,7 +38,7 @@ class Copies:
         for (label, term, _), stamps in self._hides.items():
             yield label, Choice(term, HIDE, tuple(sorted(stamps)))
         for (label, term, taken), requests in self._releases.items():
-            yield from ((label, Choice(term, RELEASE, taken, by)) for by in requests)
+            yield from ((label, Choice(term, RELEASE, taken, by)) for by in islice(requests, MOST_RELEASES))
 
     def requests(self) -> set[str]:
         return {by for made in self._releases.values() for by in made} - {""}
