@@ -182,7 +182,7 @@ def _read(prompt: str | None, file: Path | None) -> str:
 
 def _precedent(client: Client, file: Path | None, published: str | None) -> str:
     if published is not None:
-        return _published(client, published)
+        return _fetch(client, published)
     if file is None:
         return ""
     from enbanc.documents import read_document  # It takes longer to import than the rest of the command.
@@ -199,10 +199,14 @@ def _precedent(client: Client, file: Path | None, published: str | None) -> str:
     return with_published_start(text, alike)
 
 
+def _fetch(client: Client, precedent: str) -> str:
+    return client.call("GET", f"/v1/precedents/{quote(precedent, safe='')}", _Published).text
+
+
 def _published(client: Client, precedent: str) -> str:
     """Empty if it has been withdrawn since it was listed."""
     try:
-        return client.call("GET", f"/v1/precedents/{quote(precedent, safe='')}", _Published).text
+        return _fetch(client, precedent)
     except ApiError as error:
         if error.status != 404:
             raise
