@@ -255,8 +255,11 @@ export class Composer {
       const agreed = await this.#masking.agreed();
       if (!agreed || signal.aborted) return null;
       const sent = { ...form, terms: this.#values.terms };
-      const { mask, read } = agreed;
-      return start(this.#api, slot, { body: { ...request, mask }, read, count, sent });
+      const { mask, read, waited } = agreed;
+      // Only a matter can get a Hide after her press. It keeps the first start's releases for the others.
+      const inMatter = request.matter || (request.parent && this.#earlier.matter);
+      const overruling = inMatter ? (waited ? 0 : 1) : count;
+      return start(this.#api, slot, { body: { ...request, mask }, read, count, sent, overruling });
     });
   }
 

@@ -73,11 +73,12 @@ export class Masking {
     return { ...this.#request(), mask: this.#fields.masked.checked && this.#choices };
   }
 
-  /** A session's `mask`, and the preview that she has `read`. Null if the firms would get anything else. */
+  /** A session's `mask`, the preview that she has `read`, and whether it `waited` for one. Null if the firms would get anything else. */
   async agreed() {
     const [read, body] = [this.#shown, this.#body];
     if (!body.mask) return { mask: false };
-    if (JSON.stringify(body) !== this.#answered) {
+    const waited = JSON.stringify(body) !== this.#answered;
+    if (waited) {
       const masking = await preview(this.#api, body);
       if (JSON.stringify(this.#body) !== JSON.stringify(body)) return null;
       this.#cancel();
@@ -85,7 +86,7 @@ export class Masking {
       this.#show(masking);
       if (!read || outgoing(read) !== outgoing(masking)) return null;
     }
-    return { mask: this.#choices, read: this.#shown };
+    return { mask: this.#choices, read: this.#shown, waited };
   }
 
   /** Ask again, since the gateway's answer to the same request has changed. */

@@ -12,7 +12,10 @@ export const UNANSWERED =
 const HAD_STARTED =
   "What you sent earlier did start, without your later changes or Hides, and is in your list. " +
   "Nothing more was sent. Press the button again if you want another draft.";
-const NEXT_HAD_STARTED = "The next had started earlier, without your later changes or Hides, and is in your list.";
+const NEXT_REFUSALS = {
+  idempotency_key_reused: "The next had started earlier, without your later changes or Hides, and is in your list.",
+  preview_changed: "The others were not sent, because the firms would not have got what the preview showed.",
+};
 export const REUSED = "idempotency_key_reused";
 const MOST_SEED = Number.MAX_SAFE_INTEGER;
 const INHERITED = [
@@ -42,13 +45,14 @@ export const abortStarts = () => underWay.forEach((run) => run.abort());
 /**
  * Start `count` sessions that differ only in their seeds, unless a start from this `place` is still under way.
  * If they are masked, the firms get the preview that she has `read`, or nothing.
+ * Only the first `overruling` of them may take back a Hide. The rest go as repeats: she may have made one since her press.
  * Resolves to the `sessions`, a `remark` if some are missing, and the caller's own `sent`.
  * A place keeps its idempotency keys until it knows what became of them, even if the body changes or the page reloads.
  */
-export function start(api, place, { body, read, count, sent }) {
+export function start(api, place, { body, read, count, sent, overruling = 0 }) {
   if (!underWay.has(place)) {
     const aborting = new AbortController();
-    const outcome = postAll(api, place, body, read, count, aborting.signal)
+    const outcome = postAll(api, place, { body, read, count, overruling }, aborting.signal)
       .then((started) => ({ ...started, sent }))
       .finally(() => underWay.delete(place));
     underWay.set(place, { outcome, sent, abort: () => aborting.abort() });
@@ -63,7 +67,7 @@ export function explainStart(error, words) {
   return error.unsure ? UNANSWERED : `${explain(error, words)} ${UNANSWERED}`;
 }
 
-async function postAll(api, place, body, read, count, signal) {
+async function postAll(api, place, { body, read, count, overruling }, signal) {
   const repeated = inDoubt(place);
   const once = recall(slotOf(place)) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
   keep(slotOf(place), once);
@@ -71,8 +75,8 @@ async function postAll(api, place, body, read, count, signal) {
   let remark = "";
   try {
     for (let at = 0; at < count; at++) {
-      const [seed, headers] = [nthSeed(body.seed, at), { "Idempotency-Key": `${once}-${at}` }];
-      const asked = { ...body, seed, preview: read?.preview };
+      const headers = { "Idempotency-Key": `${once}-${at}`, "Retry-Count": at < overruling ? "0" : "1" };
+      const asked = { ...body, seed: nthSeed(body.seed, at), preview: read?.preview };
       const session = await api.read("v1/sessions", { method: "POST", body: asked, headers, signal });
       // The gateway replays an equal body, whatever its matter has hidden since.
       const stale = repeated && read && outgoing(session.masking) !== outgoing(read);
@@ -84,7 +88,7 @@ async function postAll(api, place, body, read, count, signal) {
     error.inDoubt = error.unsure || (repeated && error.code !== REUSED);
     if (!error.inDoubt) forgetStart(place);
     if (error.inDoubt || !sessions.length) throw error;
-    remark = `Only ${sessions.length} of the ${count} are here. ${error.code === REUSED ? NEXT_HAD_STARTED : explainStart(error)}`;
+    remark = `Only ${sessions.length} of the ${count} are here. ${NEXT_REFUSALS[error.code] ?? explainStart(error)}`;
   }
   forgetStart(place);
   return { sessions, remark };

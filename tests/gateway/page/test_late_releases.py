@@ -1,0 +1,92 @@
+"""One press can be several requests. None of the later ones takes back a Hide that she has made since."""
+
+import pytest
+from playwright.async_api import Page, expect
+
+from tests.gateway.page.browser import NEEDS_BROWSER, button, hold, press, previewed, sign_in
+from tests.gateway.page.test_previews import NAME, drafts, sent
+from tests.gateway.rig import Rig
+
+pytestmark = NEEDS_BROWSER
+TEXT = f"{NAME} shall pay"
+
+
+async def release_in_form(page: Page, rig: Rig, parent_matter: str | None, matter: str) -> None:
+    """The name was hidden before: in the parent if there is one, or else in the matter."""
+    first = await rig.user.create(NAME, matter=parent_matter or matter, mask={"hide": [NAME]})
+    await sign_in(page, rig.url if parent_matter is None else f"{rig.url}/#/edit/{first}", rig.user.key)
+    await page.locator("[name=opening]").fill(TEXT)
+    await page.locator("[name=matter]").fill(matter)
+    await expect(page.locator("#outgoing")).to_contain_text("] shall pay")
+    await previewed(page)
+    await page.locator("#masks .release", has_text=NAME).click()
+    await expect(page.locator("#outgoing")).to_have_text(TEXT)
+    await previewed(page)
+
+
+async def three_alternatives(page: Page) -> None:
+    await page.locator("#composer").get_by_role("button", name="Three alternatives").click()
+
+
+async def is_hidden_in_matter(rig: Rig) -> bool:
+    masking = await rig.user.call("POST", "/v1/masks", json={"prompt": TEXT, "matter": "Sale"})
+    return NAME not in masking["prompt"]
+
+
+@pytest.mark.parametrize(("parent_matter", "matter"), [(None, "Sale"), ("Sale", "")])
+async def test_later_alternatives_take_back_no_hide(
+    page: Page, rig: Rig, parent_matter: str | None, matter: str
+) -> None:
+    await release_in_form(page, rig, parent_matter, matter)
+    slow = await hold(page, "POST", "**/v1/sessions")
+    await three_alternatives(page)
+    await slow.reached.wait()
+    await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
+    slow.arrive()
+    await page.wait_for_url(lambda url: "#/draft/" in url or "#/compare/" in url)
+    assert await drafts(rig) == 3
+    assert await is_hidden_in_matter(rig)
+    await expect(page.get_by_text("Only 1 of the 3 are here. The others were not sent")).to_be_visible()
+
+
+@pytest.mark.parametrize(
+    ("parent_matter", "matter"), [(None, "Sale"), ("Sale", "Sale"), ("Lease", "Sale"), ("", "")]
+)
+async def test_a_release_holds_for_all_three_alternatives(
+    page: Page, rig: Rig, parent_matter: str | None, matter: str
+) -> None:
+    await release_in_form(page, rig, parent_matter, matter)
+    await three_alternatives(page)
+    await page.wait_for_url(lambda url: "#/draft/" in url or "#/compare/" in url)
+    *started, _ = (await rig.user.get("/v1/sessions"))["data"]
+    assert [await sent(rig, each["id"]) for each in started] == [TEXT] * 3
+
+
+async def test_a_start_that_waited_for_its_preview_takes_back_no_hide(page: Page, rig: Rig) -> None:
+    await release_in_form(page, rig, None, "Lease")
+    slow = await hold(page, "POST", "**/v1/masks")
+    await page.locator("[name=matter]").fill("Sale")
+    await page.keyboard.press("Control+Enter")
+    await slow.reached.wait()
+    await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
+    async with page.expect_response("**/v1/sessions") as answer:
+        slow.arrive()
+    assert (await answer.value).status == 409
+    assert await is_hidden_in_matter(rig)
+    await expect(page.locator("#composer-problem")).to_contain_text("Nothing was sent")
+    await expect(page.locator("#outgoing")).to_have_text(TEXT)
+    assert await sent(rig, await press(page, "Start drafting")) == TEXT
+
+
+async def test_another_seed_that_waited_for_a_stop_takes_back_no_hide(page: Page, rig: Rig) -> None:
+    parent = await rig.user.create(NAME, matter="Sale", mask=True)
+    draft = await rig.user.create(TEXT, parent=parent, mask={"release": [NAME]})
+    await sign_in(page, f"{rig.url}/#/draft/{draft}", rig.user.key)
+    slow = await hold(page, "POST", "**/cancel")
+    await button(page, "Try another seed").click()
+    await slow.reached.wait()
+    await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
+    async with page.expect_response("**/v1/sessions") as answer:
+        slow.arrive()
+    assert (await answer.value).status == 409
+    await expect(page.locator("#would-get")).to_have_text("[Party 1] shall pay")
