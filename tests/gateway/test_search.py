@@ -151,3 +151,17 @@ async def test_words_that_were_indexed_with_their_strokes_are_read_again(rig: Ri
     await rig.store.database.write("UPDATE search_words SET words = 'søren', block = 0")
     await rig.store.database.define(strokes.STEPS)
     assert [each["id"] for each in (await rig.user.get("/v1/sessions", q="soren"))["data"]] == [session]
+
+
+@pytest.mark.parametrize("query", ["", "Licensee"])
+async def test_a_matter_is_found_by_the_label_that_started_it(rig: Rig, query: str) -> None:
+    session = await rig.user.create(matter=" Sale ")
+    await rig.user.create(matter="Lease")
+    found = await rig.user.get("/v1/sessions", matter=" Sale ", q=query)
+    assert [each["id"] for each in found["data"]] == [session]
+
+
+@pytest.mark.parametrize("letter", ["株", "𠮷"])
+async def test_the_longest_search_is_answered_in_any_script(rig: Rig, letter: str) -> None:
+    assert (await rig.user.get("/v1/sessions", q=letter * 1000, matter=letter * 200))["data"] == []
+    assert (await rig.user.get("/v1/sessions", 400, q=letter * 1001))["error"]["param"] == "q"

@@ -6,6 +6,7 @@ from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
 from enbanc.gateway import admin, cors, evaluations, keys, monitoring, native, page, precedents, rosters
+from enbanc.gateway.arrival import waited_s
 from enbanc.gateway.context import ARRIVED, CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
 from enbanc.gateway.isolation import Interrupted
 from enbanc.gateway.limits import bounds
@@ -18,9 +19,15 @@ from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status
 from enbanc.store import NoSuchSession, Unavailable
 
+_LONGEST_URL = 16384
+"""Room for the longest search and matter, at 12 bytes for an escaped character."""
+
 
 def build(gateway: Gateway) -> web.Application:
-    app = web.Application(middlewares=[bounds.share, _count, _explain, _outwait_store, _turn_away])
+    app = web.Application(
+        middlewares=[bounds.share, _count, _explain, _outwait_store, _turn_away],
+        handler_args={"max_line_size": _LONGEST_URL},
+    )
     app[GATEWAY] = gateway
     operators = admin, rosters, evaluations, monitoring, status
     for module in (native, openai, keys, precedents, *operators, openapi):
@@ -35,7 +42,8 @@ def build(gateway: Gateway) -> web.Application:
 
 @web.middleware
 async def _count(request: web.Request, handler: Handler) -> web.StreamResponse:
-    request[ARRIVED] = request.app[GATEWAY].intake.clock.now()
+    waited = waited_s(request) if request.method == "POST" else 0
+    request[ARRIVED] = request.app[GATEWAY].intake.clock.ago(waited)
     response = await handler(request)
     request.app[GATEWAY].metrics.requests.labels(_route(request), response.status).inc()
     if request.method != "GET" and request.path.startswith("/v1/admin/") and response.status < 300:

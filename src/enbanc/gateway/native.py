@@ -61,7 +61,7 @@ async def history(request: web.Request) -> web.Response:
     found = [
         views.summary(session, gateway.coordinators.waiting_for(session), match)
         async for session, match in gateway.history.find(
-            user.id, query or "", limit + 1, before=before, matter=matter
+            user.id, query or "", limit + 1, before=before, matter=matter and matter.strip()
         )
     ]
     return reply(views.Page(found[:limit], found[limit - 1].id if len(found) > limit else None))

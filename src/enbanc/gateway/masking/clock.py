@@ -30,8 +30,8 @@ class StoreClock:
         self._store = store
         self._skew = -math.inf
 
-    def now(self) -> Moment:
-        return Moment(time.time(), self._skew)
+    def ago(self, seconds: float) -> Moment:
+        return Moment(time.time() - seconds, self._skew)
 
     async def skew(self) -> float:
         """The least by which the store's clock is ahead of this gateway's."""
