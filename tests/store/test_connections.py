@@ -32,9 +32,9 @@ LIMITS = {
 }
 
 
-@pytest.fixture(autouse=True)
-def _unused_connections_stay(monkeypatch: pytest.MonkeyPatch) -> None:
-    """These tests fill a server with them, and it must not make room by itself."""
+@pytest.fixture
+def unused_connections_stay(monkeypatch: pytest.MonkeyPatch) -> None:
+    """For tests that fill a server with them, where it must not make room by itself."""
     monkeypatch.setattr(ordinary, "_UNUSED_S", 3600)
 
 
@@ -56,6 +56,7 @@ def meanwhile(stack: contextlib.AsyncExitStack, gateway: Database) -> None:
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("limit", LIMITS)
+@pytest.mark.usefixtures("unused_connections_stay")
 async def test_a_coordinator_can_beat_however_many_gateways_want_connections(limit: str) -> None:
     with Server() as server:
         address = server.address(query="promotes=none")
@@ -82,6 +83,7 @@ async def test_a_coordinator_can_beat_however_many_gateways_want_connections(lim
 
 
 @pytest.mark.heavy
+@pytest.mark.usefixtures("unused_connections_stay")
 async def test_real_nodes_leave_the_last_tenth_to_a_coordinator_and_its_heartbeat(tmp_path: Path) -> None:
     """The tenth is the four connections that a coordinator needs. Its other statements wait for a lock."""
     beats = "SELECT coalesce(max(beats), 0) FROM enbanc.coordinators"
@@ -117,6 +119,7 @@ async def test_real_nodes_leave_the_last_tenth_to_a_coordinator_and_its_heartbea
 
 
 @pytest.mark.heavy
+@pytest.mark.usefixtures("unused_connections_stay")
 async def test_a_pool_at_exactly_its_share_puts_off_its_next_dial(monkeypatch: pytest.MonkeyPatch) -> None:
     with Server() as server:
         server.sql(LIMITS["role"])
@@ -136,6 +139,7 @@ async def test_a_pool_at_exactly_its_share_puts_off_its_next_dial(monkeypatch: p
 
 
 @pytest.mark.heavy
+@pytest.mark.usefixtures("unused_connections_stay")
 async def test_a_crowded_database_is_backed_up(tmp_path: Path) -> None:
     with Server() as server:
         address = server.address()
@@ -149,6 +153,7 @@ async def test_a_crowded_database_is_backed_up(tmp_path: Path) -> None:
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("busy", [False, True])
+@pytest.mark.usefixtures("unused_connections_stay")
 async def test_late_gateways_get_the_connections_that_an_early_one_can_spare(busy: bool) -> None:
     with Server() as server:
         address = server.address()
@@ -196,6 +201,7 @@ async def test_a_gateway_works_where_it_may_not_see_who_is_connected(views: str)
 
 
 @pytest.mark.heavy
+@pytest.mark.usefixtures("unused_connections_stay")
 async def test_a_full_server_is_not_taken_for_one_that_forbids_us(monkeypatch: pytest.MonkeyPatch) -> None:
     """The last place is free again by the time that the driver tries without TLS."""
     real = connect_utils.__dict__["__connect_addr"]

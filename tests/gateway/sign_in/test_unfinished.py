@@ -26,28 +26,43 @@ LOOKS_LIKE_A_COLLEAGUES = pytest.mark.xfail(
     reason="it looks the same as a colleague's reload",
 )
 WAITS = {
-    "by its stamp": (0, "{ const now = Date.now; Date.now = () => now() + 45_000; }"),
-    "for the scripts": (45, "performance.now = () => 100_000"),
-    "for the page": (
-        15,
-        "performance.now = () => 15_000; performance.getEntriesByType = () => [{ responseStart: 15_000 }]",
-    ),
+    "by its stamp": (0, (45, 0, 0)),
+    "for the scripts": (45, (0, 0, 100)),
+    "for the page": (15, (0, 15, 15)),
 }
-"""Her login's age after each wait, and a script that sets the page's clocks to match."""
+"""Her login's age after each wait, and what the page's clocks show."""
 RELOAD_UNPRESSED = """() => {
   const poll = () => (navigator.userActivation.isActive ? setTimeout(poll, 50) : location.reload());
   poll();
 }"""
-SLOW_LINK = """{
+STOPPED_CLOCKS = """{
   const stamp = Number(new URLSearchParams(location.hash).get("returned_at"));
   if (stamp) {
-    const [page, scripts] = JSON.parse(localStorage.waits);
-    Date.now = () => stamp + (page + scripts) * 1000;
-    performance.now = () => (page + scripts) * 1000;
-    performance.getEntriesByType = () => [{ responseStart: page * 1000 }];
+    const [waited, responseStart, now] = JSON.parse(localStorage.clocks ?? "[0, 0, 0]").map((s) => s * 1000);
+    const [{ type, redirectCount } = {}] = performance.getEntriesByType("navigation");
+    Date.now = () => stamp + waited;
+    performance.now = () => now;
+    performance.getEntriesByType = () => [{ type, redirectCount, responseStart }];
   }
 }"""
-"""Sets a return's clocks as if its page, and then its scripts, had taken `localStorage.waits` seconds."""
+
+
+@pytest.fixture(autouse=True)
+async def _returns_take_no_time(page: Page) -> None:
+    """So that a busy machine makes none late. With no stamp, no outcome here depends on the time taken."""
+    await page.context.add_init_script(STOPPED_CLOCKS)
+
+
+async def set_clocks(page: Page, since_stamp_s: int, page_came_s: int, scripts_ran_s: int) -> None:
+    """For later returns. The last two are counted from the start of the navigation."""
+    clocks = [since_stamp_s, page_came_s, scripts_ran_s]
+    await page.evaluate("(clocks) => { localStorage.clocks = JSON.stringify(clocks); }", clocks)
+
+
+async def open_site(page: Page, careless: Careless) -> None:
+    """The page itself waits only so long for its service worker."""
+    await page.goto(careless.site)
+    await page.evaluate("navigator.serviceWorker?.ready.then(() => {})")
 
 
 async def depart_and_stay(
@@ -59,7 +74,7 @@ async def depart_and_stay(
         await expect(page.locator("#sign-in-problem, #who").filter(has_text=re.compile("."))).to_contain_text(
             "Too much time"
         )
-    await page.goto(careless.site)
+    await open_site(page, careless)
     await page.route(
         re.compile("/authorization_endpoint"), lambda route: route.fulfill(body="Log in"), times=1
     )
@@ -182,7 +197,7 @@ async def test_a_return_that_met_an_outage_is_not_finished_by_a_reload(
         outage.setattr(*((routes, "urlencode") if lost == "redirect" else (assets, "_serve")), bad_gateway)
         await returns(page, provider)
         await expect(page.locator("body")).to_contain_text("Away")
-    await page.wait_for_function("(then) => Date.now() - then > 2000", arg=time.time() * 1000)  # She leaves.
+    await page.wait_for_function("(then) => new Date() - then > 2000", arg=time.time() * 1000)  # She leaves.
     await page.evaluate(f"location.{way}(location.href)")
     await is_kept_out(page, rig)
 
@@ -215,9 +230,9 @@ async def test_a_return_that_waited_for_the_gateway_is_refused(
     page: Page, rig: Rig, careless: Careless, wait: str
 ) -> None:
     login_age_s, clocks = WAITS[wait]
-    provider = await depart_and_stay(page, careless, login_age_s)
-    await page.add_init_script(clocks)
-    await returns(page, provider)
+    await page.goto(careless.site)
+    await set_clocks(page, *clocks)
+    await returns(page, await depart_and_stay(page, careless, login_age_s))
     await is_kept_out(page, rig)
 
 
@@ -225,16 +240,14 @@ async def test_a_second_try_waits_longer_for_the_scripts_but_not_for_the_page(
     page: Page, careless: Careless
 ) -> None:
     careless.login_age_s = 0
-    await page.add_init_script(SLOW_LINK)
-    await page.goto(careless.site)
-    await page.evaluate("navigator.serviceWorker.ready.then(() => {})")
-    for waits, said in [
-        ([12, 30], "Too much time"),
-        ([42, 0], "in a new tab"),
-        ([12, 80], "in a new tab"),
-        ([12, 30], "Jo Li"),
+    await open_site(page, careless)
+    for page_s, scripts_s, said in [
+        (12, 30, "Too much time"),
+        (42, 0, "in a new tab"),
+        (12, 80, "in a new tab"),
+        (12, 30, "Jo Li"),
     ]:
-        await page.evaluate("(waits) => { localStorage.waits = JSON.stringify(waits); }", waits)
+        await set_clocks(page, page_s + scripts_s, page_s, page_s + scripts_s)
         async with page.expect_event("domcontentloaded"):
             await button(page, "Continue with your firm").click()
         shown = page.locator("#sign-in-problem, #who").filter(has_text=re.compile("."))
