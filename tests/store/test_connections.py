@@ -27,6 +27,7 @@ from tests.store.server import Server
 ROOM = 20
 LIMITS = {
     "server": f"ALTER SYSTEM SET max_connections = {ROOM + 3}",
+    "small server": "ALTER SYSTEM SET max_connections = 11",  # Three are reserved, as above.
     "database": f"ALTER DATABASE postgres CONNECTION LIMIT {ROOM}",
     "role": f"ALTER ROLE drafting CONNECTION LIMIT {ROOM}",
 }
