@@ -65,6 +65,10 @@ def held(consortium: Consortium) -> list[Path]:
     return list((consortium.folder / MULLER).rglob("dispute-*"))
 
 
+def disputes_found(consortium: Consortium) -> int:
+    return sum(consortium.log(name).count("servers are in dispute") for name in COORDINATORS)
+
+
 async def assert_paused(consortium: Consortium, ada: Witness, session: Transcript, refusals: int) -> None:
     for name in COORDINATORS:
         await consortium.logged(name, f'event="server refused" server={MULLER}/0', refusals)
@@ -90,10 +94,12 @@ async def test_neither_decides_a_token_anywhere_until_the_operator_trusts_one(tm
 
         for name in "twin", *COORDINATORS:
             await consortium.stop(name)
+        found = disputes_found(consortium)
         await start_faulty(consortium, "twin", 1, "skew")
         for name in COORDINATORS:
             await consortium.start_node(name)
         await assert_paused(consortium, ada, session, refusals=2)
+        assert disputes_found(consortium) == found, "the twins were seated, and disagreed anew"
 
         await consortium.run("status", "--trust", f"{MULLER}/0", expect=None)
         await ada.finish()
