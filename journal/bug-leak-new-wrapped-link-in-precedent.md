@@ -8,7 +8,7 @@
 
 **Fix.** For those two routes, a break stays if the word before it looks like part of an address, or the word after it has an @. Publishing, training and evaluation mask nothing and join all lines as before, so ids and fingerprints do not change.
 
-**Test.** `tests/documents/test_wrapped_addresses.py`.
+**Test.** `tests/documents/test_wrapped_addresses.py`. Its email that wraps twice failed, in all three formats, when only the last break before an @ was kept.
 
 **Cost.** It caused `bug-wrong-new-published-file-does-not-match.md` and `bug-leak-new-name-below-a-link.md`, both fixed.
 

@@ -16,7 +16,7 @@ And a copy that nothing checked, or whose disk was too full for a new seal, has 
 
 **Why an older disk won.** A damaged node voted as empty, and nobody can tell an old disk from a sound one. Now a standby remembers how far it has replayed, and if it is found damaged, its vote names that place.
 Its primary had flushed all of that, so if both other logs are shorter, a second disk is bad, and nothing is elected. One fault never does that, and the model of elections still always heals.
-`test_a_damaged_standby_holds_back_only_logs_shorter_than_it_had_replayed` and `test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed` show it. The vote has one more field, which older nodes ignore.
+`test_a_damaged_standby_holds_back_only_logs_shorter_than_it_had_replayed` and `test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed` show it. Both failed with the rule taken out. The vote has one more field, which older nodes ignore.
 It is no promise for two bad disks. The place [outlasts a restart](bug-loss-new-hold-forgotten.md) only once the damage has been found, and a primary's own log, or what a standby has only received, may rightly be longer than any other.
 
 **Considered.** Measuring from the received end. A restart forgets that end, and it would not have helped the copies.

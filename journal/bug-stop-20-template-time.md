@@ -10,7 +10,7 @@
 
 **Test.** `tests/domain/test_template.py`. The four runaway templates were not stopped without the fix.
 
-A template that doubled a string was at first not stopped. Now no operator, filter or call may give a value over four times as long as the template may write. The doubling case was an expected failure before that, and four more ways to double were added.
+A template that doubled a string was at first not stopped. Now no operator, filter or call may give a value over four times as long as the template may write. The doubling case was an expected failure before that, and four more ways to double were added. All five failed without the bound, and each alone without the check of its own operation.
 
 **Cost.** One more call for each such operation. A value is measured once it is made, so a single call that is written to exhaust memory, such as a huge `center`, still can. Only the operator can adopt a template.
 

@@ -12,7 +12,7 @@ If that cannot be done, and every bad page is in one of `initdb`'s three databas
 The node also tells the others which database had the bad page. Its owner then shows as damaged, is replaced as primary, and copies the database once both others are in service and well.
 It keeps its vote throughout, since a wrong checksum gives no wrong answer. So it is no lost disk, and the store does not stop.
 
-**Test.** `tests/replica/test_copies.py`. Its tests wait for the status to name the disk, or for the page to be healed. The one with a cached page of rows failed before the healing was added.
+**Test.** `tests/replica/test_copies.py`. Its tests wait for the status to name the disk, or for the page to be healed. All three failed when a copy's bad source was not reported, and again when no other copy was tried.
 The tester's script waits to see the replaced node as a standby, which it can now miss, since that node may take office at once. Accepting either role, it saw the node back in 13 s.
 
 **Cost.** Up to three copies instead of one, and then a failover and one more. The unverified one passes the harmless pages on, and would pass on a page that went bad since the copy just before it.

@@ -18,7 +18,7 @@
 | 1500 | not run | no commit | 6.0 |
 | 2500 | not run | no commit | 10 |
 
-**Test.** `test_disputes_are_read_while_other_reads_fill_a_slow_store` and `test_no_reading_of_the_disputes_waits_for_caps_to_be_saved`.
+**Test.** `test_disputes_are_read_while_other_reads_fill_a_slow_store` and `test_no_reading_of_the_disputes_waits_for_caps_to_be_saved`. Each failed with its half of the fix undone.
 
 **Cost.** On a slow store the reading takes one of the coordinator's three places for writers. A store that cannot answer two statements in 15 s still gets no commit.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Each connection sets `idle_session_timeout` to 20 s. The pool discards a connection that has lain unused for half of that, so no write meets one that the server has ended. That was the objection in [the first fix](bug-stop-8-dead-connections.md).
 
-**Test.** `test_the_server_ends_an_unused_connection_and_no_write_notices`, which fails without either half. The tester's script makes real cuts, and now ends with both gateways serving. `test_a_coordinator_can_beat_however_many_gateways_want_connections` fills a server with unused connections, which now made room by themselves, so it keeps them for an hour. A second model found that `test_real_nodes_leave_the_last_tenth_to_a_coordinator_and_its_heartbeat` fills one too: with its nodes held up for 21 s, it failed on a closed connection. So every test of that file now keeps them.
+**Test.** `test_the_server_ends_an_unused_connection_and_no_write_notices`, which fails without either half. The tester's script makes real cuts, and now ends with both gateways serving. `test_a_coordinator_can_beat_however_many_gateways_want_connections` fills a server with unused connections, which now made room by themselves, so it keeps them for an hour. A second model found that `test_real_nodes_leave_the_last_tenth_to_a_coordinator_and_its_heartbeat` fills one too: with its nodes held up for 21 s, it failed on a closed connection. So each test of that file that fills a server keeps them.
 
 **Cost.** One more statement for each connection, and a new connection after 10 s of disuse. A connection that is cut between preparing and running a statement is not idle to the server, and stays until the relay ends it. `test_the_server_ends_a_connection_that_was_left_amid_a_statement` is an expected failure.
 

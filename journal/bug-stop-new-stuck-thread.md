@@ -20,7 +20,7 @@
 
 **Tried and undone.** The C half of the handler still writes to the wake-up pipe. A worker gave that pipe to a small child, and a thread wrote to it every second. After a stop signal, 15 s without a byte made the child kill the worker. That ended the hang, but a tester, a model, found two worse bugs:
 
-- The event loop had lost the pipe, so nothing woke it while it had no timer. A worker whose first pass hung, without the lock, ignored SIGTERM and Ctrl-C. `test_a_signal_wakes_a_worker_that_has_no_timer_running` fails with the child and passes without it.
+- The event loop had lost the pipe, so nothing woke it while it had no timer. A worker whose first pass hung, without the lock, ignored SIGTERM and Ctrl-C. `test_a_signal_wakes_a_worker_that_has_no_timer_running` fails with the child, for both signals, and passes without it.
 - A back end's forked helper shared the pipe, so the helper's SIGTERM counted as the worker's. A later load that held the lock for 15 s then killed a worker that nobody had stopped. See `bug-stop-new-forked-helper.md`.
 
 The pipe does not say which process got a signal, and Python's fork hooks miss a fork in C. Nor can a child kill a worker that is a container's first process.

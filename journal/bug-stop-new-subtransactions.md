@@ -11,7 +11,7 @@ Every node recovers as a standby that follows nobody, so it waits for ever, and 
 Replay must still reach the control file's minimum recovery point, so a former primary first replays once to get one. Nothing is added to the log, and the pages are checked as ever.
 The seal of `pg_xact` can then be ahead of the checkpoint, so its check asks for a restartpoint first.
 
-**Test.** `test_the_store_opens_after_a_power_cut_amid_savepoints` stops all three nodes in this way, under load. While the fix did not take effect, none opened in 120 s.
+**Test.** `test_the_store_opens_after_a_power_cut_amid_savepoints` stops all three nodes in this way, under load. With the fix taken out, the store did not open in 120 s amid 70 savepoints. The case of 64 passes either way, as it should.
 It replaces a test that had only the primary in that state, and only read its log.
 
 **Cost.** One `pg_waldump` of the log since the last checkpoint at each start.

@@ -12,7 +12,7 @@ Every coordinator reads those four times a second, and seats nobody before its f
 Three other ways to settle a dispute were rejected without being built. A restart does not cure a machine that computes differently. Agreement on a second try acquits a fault that comes and goes.
 Letting both score everything until they disagree again needs twice the room, and still ends at the operator.
 
-**Test.** `tests/coordinator/test_disputes.py` gives a real worker a fault that its probes do not show, and restarts it and both coordinators. It fails if a coordinator ignores the engine's disputes. If coordinators do not read them from the store, it had not ended after 250 s, where it needs about 40.
+**Test.** `tests/coordinator/test_disputes.py` gives a real worker a fault that its probes do not show, and restarts it and both coordinators. It fails if a coordinator ignores the engine's disputes. It also fails if restarted coordinators do not read them from the store, since it forbids finding the dispute anew.
 `test_no_list_of_a_distrusted_server_decides_a_token_of_any_session` covers the lists already filed, and gets a wrong token if they are not discarded. The tester's script passes, but so it would with WRONG-1 mended.
 
 **Cost.** A firm with one or two servers stops the consortium until the operator acts, even after a passing fault. With three, [so can one fault](bug-stop-new-dispute-unseats-all.md).

@@ -12,7 +12,7 @@ By the code, it could decide 512 tokens of each session with their lists, and co
 At first they saved nothing, and believed the word for 2 s. With the finder killed in the outage, the other coordinator then seated the server again.
 
 A tester, a model, then showed that a frozen or cut-off coordinator, saving late, undid `--trust`. So each dispute has a number, and the store keeps the numbers of those that are settled.
-`test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust` failed without that.
+`test_a_coordinator_that_saves_late_does_not_undo_the_operators_trust` failed without that. Its case that trusts only one server can pass without it.
 At first the store kept only one number for a server, so with two finders a late save of the other undid `--trust`. It now keeps all: `test_trust_settles_every_dispute_that_was_saved` failed before. A dispute that reaches the store for the first time after `--trust` still takes the server out, since the operator has not seen it.
 The tester's script for the cut-off one still reports the server as out. Requests were served, and it was back once the cut healed, with no further `--trust`: a coordinator that cannot read the store keeps it out for itself, and the status shows the worst view.
 
@@ -30,6 +30,7 @@ Not deciding during an outage was rejected: when the store returns, one coordina
 The finder tells them at once, and not at its next quarter of a second. It tells all of the firm's servers, since a disputed one may have left. So a server can now accuse its twins, whose numbers it could claim anyway.
 A coordinator no longer ignores word of a server that it has out already: the operator may have settled that earlier dispute meanwhile.
 
-**Tests.** The second case of `test_a_dispute_outlives_coordinators_that_die_in_an_outage` now kills the server too, and failed without the fix. `tests/coordinator/test_vetting.py` has the smaller cases.
+**Tests.** The second case of `test_a_dispute_outlives_coordinators_that_die_in_an_outage` now kills the server too, and failed without the fix. `tests/coordinator/test_vetting.py` has the smaller cases, and each failed with its own part of the fix undone.
+The case in which all coordinators die failed when `Hello`'s list was ignored, and the one that kills the server too when its files were not read.
 
 **What remains.** A finder that dies before its word has reached the store or any server of the firm. Only a disk of its own could help, and a coordinator keeps nothing there. A disk would only shorten that time: a finder can die before any write, and then leaves the same behind as if it had died before the second answer came. So this is a limit, with no test, and [the manual](../docs/scheduling.md#servers-that-disagree) states it.

@@ -8,7 +8,7 @@
 
 **Fix.** Whatever is left out but takes up room leaves a gap, in Word and in Markdown, except before closing punctuation or after an opening bracket. A break breaks the line unless it is hidden or struck out.
 
-**Test.** `test_unseen_space_keeps_words_apart` and the three after it, in `tests/documents/test_left_out.py`.
+**Test.** `test_unseen_space_keeps_words_apart` and the three after it, in `tests/documents/test_left_out.py`. The case `the 'Fee'` failed when a gap before any quote was dropped.
 
 **Cost.** A file in which white text parts two words reads otherwise than the text that an earlier version published from it.
 

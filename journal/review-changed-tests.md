@@ -3,6 +3,8 @@
 A reviewer, a model that wrote none of them, read each change that took lines from a test or its helpers between `4306bb9` and `a6e7f57`, and the four [fault tests that had been loosened](bug-other-16-loosened-tests.md).
 A verdict rests on reading unless its row reports a run. The tests that start clusters or store nodes were read and not run.
 
+Another reviewer, a model, did the same [from there to `861ccf0`](#from-a6e7f57-to-861ccf0).
+
 ## Weaker, and restored
 
 No restored assertion showed a bug.
@@ -53,3 +55,63 @@ No restored assertion showed a bug.
 | `gateway/test_serving.py` | `/health` gives 503 when cut off | Rightly different: [the API](../docs/api.md) now promises it |
 | `documents/test_documents.py` | A hidden row's text is hidden too | Rightly different: a row with only its end mark hidden is now read, which `test_word_layout.py` tests |
 | All others | Names, arguments and moved helpers | As strict |
+
+## From `a6e7f57` to `861ccf0`
+
+This reviewer read every removed or changed line, and the assertions and cases that came and went between those commits.
+Nothing under `independent/` or `simulation/` changed, nor did the chaos tests. No restored check showed a bug.
+
+### Weaker
+
+| File under `tests/` | Change | Verdict |
+| --- | --- | --- |
+| `store/test_connections.py` | The server's limit on unused connections was off in every test | Restored in the three tests that fill no server. In the other six, a server that made room by itself would undo the fault |
+| `store/test_connections.py` | The crowded server had 20 connections, where it had 8 | Restored as one more case, which passed 45 times in 45 (run). Several gateways now fill it, since one no longer can. The heartbeat still has 3 s |
+| `replica/test_blank_outcomes.py` | The case that a rollback's blank outcome is no damage went with the old check | Not restored. It still holds, before and after the seal (run) |
+| `gateway/masking/test_finding.py` | Three cases of prose below a link were dropped | Not restored: `Non-payment`, `365` and `Buyer's` are hidden with the link (run). Three cases of links demand [the opposite](bug-leak-new-wrapped-links.md), and the manual says that the next word is hidden in doubt |
+| `gateway/masking/test_hiding.py` | A hidden `kqv` is no longer demanded in `xkqvx`, `kqvag` and `kqvaps` | Not restored: all three are sent (run). Hiding there [spelt terms out](bug-leak-new-short-terms-and-marks.md) in ordinary words, and the manual states the rule |
+| `documents/test_wrapped_addresses.py` | The email breaks before its @, and no longer after | Not restored. A break after it is still kept (run) |
+
+### Expected failures that gave way to a lesser demand
+
+| File under `tests/` | Change | Verdict |
+| --- | --- | --- |
+| `engine/test_losses.py` | After two losses at once, sessions may pause | The old demand is [still not met](bug-stop-5-copies.md). The new test bounds who pauses and for how long, and checks the text. The other case is unchanged |
+| `store/test_restores.py` | A page before an early backup's tombstone is refused | Rightly different: [the right page cannot be known](bug-wrong-19-history-after-a-move.md) |
+
+### The rest
+
+| File under `tests/` | Change | Verdict |
+| --- | --- | --- |
+| `replica/conftest.py`, `trio.py` | A failure shows the logs. Single nodes can be stopped | As strict, with the same limits |
+| `replica/test_damage.py`, `test_disks.py`, `test_failover.py`, `test_machines.py`, `test_pages.py`, `test_slow_disk.py` | Roles are read once the load runs | As strict. The fault meets the role that it is meant for |
+| `replica/test_rejoining.py`, `test_upgrade.py`, `test_identities.py` | Up to three tries to make a primary diverge, or to start a node before its certificate expires. A primary is no longer frozen just before a power cut | As strict. Only the staging is repeated, and the primary's senders stay frozen |
+| `replica/test_blank_outcomes.py`, others | One wrong bit and unread rows must be found, and only the victim condemned | Stricter. The tests of blank lengths went with their code |
+| `replica/test_copies.py` | The primary no longer stays in office with a bad page | Rightly different: it must now be named and healed |
+| `replica/test_subtransactions.py`, `model.py` | All three nodes meet the savepoints, under load. A damaged vote names its place | Stricter |
+| `store/test_sqlite.py`, `drafter/`, `lab/`, `gateway/test_shares.py` | `asyncio.timeout` for `wait_for` | As strict, with the same times |
+| `store/test_terms.py`, `test_choices.py` | Each release has its own row, so tests ask what is in force | As strict. An undoing must restore the very rows, and two expected failures now pass |
+| `store/test_restores.py`, retention | A shortening with no date is not repeated | Rightly different: it could erase what must be kept |
+| `upgrade/test_stores.py` | A node opens the store, where a command did | Rightly different: a command must now leave it unmigrated, which a new test shows |
+| `gateway/sign_in/test_leaving.py`, `page/test_second_thoughts.py` | Stopped clocks, younger logins, and real outages | Stricter |
+| `gateway/test_refusals_in_outages.py`, `client/test_client.py`, `coordinator/test_blame.py`, `worker/test_stopping.py` | Tests went with fixes that were undone | Each of those bugs has an expected failure again |
+| All others | Names, arguments, more cases, and the first review's own changes | As strict |
+
+### Tests that were run without their fixes
+
+Each fix was undone in a copy of the tree. The bugs' own files have the details.
+
+| Tests | Result |
+| --- | --- |
+| A damaged standby against old disks, as a unit and on real nodes; the five doubling templates; both signals that wake a worker | All failed |
+| 70 savepoints; the three of `replica/test_copies.py`; a copy's wrong outcome | All failed |
+| `coordinator/test_vetting.py` | Every case failed. None fails for want of `Vetting.catch_up` alone, since the store now refuses such a commit |
+| `coordinator/test_disputes.py` | Every case failed, but the late save with one server trusted. The first test passed its restart with coordinators that did not read the store, since the twins disagreed anew. It now fails there |
+| WRONG-2's lists, WRONG-15, WRONG-18 and the three parts of LOSS-10 | Each test failed, as their files say |
+| An email that wraps twice, and a gap before a quote | Both failed. The struck `Buyer's` passes without the rule for `'s`, since struck text leaves no gap. In white it fails without the rule, and passes with it |
+
+### The clock in `gateway/sign_in/test_unfinished.py`
+
+A return's clocks are now stopped, and the tests wait for the service worker. With every return held up for 33 s, four of five cases failed before, and none does now.
+Seven broken builds of the page fail the same cases before and after. An eighth, which does not wait for its service worker, passed seven chosen cases both times.
+The limits on single steps remain, such as the gateway's 10 s for a provider, and two tests need their next try within 98 s.
