@@ -1,5 +1,6 @@
 """A node's identity folder: its key, whom it trusts, and who has been revoked."""
 
+import contextlib
 import enum
 import ssl
 import time
@@ -87,10 +88,7 @@ class Credentials:
             self._ignored = revocations
             _log.warning("a revocation list is ignored", reason=str(error))
             return False
-        try:
-            write_private(self.folder / REVOCATIONS, revocations)
-        except OSError as error:
-            _log.error("the revocation list is in force but is not saved", reason=str(error))
+        self._save_revocations()
         return True
 
     def renew(self, pem: bytes) -> None:
@@ -116,6 +114,15 @@ class Credentials:
 
     def _load(self) -> None:
         self._loaded = folder_stamp(self.folder)
+        try:
+            self._load_certificate()
+        except (OSError, ValueError):
+            with contextlib.suppress(OSError, ValueError):
+                self._load_revocations()
+            raise
+        self._load_revocations()
+
+    def _load_certificate(self) -> None:
         certificate, key = self.folder / CERTIFICATE, self.folder / KEY
         identity = Identity.of(x509.load_pem_x509_certificate(certificate.read_bytes()))
         if identity.role != self._role:
@@ -126,8 +133,19 @@ class Credentials:
         for context in [ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), *self._contexts]:
             context.load_cert_chain(certificate, key)
         self.identity = identity
+
+    def _load_revocations(self) -> None:
+        """Links to the store go by the file, so it must not fall back when an older copy is put over it."""
         if (self.folder / REVOCATIONS).exists():
-            self._take((self.folder / REVOCATIONS).read_bytes())
+            self._take(found := (self.folder / REVOCATIONS).read_bytes())
+            if revoked_grants(found, self._root) < revoked_grants(self.revocations or found, self._root):
+                self._save_revocations()
+
+    def _save_revocations(self) -> None:
+        try:
+            write_private(self.folder / REVOCATIONS, self.revocations)
+        except OSError as error:
+            _log.error("the revocation list is in force but is not saved", reason=str(error))
 
     def _take(self, revocations: bytes) -> bool:
         grants = revoked_grants(revocations, self._root)

@@ -2,19 +2,25 @@
 
 import abc
 import asyncio
+import contextlib
 import math
 import socket
 import ssl
 import sys
+import tempfile
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import parse_qs, quote
 
 import asyncpg
+import structlog
+from cryptography import x509
 
 from enbanc.store.errors import StoreError
 from enbanc.wire import address
+from enbanc.wire.certificates import revoked_grants
+from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST
 
 Connection = Any
 """asyncpg has no type annotations."""
@@ -68,28 +74,67 @@ def parse_address(text: str) -> tuple[list[str], Path]:
     return nodes.split(","), Path(identity)
 
 
-_last_whole: dict[tuple[Path, ssl.Purpose], ssl.SSLContext] = {}
+class _Whole(NamedTuple):
+    files: dict[str, bytes]
+    context: ssl.SSLContext
+    complained: bool = False
+
+
+_last_whole: dict[tuple[Path, ssl.Purpose], _Whole] = {}
 
 
 def tls(identity: Path, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
     """Both ends must hold a certificate from the consortium's authority. Clients refuse revoked servers.
 
-    While a file is half copied, the folder stays as it last was.
+    While a file is half copied, the folder stays as it last was, except that new revocations count.
     """
     try:
-        context = ssl.create_default_context(purpose, cafile=identity / "ca.pem")
-        context.load_cert_chain(identity / "cert.pem", identity / "key.pem")
-        if purpose == ssl.Purpose.SERVER_AUTH and (identity / "crl.pem").exists():
-            context.load_verify_locations(identity / "crl.pem")
-            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        files, context = _read(identity), _context(identity, purpose)
+        if files == _read(identity):
+            _last_whole[identity, purpose] = _Whole(files, context)
+        return context
     except OSError as error:
-        if (identity, purpose) in _last_whole:
-            return _last_whole[identity, purpose]
-        needed = "key.pem, cert.pem and ca.pem, and any crl.pem whole"
-        raise StoreError(f"{identity} must hold {needed}: {error}") from None
+        trouble = f"{identity} must hold key.pem, cert.pem and ca.pem, and any crl.pem whole: {error}"
+    if not (last := _last_whole.get((identity, purpose))):
+        raise StoreError(trouble)
+    if not last.complained:
+        structlog.get_logger().error("the store is dialled with the earlier certificate", reason=trouble)
+    last = _last_whole[identity, purpose] = last._replace(complained=True)
+    if listing := _new_revocations(identity, last.files):
+        files = last.files | {REVOCATIONS: listing}
+        with (
+            tempfile.TemporaryDirectory() as scratch
+        ):  # A context cannot swap its list, and reads only files.
+            for name, content in files.items():
+                Path(scratch, name).write_bytes(content)
+            last = last._replace(files=files, context=_context(Path(scratch), purpose))
+        _last_whole[identity, purpose] = last
+    return last.context
+
+
+def _read(identity: Path) -> dict[str, bytes]:
+    files = (identity / name for name in (KEY, CERTIFICATE, TRUST, REVOCATIONS))
+    return {file.name: file.read_bytes() for file in files if file.exists()}
+
+
+def _context(identity: Path, purpose: ssl.Purpose) -> ssl.SSLContext:
+    context = ssl.create_default_context(purpose, cafile=identity / TRUST)
+    context.load_cert_chain(identity / CERTIFICATE, identity / KEY)
+    if purpose == ssl.Purpose.SERVER_AUTH and (identity / REVOCATIONS).exists():
+        context.load_verify_locations(identity / REVOCATIONS)
+        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     context.verify_mode = ssl.CERT_REQUIRED
-    _last_whole[identity, purpose] = context
     return context
+
+
+def _new_revocations(identity: Path, earlier: dict[str, bytes]) -> bytes | None:
+    """The folder's list, if the earlier files' authority signed it and it revokes more than they do."""
+    with contextlib.suppress(OSError, ValueError):
+        root, listing = x509.load_pem_x509_certificate(earlier[TRUST]), (identity / REVOCATIONS).read_bytes()
+        known = revoked_grants(earlier[REVOCATIONS], root) if REVOCATIONS in earlier else set()
+        if revoked_grants(listing, root) - known:
+            return listing
+    return None
 
 
 async def dial(node: str, identity: Path, user: str = "enbanc") -> Connection:
