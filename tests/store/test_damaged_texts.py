@@ -2,12 +2,17 @@
 
 import contextlib
 import sqlite3
+import time
+from collections.abc import AsyncIterator
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from enbanc.domain.session import Session
 from enbanc.store import Store, StoreError, backups, open_store
+from enbanc.store.drafts import sole_replacer
 from tests.store.samples import FIRMS, accepts, append, claim, create, tokens
 
 TEXT = list(range(1000, 1400))
@@ -112,3 +117,71 @@ async def test_text_that_grows_or_is_written_again_after_a_restore_is_no_damage(
         again = append(session, 10, TEXT[10:50], epoch=claimed.session.epoch, servers=b"\1" * FIRMS * 40)
         assert await accepts(new, again)
     await backups.back_up(new_address, tmp_path / "tuesday")
+
+
+@pytest.mark.parametrize("way", ["restore", "move"])
+@pytest.mark.parametrize(
+    "damage",
+    [
+        "UPDATE rosters SET content = CAST(replace(content, 'context\":', 'context\":1') AS BLOB)",
+        "UPDATE rosters SET content = substr(content, 2)",
+        "UPDATE tokenizers SET content = x'00'",
+        "DELETE FROM tokenizers",
+    ],
+    ids=["roster", "unreadable roster", "tokenizer", "lost tokenizer"],
+)
+async def test_the_first_backup_of_a_new_store_compares_rosters_and_tokenizers(
+    store: Store, address: str, tmp_path: Path, way: str, damage: str
+) -> None:
+    [record] = await store.rosters.all()
+    await store.rosters.add_tokenizer(record.roster.vocabulary.tokenizer, b"pieces")
+    await backups.back_up(address, file := tmp_path / "nightly")
+    good, new_address = file.read_bytes(), str(tmp_path / "new.db")
+    if way == "move":
+        await backups.move(address, new_address)
+    else:
+        await backups.restore(file, new_address, removals=address)
+    with contextlib.closing(sqlite3.connect(new_address, isolation_level=None)) as new:
+        new.execute(damage)
+    with pytest.raises(StoreError, match="may be damaged"):
+        await backups.back_up(new_address, file)
+    assert file.read_bytes() == good
+
+
+async def test_a_restored_store_may_spell_a_roster_otherwise_and_lack_an_unused_tokenizer(
+    store: Store, address: str, tmp_path: Path
+) -> None:
+    await backups.back_up(address, tmp_path / "monday")
+    await store.rosters.add_tokenizer("unused", b"pieces")
+    await backups.back_up(address, tmp_path / "tuesday")
+    await backups.restore(tmp_path / "monday", new_address := str(tmp_path / "new.db"), removals=None)
+    async with await open_store(new_address) as new:
+        [record] = await new.rosters.all()
+        content = msgspec.json.encode(record.roster, order="sorted")
+        await new.database.write("UPDATE rosters SET content = $1", content)
+    await backups.back_up(new_address, tmp_path / "tuesday")
+
+
+async def test_a_backup_that_another_has_crossed_says_to_run_it_again(
+    store: Store, address: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The other notes its date first, but takes its moment of the store later, and finishes first."""
+    session, file, written_meanwhile = await create(store), tmp_path / "nightly", []
+
+    @contextlib.asynccontextmanager
+    async def crossed(path: Path) -> AsyncIterator[None]:
+        monkeypatch.setattr(backups, "sole_replacer", sole_replacer)
+        assert await accepts(store, append(session, 0, TEXT[:10]))
+        with monkeypatch.context() as patch:
+            patch.setattr(backups, "time", SimpleNamespace(time=lambda: began))
+            await backups.back_up(address, path)
+        written_meanwhile.append(file.read_bytes())
+        async with sole_replacer(path):
+            yield
+
+    began = time.time() - 60
+    monkeypatch.setattr(backups, "sole_replacer", crossed)
+    with pytest.raises(StoreError, match=r"^another backup was written meanwhile, so run this again"):
+        await backups.back_up(address, file)
+    assert [file.read_bytes()] == written_meanwhile
+    await backups.back_up(address, file)

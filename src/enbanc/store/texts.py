@@ -5,6 +5,9 @@ import struct
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import msgspec
+
+from enbanc.domain.roster import Roster
 from enbanc.store import segments
 from enbanc.store.database import Batch, Reader
 
@@ -55,6 +58,7 @@ async def spoilt(later: Reader, backup: Reader, same_store: bool, *, sessions: b
     """Names something that never changes, and that the later state has otherwise than the backup.
 
     After a restore, other servers may have written the same tokens, and another release the same roster.
+    A tokenizer that no roster names may be newer than what was restored.
     """
     after = ""
     while sessions and (
@@ -66,11 +70,23 @@ async def spoilt(later: Reader, backup: Reader, same_store: bool, *, sessions: b
         for session, text in (await _texts(later, rows)).items():
             if text.spoils(then[session], same_store=same_store):
                 return f"session {session}"
-    for kind, key in (("roster", "id"), ("tokenizer", "fingerprint")) if same_store else ():
-        for (name,) in await backup.read(f"SELECT {key} FROM {kind}s"):
-            sql = f"SELECT content FROM {kind}s WHERE {key} = $1"
-            if await later.read(sql, name) != await backup.read(sql, name):
-                return f"{kind} {name}"
+    in_use = set()
+    for name, content in await backup.read("SELECT id, content FROM rosters"):
+        found, roster = await later.read("SELECT content FROM rosters WHERE id = $1", name), _roster(content)
+        if not (found and (found[0][0] == content or (roster and roster == _roster(found[0][0])))):
+            return f"roster {name}"
+        if roster:
+            in_use.add(roster.vocabulary.tokenizer)
+    for (name,) in await backup.read("SELECT fingerprint FROM tokenizers"):
+        found = await later.read(sql := "SELECT content FROM tokenizers WHERE fingerprint = $1", name)
+        if (found or same_store or name in in_use) and found != await backup.read(sql, name):
+            return f"tokenizer {name}"
+    return None
+
+
+def _roster(content: bytes) -> Roster | None:
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode(content, type=Roster)
     return None
 
 
