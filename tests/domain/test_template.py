@@ -38,3 +38,25 @@ def test_blocks_and_filters_render_as_they_do_without_the_bounds():
         "{{ messages|map(attribute='content')|join }}{{ absent|default('!') }}{{ (absent|d(0)) + 1 }}"
     )
     assert Template(source, {}, 2).render([Turn("user", "d")], DAY) == "USER1<B C7>d!1"
+
+
+def test_a_long_sum_that_an_earlier_release_stored_still_renders():
+    source = "{{ " + " + ".join(["eos_token"] * 190) + " }}"
+    assert Template(source, {"eos_token": "."}, 2).render([Turn("user", "a")], DAY) == "." * 190
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "{{ a" + " + a" * 210 + " }}",
+        "{{ a" + "|trim" * 110 + " }}",
+        "{{ " + "(" * 1000 + "a" + ")" * 1000 + " }}",
+        "{% for a in messages %}" * 30 + "{% endfor %}" * 30,
+        "{% if a %}" * 110 + "{% endif %}" * 110,
+        "{% break %}",
+    ],
+    ids=["sum", "filters", "brackets", "loops", "conditions", "stray break"],
+)
+def test_a_template_that_python_cannot_compile_is_refused(source):
+    with pytest.raises(ValueError, match="the chat template does not compile"):
+        Template(source, {}, 2)

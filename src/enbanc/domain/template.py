@@ -65,26 +65,28 @@ def _bounded(_: object, value: object) -> object:
 
 
 class _Bounding(jinja2.visitor.NodeTransformer):  # type: ignore[misc]
-    """Checks the result of each operation that can make a value longer."""
+    """Checks the result of each operation that can make a value longer, and that `_Sandbox` does not see."""
 
-    def visit_Add(self, node: Any) -> Any:
+    def visit_Concat(self, node: Any) -> Any:
         return jinja2.nodes.Filter(
             self.generic_visit(node), "bounded", [], [], None, None, lineno=node.lineno
         )
 
-    visit_Concat = visit_Mod = visit_Filter = visit_Add
+    visit_Filter = visit_Concat
 
 
 class _Sandbox(jinja2.sandbox.ImmutableSandboxedEnvironment):  # type: ignore[misc]
     """It counts steps, not seconds, so that a busy machine refuses nothing that an idle one takes."""
 
-    intercepted_binops = frozenset({"*", "**"})
+    intercepted_binops = frozenset({"*", "**", "+", "%"})
 
     def call(self, context: Any, function: Any, /, *arguments: Any, **named: Any) -> Any:
         _charge(_CALL_STEPS if isinstance(function, jinja2.runtime.Macro | jinja2.runtime.LoopContext) else 0)
         return _bounded(context, super().call(context, function, *arguments, **named))
 
     def call_binop(self, context: Any, operator: str, left: Any, right: Any) -> Any:
+        if operator in ("+", "%"):  # A filter around each would halve the terms that Python can compile.
+            return _bounded(context, super().call_binop(context, operator, left, right))
         for count, other in ((left, right), (right, left))[operator == "**" :]:
             if isinstance(count, int) and isinstance(other, Sized):
                 _charge(max(count, 0) * len(other))
@@ -115,8 +117,11 @@ class Template:
             for loop in list(tree.find_all(jinja2.nodes.For)):
                 loop.iter = jinja2.nodes.Filter(loop.iter, "counted", [], [], None, None, lineno=loop.lineno)
             self._template = _SANDBOX.from_string(tree.set_environment(_SANDBOX), globals=dict(names))
-        except (jinja2.TemplateError, RecursionError) as error:
-            raise ValueError(f"the chat template does not compile: {error}") from None
+        except (RecursionError, MemoryError):  # Python's parser raises the second when its stack is full.
+            raise ValueError("the chat template does not compile: it is nested too deeply") from None
+        except (jinja2.TemplateError, SyntaxError) as error:
+            reason = error.msg if isinstance(error, SyntaxError) else error  # Its line is not the template's.
+            raise ValueError(f"the chat template does not compile: {reason}") from None
 
     def render(self, messages: Sequence[Turn], date: datetime.date) -> str:
         """The conversation up to where the assistant writes. Raises ValueError.
