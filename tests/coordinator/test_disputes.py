@@ -107,6 +107,16 @@ async def test_neither_decides_a_token_anywhere_until_the_operator_trusts_one(tm
         assert f"{MULLER}/1 is refused" in await consortium.run("status", expect=1)
 
 
+async def test_trusting_a_server_prints_the_state_that_follows(tmp_path: Path) -> None:
+    server = ServerId(MULLER, 0)
+    async with installed(tmp_path) as consortium, asyncio.timeout(PATIENCE_S):
+        async with closing(await open_store(consortium.store)) as store:
+            await Standings(store).dispute(server, "it disagreed", 1)
+        while f"No answer from {MULLER}" not in await consortium.run("status", expect=None):
+            pass
+        assert "All 2 firms answer." in await consortium.run("status", "--trust", server)
+
+
 @contextlib.asynccontextmanager
 async def disputed_in_an_outage(consortium: Consortium, ada: Witness) -> AsyncIterator[Transcript]:
     """Within the block the store takes no write, and every coordinator has unseated both twins."""

@@ -1,7 +1,9 @@
 """`enbanc status`."""
 
+import functools
 import sys
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from typing import Annotated
 from urllib.parse import quote
 
@@ -17,6 +19,8 @@ from enbanc.domain.health import Report
 
 app = typer.Typer()
 
+_SEATING_S, _RESUMING_S = 10.0, 2.0
+"""How long the coordinators get to seat a server that is trusted again, and then to resume their work."""
 _BARS = "▁▂▃▄▅▆▇█"
 _COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red", "unseated": "dim", "unknown": "dim"}
 _FIGURES = {
@@ -53,12 +57,23 @@ def status(
         client.call("DELETE", f"/v1/admin/servers/{_path(server, '--forget')}", dict)
     if trust:
         client.call("DELETE", f"/v1/admin/disputes/{_path(trust, '--trust')}", dict)
-    report = client.call("GET", "/v1/admin/status", Report)
+    read = functools.partial(client.call, "GET", "/v1/admin/status", Report)
+    report = _once_seated(trust, read) if trust else read()
     if as_json:
         sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")
     else:
         _show(report)
     raise typer.Exit(1 if report.problems else 0)
+
+
+def _once_seated(trusted: str, read: Callable[[], Report]) -> Report:
+    deadline = time.monotonic() + _SEATING_S
+    while (report := read()).problems and time.monotonic() < deadline:
+        states = {f"{firm.name}/{each.number}": each.state for firm in report.firms for each in firm.servers}
+        if states.get(trusted) == "serving":
+            deadline = min(deadline, time.monotonic() + _RESUMING_S)
+        time.sleep(0.25)
+    return report
 
 
 def _path(server: str, option: str) -> str:
