@@ -1,5 +1,7 @@
 """Your own PostgreSQL confirms nothing that a failover could lose, and keeps no dead connection."""
 
+import asyncio
+import contextlib
 from unittest.mock import AsyncMock
 
 import asyncpg
@@ -104,6 +106,44 @@ async def test_the_server_ends_a_connection_that_was_left_amid_a_statement(
         ended = left.is_closed()
         left.terminate()
     assert ended
+
+
+@pytest.mark.heavy
+async def test_a_new_connection_ends_those_that_were_left_amid_a_statement_and_no_other(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(ordinary, "_UNUSED_S", 3600)
+    with Server() as server, contextlib.ExitStack() as stack:
+        nodes = ordinary.OrdinaryServers(server.address(query="promotes=none"))
+
+        async def dial() -> servers.Connection:
+            stack.callback((connection := await nodes.dial(server.host)).terminate)
+            return connection
+
+        left, recent, idle, holding, waiting, foreign = [await dial() for _ in range(6)]
+        await recent.prepare("SELECT 1")
+        await dial()
+        await recent.execute("SELECT 1")
+        await foreign.execute("SET application_name = 'other'")
+        await holding.execute("BEGIN; SELECT pg_advisory_xact_lock(7)")
+        wait = asyncio.create_task(waiting.execute("SELECT pg_advisory_xact_lock(7)"))
+        for each in left, foreign:
+            await each.prepare("SELECT 1")
+        await until(lambda: int(server.sql("SELECT count(*) FROM pg_locks WHERE NOT granted")) == 1)
+        monkeypatch.setattr(ordinary, "_ABANDONED_S", 0, raising=False)
+
+        async def is_ended() -> bool:
+            (await dial()).terminate()
+            return bool(left.is_closed())
+
+        await until(is_ended)
+        await holding.execute("COMMIT")
+        await wait
+        for each in recent, idle, foreign:
+            await each.execute("SELECT 1")
+
+        server.sql("REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC")
+        await (await dial()).execute("SELECT 1")
 
 
 @pytest.mark.heavy

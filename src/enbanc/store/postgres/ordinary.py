@@ -1,5 +1,6 @@
 """A PostgreSQL that somebody else runs, named by a libpq URI."""
 
+import contextlib
 import ssl
 from urllib.parse import quote, urlencode
 
@@ -35,6 +36,12 @@ _SURVEY = f"SELECT has_table_privilege('pg_stat_activity', 'SELECT'), {_IS_OURS}
 )
 _EXPIRE = "SELECT set_config(name, '{}s', false) FROM pg_settings WHERE name = 'idle_session_timeout'"
 """Does nothing before PostgreSQL 14, which lacks the setting."""
+_ABANDONED_S = 150
+"""Longer than any node waits for a statement that has values."""
+_END_ABANDONED = """SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+    WHERE usename = session_user AND datname = current_database() AND application_name = 'enbanc'
+    AND state = 'active' AND wait_event = 'ClientRead' AND state_change < now() - interval '{} s'"""
+"""No timer of the server's runs between preparing a statement and running it."""
 _POOLER = "a pooler must be in the way, since PostgreSQL does not get enbanc's settings: connect directly"
 
 
@@ -58,6 +65,9 @@ class OrdinaryServers(Nodes):
             sees_activity, *settings = await glance(connection, _SURVEY, self._timeout_s)
             self._judge(*settings)
             await glance(connection, _EXPIRE.format(_UNUSED_S), self._timeout_s)
+            if sees_activity:
+                with contextlib.suppress(asyncpg.InsufficientPrivilegeError):
+                    await glance(connection, _END_ABANDONED.format(_ABANDONED_S), self._timeout_s)
             self._standbys = standbys.SURVEY if sees_activity else standbys.SURVEY_BY_SLOTS
             if self._promotes != "none":
                 of_a_primary = f"{self._standbys} WHERE NOT pg_is_in_recovery()"
