@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Tried and failed.** Not built: asking each address for its certificate's name. A coordinator that is down could not be asked, and dropping its address would be the worse fault.
+**Tried and failed.** `join` was made to resolve the addresses, and to keep one of any two that led to the same place. It was run both ways, keeping the kit's and keeping the firm's, with a stand-in for DNS. Each listed the coordinator once. But each dropped the host name in one case, and kept only the number. When the name then moved to another number, the list no longer led to the coordinator, where today's list does. That is worse than a false line in a log, so neither was kept.
+
+Not built: always keeping the name, which fails likewise when the name stops resolving; and asking each address for its certificate's name. A coordinator that is down could not be asked, and dropping its address would be the worse fault.
