@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import json
 import math
+import os
 import shutil
 import signal
 import sqlite3
@@ -886,6 +887,14 @@ async def test_the_old_store_opens_after_its_move_was_killed(old: Store) -> None
         assert await ids(reopened) == [] and await create(reopened)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+async def test_a_move_by_root_leaves_nothing_that_the_stores_owner_cannot_open(old: Store) -> None:
+    for file in Path().glob("old.db*"):  # noqa: ASYNC240
+        os.chown(file, 65534, 65534)
+    await stopped(signal.SIGKILL, "move old.db --store new.db")
+    assert {file.stat().st_uid for file in Path().glob("old.db*")} == {65534}  # noqa: ASYNC240
+
+
 async def test_one_store_opens_after_a_move_ends_between_its_last_two_writes(
     old: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -1033,23 +1042,31 @@ async def test_writers_take_turns_whatever_name_they_reach_the_file_by(old: Stor
 _STOPPED_ON_A_BAD_DISK = """
 set -e; mkdir disk; mount -t tmpfs -o size=4m none disk; cp old.db disk
 if [ $1 = full ]; then cat /dev/zero > disk/filler || true; else mount -o remount,ro disk; fi
+if [ "$2" ]; then exec "$0" -m enbanc store restore disk/old.db --store new.db --revive-deleted; fi
 "$0" -m enbanc store backup backup --store disk/old.db
 "$0" -m enbanc store restore backup --store new.db --removals disk/old.db
 """
 
 
 @pytest.mark.parametrize("fault", ["full", "read-only"])
-def test_a_stopped_store_is_backed_up_from_a_disk_that_takes_no_write(fault: str) -> None:
+@pytest.mark.parametrize("moved", [False, True])
+def test_a_stopped_store_is_backed_up_from_a_disk_that_takes_no_write(fault: str, moved: bool) -> None:
+    """A store that has moved is a backup as it is."""
+
     async def furnish() -> None:
         async with await open_store("old.db") as store:
             await store.rosters.add(ROSTER)
             await create(store)
+        if moved:
+            await backups.move("old.db", "elsewhere.db")
 
     own_mounts = ["unshare", "--map-root-user", "--mount"]
     if not shutil.which("unshare") or subprocess.run([*own_mounts, "true"]).returncode:
         pytest.skip("it needs a mount namespace")
     asyncio.run(furnish())
-    said = subprocess.check_output([*own_mounts, "sh", "-c", _STOPPED_ON_A_BAD_DISK, sys.executable, fault])
+    said = subprocess.check_output(
+        [*own_mounts, "sh", "-c", _STOPPED_ON_A_BAD_DISK, sys.executable, fault, "moved" * moved]
+    )
     assert b"Restored 1 sessions" in said
 
 

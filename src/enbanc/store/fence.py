@@ -42,6 +42,9 @@ async def sole_mover(path: Path) -> AsyncIterator[None]:
             raise StoreError(
                 f"another `enbanc store move` of {path} is running; nothing was changed"
             ) from None
+        with contextlib.suppress(PermissionError):  # If root is killed, the store's nodes must take the lock.
+            owner = path.stat()  # noqa: ASYNC240
+            os.chown(_lock(path), owner.st_uid, owner.st_gid, follow_symlinks=False)
         try:
             await _reopen(path)  # after a move that was killed
             yield

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from enbanc.store.errors import StoreError
+from enbanc.store.sqlite.executor import open_snapshot
 
 _SEALED = 1
 """In the file's header, so that damage to the seal does not pass for a backup that never had one."""
@@ -28,8 +29,7 @@ def seal(file: Path) -> None:
 def check(file: Path) -> bool:
     """Raises if the file is damaged, and says whether it has a seal. One with none may hide wrong words."""
     try:
-        with contextlib.closing(sqlite3.connect(file, isolation_level=None)) as connection:
-            connection.execute("BEGIN")
+        with contextlib.closing(open_snapshot(str(file))) as connection:
             sealed = connection.execute("PRAGMA user_version").fetchone() == (_SEALED,) or bool(
                 connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'seal'").fetchone()
             )

@@ -61,7 +61,7 @@ class Executor:
             raise sqlite3.NotSupportedError(f"SQLite {sqlite3.sqlite_version} is too old; 3.35 is needed")
         self._role, writes = role, role == "write"
         self._turns = os.open(f"{path}-lock" if writes else os.devnull, os.O_CREAT | os.O_RDWR, 0o600)
-        self._connection = _snapshot(path) if role == "snapshot" else _connect(path)
+        self._connection = open_snapshot(path) if role == "snapshot" else _connect(path)
         if writes:
             self._prepare_to_write()
 
@@ -140,7 +140,7 @@ def _connect(path: str, first: str = "", options: str = "") -> sqlite3.Connectio
     return connection
 
 
-def _snapshot(path: str) -> sqlite3.Connection:
+def open_snapshot(path: str) -> sqlite3.Connection:
     """A store that no node has open needs files beside it, which a full or read-only disk cannot take."""
     try:
         connection = _connect(path)
