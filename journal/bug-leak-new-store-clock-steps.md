@@ -15,3 +15,5 @@
 **Cost.** One small read a second for each gateway. After the clock has gone back, a repeated release may leave a term hidden. So may a release that comes within a second after a step forward, or before its gateway has first read the clock.
 
 **Considered and not built.** Having the same gateway's repeat take back nothing: then no release would hold through a failover of the store.
+
+**A changed test.** `test_a_gateways_wrong_clock_does_not_put_a_hide_before_a_release` stood for two gateways by turning one clock back and forth, which is now seen as steps. Each of its gateways now has a clock of its own. Its assertions are the same.

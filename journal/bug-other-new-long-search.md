@@ -6,7 +6,7 @@
 
 **Cause.** Such a character takes 9 or 12 bytes in a URL, and aiohttp's parser stops at 8,190.
 
-**Fix.** The gateway takes URLs of up to 16 KiB. A proxy in front needs as much room.
+**Fix.** The gateway takes URLs of up to 16 KiB. So does `deploy/nginx.conf`; without that, `test_nginx_passes_the_longest_search` failed with 414.
 
 **Test.** `test_the_longest_search_is_answered_in_any_script`, which failed without the fix.
 

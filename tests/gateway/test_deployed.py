@@ -157,6 +157,19 @@ async def test_nginx_serves_everybody_while_one_gateway_is_sound(tmp_path: Path,
         await server.close()
 
 
+@pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
+async def test_nginx_passes_the_longest_search(tmp_path: Path) -> None:
+    async def gateway(request: web.BaseRequest) -> web.Response:
+        return web.Response(text=request.query.get("q", ""))
+
+    await (server := RawTestServer(gateway)).start_server(max_line_size=16384)
+    query = {"q": "\U00020000" * 1000, "matter": "\U00020000" * 200}
+    with nginx(tmp_path, [f"http://localhost:{server.port}"] * 2, idle_s=20) as (url, trust):
+        async with aiohttp.request("GET", f"{url}/v1/sessions", params=query, ssl=trust) as response:
+            assert (response.status, await response.text()) == (200, query["q"])
+    await server.close()
+
+
 async def test_each_session_follows_its_own_roster_through_a_change(
     start_cluster: Callable[..., Cluster],
 ) -> None:

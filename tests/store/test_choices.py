@@ -5,6 +5,7 @@ import contextlib
 import random
 import time
 from collections.abc import AsyncIterator
+from contextvars import ContextVar
 from functools import partial
 from typing import Any
 from unittest.mock import AsyncMock, Mock
@@ -20,7 +21,7 @@ from enbanc.gateway.openai import routes
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import StoreError, Unavailable
 from tests.gateway.conftest import rig_on
-from tests.gateway.rig import Rig, until
+from tests.gateway.rig import Client, Rig, until
 
 TERMS = {"owl": ["night owl", "NightOwl"], "elk": ["elk", "ELK"], "kite": ["kite"]}
 PROMPT = "The night owl met the elk and the kite"
@@ -372,24 +373,26 @@ async def test_a_confirmed_release_passes_down_a_line_of_drafts(rig: Rig) -> Non
 async def test_a_gateways_wrong_clock_does_not_put_a_hide_before_a_release(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, error_s: int, wrong: str
 ) -> None:
-    def turn_to(gateway: str) -> None:
-        clock = Mock(wraps=time, time=lambda: time.time() + error_s * (gateway == wrong))
-        for module in "app", "masking.masker":
-            monkeypatch.setattr(f"enbanc.gateway.{module}.time", clock)
+    error = ContextVar("error", default=0)
+    for module in "clock", "masker":
+        clock = Mock(wraps=time, time=lambda: time.time() + error.get())
+        monkeypatch.setattr(f"enbanc.gateway.masking.{module}.time", clock)
+
+    async def gateway_for(choice: str) -> Client:
+        """Its tasks inherit the error."""
+        error.set(error_s * (choice == wrong))
+        return await rig.client("Ada", await rig.gateway(store_wait_s=0))
 
     body = {"prompt": PROMPT, "matter": "Sale", "mask": {"release": ["elk"]}}
     asked = {"json": body, "headers": {"Idempotency-Key": "once"}}
-    cut = await rig.client("Ada", await rig.gateway(store_wait_s=0))
-    turn_to("release")
+    releasing, hiding = await gateway_for("release"), await gateway_for("hide")
     with monkeypatch.context() as away:
         away.setattr(rig.store.sessions, "create", AsyncMock(side_effect=Unavailable("cut")))
-        await cut.call("POST", "/v1/sessions", 504, **asked)
-    turn_to("hide")
-    await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
-    turn_to("release")
-    await cut.call("POST", "/v1/sessions", 201, **asked)
+        await releasing.call("POST", "/v1/sessions", 504, **asked)
+    await hiding.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
+    await releasing.call("POST", "/v1/sessions", 201, **asked)
     assert "elk" not in await sent(rig, matter="Sale")
-    await rig.user.call("POST", "/v1/sessions", 201, json=body)
+    await releasing.call("POST", "/v1/sessions", 201, json=body)
     assert "elk" in await sent(rig, matter="Sale")
 
 

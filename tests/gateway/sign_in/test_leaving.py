@@ -138,6 +138,14 @@ async def test_a_slow_provider_that_does_not_ask_admits_her_once_she_signs_out_t
     assert await tries(page, careless, 40, 60) == JO
 
 
+async def test_a_slow_try_in_another_tab_does_not_end_the_longer_wait(page: Page, careless: Careless) -> None:
+    for tab in page, await page.context.new_page():
+        await stop_the_clock(tab, careless.site)
+        assert TOO_SLOW in await tries(tab, careless, 40, 60)
+    await page.wait_for_function("() => Date.now() === 1e12 + 120_000")
+    assert await tries(page, careless, 40, 60) == JO
+
+
 @pytest.mark.parametrize("end", ["time", "sign-in", "sign-out"])
 async def test_the_longer_wait_ends(page: Page, rig: Rig, careless: Careless, end: str) -> None:
     await stop_the_clock(page, careless.site)

@@ -10,7 +10,7 @@ const LAST_FIRM = "enbanc.firm";
 const ISSUED = "enbanc.sign-in/";
 /**
  * When a tab's try was too slow. Some providers always are, so its next tries get longer, each for a new login.
- * It counts only while the browser has the same item, which a sign-in or a sign-out in any tab removes.
+ * It counts only while the browser has the item that it had then, which a sign-in or a sign-out in any tab removes.
  */
 const WAS_SLOW = "enbanc.slow-sign-in";
 const WAS_SLOW_MS = 10 * 60_000;
@@ -55,8 +55,9 @@ export async function offerSso(form, onProblem) {
 async function depart(firm, remember) {
   await startWorker();
   const { url, state, verifier } = await post(encodeURIComponent(firm));
-  const [since, slowAt] = [Date.now(), sessionStorage.getItem(WAS_SLOW)];
-  const second = slowAt !== null && slowAt === localStorage.getItem(WAS_SLOW) && since - slowAt < WAS_SLOW_MS;
+  const since = Date.now();
+  const [shared, slowAt] = sessionStorage.getItem(WAS_SLOW)?.split(" ") ?? [];
+  const second = shared === localStorage.getItem(WAS_SLOW) && since - slowAt < WAS_SLOW_MS;
   localStorage.setItem(LAST_FIRM, firm);
   const mark = localStorage.getItem(MARK) ?? `${crypto.getRandomValues(new Uint32Array(2))}`;
   localStorage.setItem(MARK, mark);
@@ -68,8 +69,9 @@ async function depart(firm, remember) {
 /** The refusal of a slow try. A first one opens the longer wait. */
 function tooSlow(second) {
   if (second) return new Error(INTERRUPTED);
-  const now = Date.now();
-  for (const storage of [sessionStorage, localStorage]) storage.setItem(WAS_SLOW, now);
+  const shared = localStorage.getItem(WAS_SLOW) ?? Date.now();
+  localStorage.setItem(WAS_SLOW, shared);
+  sessionStorage.setItem(WAS_SLOW, `${shared} ${Date.now()}`);
   return new Error(TOO_SLOW);
 }
 
