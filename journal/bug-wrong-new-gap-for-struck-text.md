@@ -19,3 +19,9 @@
 **Inside a figure.** A third tester, a model, showed that this split `20~~23 or 20~~24`, and joined two footnote marks around a struck phrase. Struck text with a digit in it now leaves no space, and a mark looks past struck text. The three new cases failed before.
 
 A reviewer, a model, showed that `1~~ or 2 ~~250` was then joined again. Struck text with a space at both ends keeps figures apart whatever it holds. That case failed before.
+
+**One rule.** A fifth tester, a model, showed that `clause 12~~, within 14 days, ~~30` read `clause 1230`, as did the last case when it came in two runs, and that a raised `Q~~1~~2` was split. Each run was judged alone and left a control character in the text, which had no script.
+The readers now keep struck pieces beside the others, and `documents/struck.py` judges each whole stretch before scripts are set. It leaves a space if it has a blank and its neighbours would make one figure, unless both of its ends lie inside figures.
+A figure's stop or comma counts as part of it, so `12.~~ It is void. ~~30` is no longer `12.30`. Two raised figures stay apart too.
+`tests/documents/test_struck.py` has the cases, and a seeded test that no split into runs changes the text, in Word or Markdown. Fifteen of its tests failed before.
+The cost is that a doubtful edit such as `5~~ or 6~~.2` reads `5 .2`. In an equation, whose runs are read one by one, a struck blank always leaves a space. Nothing else was tried.

@@ -14,9 +14,6 @@ _GAP = "\x1e"
 _NEEDLESS_GAP = re.compile(
     rf"(?<=[_(\[\u201c\u2018]){_GAP}+|(?<!{_GAP}){_GAP}++(?=_|[.,;:!?)\]'\u2019\u201d](?!\w)|['\u2019]s\b)"
 )
-_STRUCK_SPACE, _STRUCK_FIGURE = "\x1c", "\x1f"
-"""Struck text takes no room, unless two figures would become one. With digits in it, they may be one."""
-_BETWEEN_FIGURES = re.compile(rf"(?<=\d){_STRUCK_SPACE}++(?=\d)")
 _ADDRESS = re.compile(r"@|https?:|://|www\.|\w\.[a-z]{2}", re.IGNORECASE)
 _AT = re.compile("@")
 UNKNOWN = "\ufffd"
@@ -70,19 +67,8 @@ def gap(unseen: Remark) -> str:
     return " " if unseen is Remark.BLACKED_OUT else _GAP
 
 
-def struck_out(text: str) -> str:
-    """What stands for it until the text is `closed_up`."""
-    if re.search(r"\d", text) and not (text[0].isspace() and text[-1].isspace()):
-        return _STRUCK_FIGURE
-    return _STRUCK_SPACE if re.search(r"\s", text) else ""
-
-
-def closed_up(text: str) -> str:
-    return _BETWEEN_FIGURES.sub(" ", text).replace(_STRUCK_SPACE, "").replace(_STRUCK_FIGURE, "")
-
-
 def finished(text: str, remarks: Collection[Remark] = ()) -> Document:
-    paragraphs = map(_joined, _BLANK_LINES.split(tidy(_NEEDLESS_GAP.sub("", closed_up(text)))))
+    paragraphs = map(_joined, _BLANK_LINES.split(tidy(_NEEDLESS_GAP.sub("", text))))
     return Document("\n\n".join(filter(None, paragraphs)), [each.value for each in Remark if each in remarks])
 
 

@@ -10,10 +10,11 @@ from selectolax.lexbor import LexborHTMLParser, LexborNode
 
 from enbanc.documents.blanks import LITERAL_BRACKET, definition, protect_blanks
 from enbanc.documents.css import COLOURS, Sheet, may_displace
-from enbanc.documents.document import Document, Remark, closed_up, finished, gap, struck_out
+from enbanc.documents.document import Document, Remark, finished, gap
 from enbanc.documents.numerals import numeral
 from enbanc.documents.paint import Paint
 from enbanc.documents.scripts import subscript, superscript
+from enbanc.documents.struck import STRUCK, Piece, closed_up
 
 _FRONT_MATTER = re.compile(
     r"""\A\s*(?:
@@ -79,8 +80,9 @@ def read_markdown(source: str) -> Document:
     if _FRONT_MATTER.match(source):
         page.remarks.add(Remark.FRONT_MATTER)
     page.read(tree.css("html"))
-    text = "".join(page.parts).replace(LITERAL_BRACKET, "<").replace(f"<{_END}>", "")
-    return finished(_SPACE.sub(_with_break, closed_up(text)), page.remarks)
+    text = "".join(text for text, _ in closed_up(page.parts))
+    text = text.replace(LITERAL_BRACKET, "<").replace(f"<{_END}>", "")
+    return finished(_SPACE.sub(_with_break, text), page.remarks)
 
 
 def _with_break(space: re.Match[str]) -> str:
@@ -134,7 +136,7 @@ class _Open(NamedTuple):
 
 class _Page:
     def __init__(self, sheet: Sheet) -> None:
-        self.parts: list[str] = []
+        self.parts: list[Piece] = []
         self.remarks: set[Remark] = {Remark.STYLE_SHEET} if sheet.doubted else set()
         self._sheet = sheet
         self._open = [_Open("", Paint())]
@@ -171,14 +173,14 @@ class _Page:
             self.remarks.add(Remark.STYLE_SHEET)
         if not element.absent:  # An item that is struck out still takes its number.
             self._count(tag, given)
-            self.parts.append("\n\n" if tag in _BLOCKS else _BREAK if tag == "br" else "")
+            self._write("\n\n" if tag in _BLOCKS else _BREAK if tag == "br" else "")
         self._open.append(element)
 
     def _end(self) -> None:
         element = self._open.pop()
         del self._lists[element.lists :]
         if element.tag in _BLOCKS and not element.absent:
-            self.parts.append("\n\n")
+            self._write("\n\n")
 
     def _count(self, tag: str, given: dict[str, str | None]) -> None:
         """Number the items of lists as a browser does."""
@@ -199,14 +201,14 @@ class _Page:
     def _text(self, data: str) -> None:
         element = self._open[-1]
         if element.absent or element.struck:
-            self.parts.append("" if element.absent else struck_out(data))
+            self._write("" if element.absent else data, STRUCK)
             return
         hidden = element.invisible or element.clear or element.sizeless
         unseen = Remark.HIDDEN if hidden else element.paint.verdict()
         if data.strip() and unseen:
             self.remarks.add(unseen)
         if data.strip() and unseen and unseen is not Remark.FAINT:
-            self.parts.append("" if element.sizeless else gap(unseen))
+            self._write("" if element.sizeless else gap(unseen))
             return
         if data.strip() and element.displaced:
             self.remarks.add(Remark.DISPLACED)
@@ -215,7 +217,10 @@ class _Page:
         for open_list in reversed(self._lists) if data.strip() else ():
             if open_list.label:
                 data, open_list.label = open_list.label + data.lstrip(), ""
-        self.parts.append(data)
+        self._write(data)
+
+    def _write(self, text: str, script: str = "") -> None:
+        self.parts.append((text, script))
 
 
 def _style(given: dict[str, str | None], inherited: str) -> str:

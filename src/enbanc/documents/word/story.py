@@ -1,13 +1,13 @@
 """A story, in Word's term: the body, the notes or a text box, read paragraph by paragraph and run by run."""
 
-import itertools
 import re
 from dataclasses import dataclass, field
 from xml.etree.ElementTree import Element
 
 from enbanc.documents.colours import why_unseen
-from enbanc.documents.document import UNKNOWN, Remark, closed_up, gap, struck_out
+from enbanc.documents.document import UNKNOWN, Remark, gap
 from enbanc.documents.scripts import subscript, superscript
+from enbanc.documents.struck import STRUCK, Piece, closed_up, has_blank
 from enbanc.documents.word.drawings import contents
 from enbanc.documents.word.equations import equation
 from enbanc.documents.word.fields import BLANK, Field
@@ -60,7 +60,7 @@ class Story:
         self._place = _Place(behind or styles.page)
         self._cells: dict[Element, Cell] = {}
         self._paragraphs: list[str] = []
-        self._line: list[tuple[str, str]] = []
+        self._line: list[Piece] = []
         """The pieces of the paragraph that has not ended, each with its script."""
         self._label = ""
         self._boxes: list[str] = []
@@ -141,7 +141,8 @@ class Story:
         label = self._number(item, mark) if item else ""
         self._label = self._label or label
         self._children(paragraph)
-        look, empty = self._look(mark), not any(text.strip() for text, _ in self._line)
+        look = self._look(mark)
+        empty = not any(text.strip() for text, script in self._line if script != STRUCK)
         if empty and (look.hidden or look.struck):
             self._label = ""
         if not (runs_on or look.hidden or self._in_instruction):
@@ -162,10 +163,8 @@ class Story:
         return _cased(label, look) + gap
 
     def _end_paragraph(self) -> None:
-        stretches = itertools.groupby(self._line, key=lambda piece: piece[1])
-        text = "".join(
-            _SCRIPTS.get(script, str)("".join(text for text, _ in pieces)) for script, pieces in stretches
-        )
+        stretches = closed_up([(self._label, ""), *self._line])
+        text = "".join(_SCRIPTS.get(script, str)(text) for text, script in stretches)[len(self._label) :]
         self._paragraphs += [self._label + re.sub(r"\A\n+", "", text), *self._boxes]
         self._line, self._label, self._boxes = [], "", []
 
@@ -204,7 +203,7 @@ class Story:
                 if not (look.hidden or look.struck):
                     self._room(element, look, unseen)
                 elif not look.hidden:
-                    self._write(struck_out(_typed(element)))
+                    self._write(_typed(element), STRUCK)
 
     def _room(self, element: Element, look: Look, unseen: Remark) -> None:
         """A break breaks the line in any colour, and whatever else is unseen leaves a gap."""
@@ -258,7 +257,7 @@ class Story:
 
     def _mark(self, mark: str) -> None:
         """It is raised whatever its formatting, and kept apart from a raised number just before it."""
-        text, script = next((each for each in reversed(self._line) if closed_up(each[0])), ("", ""))
+        text, script = next((each for each in reversed(self._line) if each[1] != STRUCK), ("", ""))
         self._write(" " * (script == "superscript" and text[-1:].isalnum()) + mark, "superscript")
 
     def _drawing(self, drawing: Element) -> None:
@@ -268,10 +267,11 @@ class Story:
             self._boxes.append(content if isinstance(content, str) else box.read(content))
 
     def _equation_run(self, run: Element) -> str:
+        """Its neighbours are not known, so a struck blank always leaves a space."""
         outer, self._line = self._line, []
         self._run(run)
         inner, self._line = self._line, outer
-        return "".join(text for text, _ in inner)
+        return "".join(" " * has_blank(text) if script == STRUCK else text for text, script in inner)
 
     @property
     def _in_instruction(self) -> bool:
@@ -322,7 +322,7 @@ class Story:
     def _write(self, text: str, script: str = "") -> None:
         if text and not self._in_instruction:
             self._line.append((text, script))
-            for each in self._fields if text.strip() else ():
+            for each in self._fields if text.strip() and script != STRUCK else ():
                 each.has_result = True
 
 
@@ -331,7 +331,9 @@ def _chosen(element: Element) -> list[Element]:
 
 
 def _typed(element: Element) -> str:
-    return (element.text or "") if element.tag == "t" else " " * (element.tag in ("br", "cr", "tab", "ptab"))
+    if element.tag == "t":
+        return element.text or ""
+    return (_CHARACTERS | {"tab": "\t", "sym": UNKNOWN}).get(element.tag, "")
 
 
 def _cased(text: str, look: Look) -> str:
