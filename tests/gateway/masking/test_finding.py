@@ -40,11 +40,26 @@ TUNING = [json.loads(line) for line in (Path(__file__).parent / "passages/tuning
         ("on 01 42 68 53 00 or (02) 9876 5432", {"01 42 68 53 00": "Phone", "(02) 9876 5432": "Phone"}),
         ("company number 04471923, BIC HRLDGBLL", {"04471923": "Identifier", "HRLDGBLL": "Identifier"}),
         ("pay gb82 west 1234 5698 7654 32 now", {"gb82 west 1234 5698 7654 32": "Identifier"}),
+        (
+            "pay $10-15 million or £2,000\u20133,000",
+            {"$10-15 million": "Amount", "£2,000\u20133,000": "Amount"},
+        ),
+        ("pay $10 to 15 million or 5-6m euros", {"$10 to 15 million": "Amount", "5-6m euros": "Amount"}),
+        ("pay $500\u201430 days later, or $9 to 12 staff", {"$500": "Amount", "$9": "Amount"}),
+        ("pay $500\u20142.5% of it, or $10-$15", {"$500": "Amount", "$10": "Amount", "$15": "Amount"}),
         ("Nordlys AS, of somewhere, and Ruiz, S.L. agree", {"Nordlys AS": "Party", "Ruiz, S.L.": "Party"}),
     ],
 )
 def test_each_is_found_whole(text: str, expected: dict[str, str]) -> None:
     assert {text[start:end]: kind for start, end, kind in find(text, recogniser.load())} == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its form is that of a year or a count of shares"
+)
+@pytest.mark.parametrize("text", ["10 to 15 million euros", "$10 and 15 million"])
+def test_a_range_in_words_is_found_whole(text: str) -> None:
+    assert find(text, recogniser.load()) == [(0, len(text), "Amount")]
 
 
 async def test_the_passages_that_detection_was_tuned_on_stay_hidden() -> None:

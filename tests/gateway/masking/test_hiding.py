@@ -103,6 +103,13 @@ def test_revealing_gives_the_text_back(parts: list[str]) -> None:
         ("Mueller", "Müller", "#"),
         ("Søren Weiß", "Soren Weiss", "#"),
         ("Roe & Sons", "Roe and Sons", "#"),
+        ("bath & body", "bath_body.docx, bath-body.pdf, bathbody, Bath Body", "#.docx, #.pdf, #, #"),
+        ("AT&T", "att.com, at the AT&T", "#.com, at the #"),
+        ("O&N", "o_n.pdf on O&N", "#.pdf on #"),
+        ("R&D", "the 3rd at Elm Rd, rd_plan", "the 3rd at Elm Rd, #_plan"),
+        ("Tory", "tories, depositories", "#, depositories"),
+        ("ruby", "rubies, Rubies_2.pdf", "#, #_2.pdf"),
+        ("Ivy", "ivies, privies", "#, privies"),
         ("EUR 125,000", "EUR\xa0125\u202f000, EUR\n125.000¹", "#, #¹"),
         ("14 Harbour Street", "14\xa0Harbour\nStreet", "#"),
         ("Acme Inc.", "Acme Inc. or Acme, Inc", "# or #"),
@@ -114,6 +121,22 @@ def test_revealing_gives_the_text_back(parts: list[str]) -> None:
 def test_her_term_is_hidden_however_it_is_spelled(term: str, text: str, expected: str) -> None:
     [masked] = hide([text], {}, Terms((term,)), (), ordinary).texts
     assert re.sub(r"\[.*?\]", "#", masked) == expected
+
+
+@pytest.mark.parametrize(
+    "own",
+    ["Party\xa01", "Party\n1", "[PARTY \r\n 1]", "Party  1", "Par\xadty\t1", "party 1", "Party 1\u200b2"],
+)
+@pytest.mark.parametrize("inherited", [[], [Mask("[Party 1]", "Acme")]])
+def test_a_prompts_own_label_never_becomes_a_name(own: str, inherited: list[Mask]) -> None:
+    """The models may write it back with a plain space."""
+    [masked], masks, _ = hide([f"{own} pays Acme"], FOUND, Terms(), inherited, ordinary)
+    assert Masking(masked, (), masks, Terms(), rule=RULE).reveal("Party 1, [Party 2]") == "Party 1, Acme"
+
+
+def test_a_found_name_is_hidden_without_its_ampersand_unless_it_is_short() -> None:
+    found = {"Roe & Sons": "Party", "P&L": "Party"}
+    assert hide(["roe_sons.pdf, PL"], found, Terms(), (), ordinary).texts == ["[Party 1].pdf, PL"]
 
 
 def test_a_found_name_needs_its_capital_only_if_it_is_an_ordinary_word() -> None:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from enbanc.domain.masks import LABEL, LONGEST_MASK, MAX_MASKS, Mask, Terms
 from enbanc.domain.request import RequestError
-from enbanc.domain.spelling import term_key
+from enbanc.domain.spelling import label_key, term_key
 from enbanc.gateway.masking.matching import Effort, Haystack, Term
 from enbanc.gateway.masking.words import Ordinary
 
@@ -39,7 +39,9 @@ def hide(
     Each spelling has a placeholder of its own, and none is one that the prompt held already. So revealing
     the masked texts gives back `texts` exactly.
     """
-    taken = {_label(label) for text in texts for label in LABEL.findall(text)}
+    # The models may write the prompt's own label back with a plain space and a capital.
+    readings = [*texts, *(label_key(text).title() for text in texts)]
+    taken = {_label(label) for text in readings for label in LABEL.findall(text)}
     placeholders = {
         mask.text: mask.placeholder for mask in inherited if _label(mask.placeholder) not in taken
     }

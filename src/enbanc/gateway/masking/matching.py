@@ -76,8 +76,11 @@ class Haystack:
         unmistakable = term.own or not all(map(self._ordinary, words))
         any_case = unmistakable or len(words) != 1 or shown.islower()
         any_case &= term.own or letters(shown).text not in GRAMMAR
-        if len(letters(shown).text) > 1:
+        stem, bare = letters(shown).text, []
+        if len(stem) > 1:
             view, needles = self._letters, _needles(term.text, inflected=unmistakable)
+            bare = _without_ampersands(term, inflected=unmistakable)
+            needles += bare
         else:
             view, needles = self._signs, [signs(shown).text]
         searches = [(view, needle) for needle in needles if needle]
@@ -87,13 +90,16 @@ class Haystack:
             inside = (
                 unmistakable and not whole and len(needle) >= (2 if term.own else 3) and not needle.isdigit()
             )
-            telling = len(needle) >= _TELLING
+            ends_words = len(stem) <= _TELLING and needle == stem[:-1] + "ies"  # Tories, in depositories.
+            telling = len(needle) >= _TELLING and not ends_words
             for start, end in self._places(view, needle):
                 if not (any_case or not text[start:end].islower() or _is_in_a_path(text, start, end)):
                     continue
                 if not term.own and _is_date(text, start, end):
                     continue
                 if self._is_other_words(text[start:end], len(words)):
+                    continue
+                if needle in bare and self._is_there_by_chance(start, end):
                     continue
                 if self._is_whole(start, end) or (inside and self._is_inside_odd_word(start, end, telling)):
                     yield from self._located(*self._plain.original(*_with_edges(text, start, end, shown)))
@@ -114,6 +120,11 @@ class Haystack:
             and not found.istitle()
             and all(part.isalpha() and self._ordinary(part) for part in parts)
         )
+
+    def _is_there_by_chance(self, start: int, end: int) -> bool:
+        """Without its ampersand, Sea & Son is a word and R&D is in 3rd. It still shows in rd_plan."""
+        text = self._plain.text
+        return self._ordinary(text[start:end]) or (end - start == 2 and not _is_in_a_path(text, start, end))
 
     def _is_edge(self, at: int) -> bool:
         return at in self._mark_edges or _is_break(self._plain.text, at)
@@ -152,10 +163,19 @@ def _needles(term: str, *, inflected: bool) -> list[str]:
     """Müller is also Mueller and the reverse, Holdings is Holding, and Tilbury has Tilburies."""
     spelled_out = unicodedata.normalize("NFC", term).lower().translate(_UMLAUTS)
     needles = [letters(plain(each).text).text for each in (term, spelled_out)]
-    if inflected and len(first := needles[0]) > _TELLING:
+    first = needles[0]
+    if inflected and len(first) > _TELLING:
         needles.append(_SPELLED_OUT.sub("", first) if len(first) > _TELLING + 1 else first)
-        needles.append(first[:-1] + "ies" if first.endswith("y") else first.removesuffix("s"))
+        needles.append(first.removesuffix("s"))
+    if inflected and len(first) > 2 and first.endswith("y"):
+        needles.append(first[:-1] + "ies")
     return list(dict.fromkeys(needles))
+
+
+def _without_ampersands(term: Term, *, inflected: bool) -> list[str]:
+    """Bath & Body is also bath_body. The letters of a short one that was only detected are too common."""
+    needles = _needles(term.text.replace("&", " "), inflected=inflected) if "&" in term.text else []
+    return needles if needles and len(needles[0]) >= (2 if term.own else _TELLING) else []
 
 
 def _is_break(text: str, at: int) -> bool:
