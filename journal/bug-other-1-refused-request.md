@@ -19,3 +19,6 @@ A second model compared the two changed tests with 0.2.0's, and found both stric
 That left two gaps, which a tester, a model, saw from reading. The cancellations of an OpenAI request whose client had gone were dropped, so those sessions wrote on. And a request's sessions were undone one after another, so only one undoing was queued at the stop. Any write can now carry the mark, as a comment in its SQL, and cancellations do. All of a request's undoings are sent at once. Both cases of `test_a_stopping_gateway_leaves_all_its_tidying_with_a_busy_sqlite` failed without that. Making a cancellation a marked transaction was weighed: on PostgreSQL a frozen gateway would then hold a row that a coordinator's commit needs. A cancellation is still lost if its gateway stops while the store refuses writes, and that session writes on to its limit. `test_an_abandoned_session_is_cancelled_though_its_gateway_stops` is an expected failure.
 
 **Left open.** The session stays if its commit had begun, the answer is lost, and its gateway stops before the store is back: `test_a_refused_session_is_erased_though_its_gateway_stops` is an expected failure. The store then holds the same as when the answer arrived and the gateway sent 201 and stopped, and that session must stay. A second write to confirm it does not help. Before the 201, its own answer can be lost in the same way. After the 201, a gateway that dies between the two would have a confirmed session erased.
+
+**A drain now waits.** Both open cases needed only a SIGTERM during a failover, since a stopping gateway gave those writes 2 s. They now get the rest of `drain_s`. `test_a_draining_gateway_waits_for_the_store_to_take_its_tidying` failed without that.
+Such a gateway can take 120 s to stop while the store is away. The three tests of a gateway that leaves first set `drain_s` to 0, which gives them the time that they had. The two expected failures remain, for a gateway that is killed or whose drain runs out.

@@ -158,8 +158,10 @@ async def test_a_cut_off_gateway_ends_its_completions(rig: Rig, monkeypatch: pyt
 async def test_finished_choices_do_not_wait_for_a_silent_store(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    over = asyncio.Event()
+
     async def silent(_: str) -> None:
-        await asyncio.Event().wait()
+        await over.wait()
 
     async with rig.user.request("POST", "/v1/completions", json=CHOICES | {"stream": True}) as answer:
         with monkeypatch.context() as patch:
@@ -167,6 +169,7 @@ async def test_finished_choices_do_not_wait_for_a_silent_store(
             for _ in range(3):
                 await rig.puppet.commit(await rig.puppet.next_session(), [500])
             assert (await Stream(answer).rest())[-1].data == "[DONE]"
+    over.set()  # or the gateway's drain would wait for the store
 
 
 async def test_a_session_that_is_referred_to_often_is_not_read_as_often(

@@ -19,6 +19,7 @@ from aiohttp.test_utils import RawTestServer
 import enbanc.client
 from enbanc.files import locked
 from enbanc.gateway import outage
+from enbanc.gateway.intake import Intake
 from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.masker import Context, Masker
@@ -31,7 +32,7 @@ def open_bug(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-async def stranded(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> AsyncMock:
+async def stranded(rig: Rig, monkeypatch: pytest.MonkeyPatch, **settings: Any) -> AsyncMock:
     """Ada's request lands and gets 504. Gives the clean-up's write, which fails until it is told not to."""
     create, bar = rig.store.sessions.create, AsyncMock(side_effect=Unavailable("cut"))
 
@@ -41,7 +42,7 @@ async def stranded(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> AsyncMock:
 
     monkeypatch.setattr(rig.store.sessions, "create", lose_the_answer)
     monkeypatch.setattr(rig.store.sessions, "bar", bar)
-    cut = Client(rig.http, await rig.gateway(store_wait_s=0), rig.user.key)
+    cut = Client(rig.http, await rig.gateway(store_wait_s=0, **settings), rig.user.key)
     await cut.call("POST", "/v1/sessions", 504, json={"prompt": "The"})
     return bar
 
@@ -58,6 +59,26 @@ async def test_a_refused_session_is_erased_however_long_the_store_is_away(
     assert (await rig.user.get("/v1/sessions"))["data"] == []
 
 
+async def test_a_draining_gateway_waits_for_the_store_to_take_its_tidying(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("enbanc.gateway.intake._LAST_WRITES_S", 0)
+    really, close, short_lived = rig.store.sessions.bar, Intake.close, contextlib.AsyncExitStack()
+
+    async def store_returns_meanwhile(*arguments: Any) -> None:
+        closing, before = asyncio.create_task(close(*arguments)), bar.call_count
+        await until(lambda: closing.done() or bar.call_count >= before + 3)
+        bar.side_effect = really
+        await closing
+
+    async with short_lived:
+        monkeypatch.setattr(rig, "stack", short_lived)
+        bar = await stranded(rig, monkeypatch)
+        monkeypatch.setattr(Intake, "close", store_returns_meanwhile)
+    monkeypatch.undo()
+    assert (await rig.user.get("/v1/sessions"))["data"] == []
+
+
 @open_bug("only its gateway knew that it was refused")
 async def test_a_refused_session_is_erased_though_its_gateway_stops(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
@@ -65,7 +86,7 @@ async def test_a_refused_session_is_erased_though_its_gateway_stops(
     async with contextlib.AsyncExitStack() as short_lived:
         with monkeypatch.context() as patch:
             patch.setattr(rig, "stack", short_lived)
-            await stranded(rig, monkeypatch)
+            await stranded(rig, monkeypatch, drain_s=0)
     monkeypatch.undo()
     await rig.gateway()
     assert (await rig.user.get("/v1/sessions"))["data"] == []
@@ -81,7 +102,7 @@ async def test_an_abandoned_session_is_cancelled_though_its_gateway_stops(
     with monkeypatch.context() as away:
         away.setattr(rig.store.sessions, "cancel", cancel := AsyncMock(side_effect=Unavailable("cut")))
         async with contextlib.AsyncExitStack() as short_lived:
-            leaving = Client(rig.http, await replace(rig, stack=short_lived).gateway(), rig.user.key)
+            leaving = Client(rig.http, await replace(rig, stack=short_lived).gateway(drain_s=0), rig.user.key)
             async with leaving.request("POST", "/v1/completions", json=body) as answer:
                 answer.raise_for_status()
             await until(lambda: cancel.called)
@@ -113,7 +134,7 @@ async def test_a_stopping_gateway_leaves_all_its_tidying_with_a_busy_sqlite(
     body = {"model": "enbanc", "prompt": "The", "n": 3, "stream": True}
     with turn:
         async with contextlib.AsyncExitStack() as short_lived:
-            url = await replace(rig, store=own, stack=short_lived).gateway(store_wait_s=0)
+            url = await replace(rig, store=own, stack=short_lived).gateway(store_wait_s=0, drain_s=0)
             leaving = Client(rig.http, url, rig.user.key)
             async with leaving.request("POST", "/v1/completions", json=body) as answer:
                 assert answer.status == (504 if fate == "erased" else 200)

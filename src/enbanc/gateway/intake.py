@@ -118,9 +118,10 @@ class Intake:
         """Cancel a session soon, whatever becomes of the request that asks."""
         self._errand(outwait(lambda: self._sessions.cancel(user, session_id), math.inf))
 
-    async def close(self) -> None:
+    async def close(self, patience_s: float) -> None:
+        """Nobody else knows of the errands, so they get that long to outlast an outage."""
         if self._errands:
-            await asyncio.wait(self._errands, timeout=_LAST_WRITES_S)
+            await asyncio.wait(self._errands, timeout=max(patience_s, _LAST_WRITES_S))
         for errand in self._errands:
             errand.cancel()
         self._drafts.close()

@@ -158,7 +158,7 @@ async def _drain(gateway: Gateway, runner: web.AppRunner) -> None:
     hub.closing = True
     hub.wake_all()
     await runner.cleanup()
-    await gateway.intake.close()
+    await gateway.intake.close(deadline - time.monotonic())
 
 
 def _allow_many_connections() -> None:
