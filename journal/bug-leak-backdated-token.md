@@ -12,6 +12,6 @@
 
 **Cost.** If such a provider's clock is also behind the gateway's, her login looks older by that much, and can be refused.
 
-**Still open.** When the login's age is within some seconds of the backdating, `iat` is at or just after `auth_time`, as in an honest token from a provider whose clock is behind. The backdated case of `test_a_login_from_before_the_sign_out_is_refused` is expected to fail.
+**Still open.** When the login's age is within some seconds of the backdating, `iat` is at or just after `auth_time`, as in an honest token from a provider whose clock is behind. Another tester, a model, showed that if such a provider's clock is ahead, a login passes for new for as long as its lead. The backdated case of `test_a_login_from_before_the_sign_out_is_refused` is expected to fail.
 
 **Considered and not built.** Always counting from the gateway's clock, or from the answer's `Date`, would refuse everybody whose provider backdates both times or has a slow clock.

@@ -44,6 +44,7 @@ def test_unseen_space_keeps_words_apart(tmp_path, look, content, between):
         ("12|x|30", WHITE, "12 30"),
         ("the| |'Fee'", WHITE, "the 'Fee'"),
         ("Buyer| or Seller|'s", "<w:strike/>", "Buyer's"),
+        ("Buyer| or Seller|'s", WHITE, "Buyer's"),
         ("12| or 90|.", WHITE, "12."),
         ("(|or |12)", "<w:strike/>", "(12)"),
         ("part|y|ies", "<w:strike/>", "parties"),
@@ -179,6 +180,19 @@ def test_text_that_a_rule_may_show_is_read_with_a_remark(tmp_path, rules):
     assert markdown(tmp_path, source) == ("Pay 90", said("STYLE_SHEET FAINT"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader knows only part of CSS")
+@pytest.mark.parametrize(
+    ("rules", "seen"),
+    [
+        (":root {color-scheme: dark} body {background: #111}", "Pay 90"),
+        ("b {background: currentColor} b a {color: inherit}", "Pay"),
+    ],
+)
+def test_rarer_rules_for_colours_are_followed(tmp_path, rules, seen):
+    source = f"<style>{rules}</style>\n\nPay <b><a href='a'>90</a></b>"
+    assert markdown(tmp_path, source).text == seen
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a viewer could add that wrapper")
 def test_white_text_is_read_if_a_viewers_wrapper_gives_it_a_background(tmp_path):
     source = "<style>h1 {color: white} .page h1 {background: navy}</style>\n\n# Fees"
@@ -204,6 +218,9 @@ def test_white_text_is_read_if_a_viewers_wrapper_gives_it_a_background(tmp_path)
         ("Fees\n\n[Tenant]: Northwind", "Fees", "DEFINITION"),
         ("[Tenant]: <Name>\n[On]: <date>\n\n(a) Fees", "[Tenant]: <Name>\n\n[On]: <date>\n\n(a) Fees", ""),
         ("Fees\n\n[a]: <Name> (ask Bob)\n[b]: <Date>\n  'and Jo'\n[c]: <Zorbix>", "Fees", "DEFINITION"),
+        ("Fees\n\n[Ask Bob, it is 90]: <date>", "Fees", "DEFINITION"),
+        ("<section>Fees</section>\n\n<section>\n<del><p>Old</p></del>", "Fees", "STRUCK"),
+        ("<article>Fees</article>\n\n<article>\n2*3*4", "Fees\n\n2*3*4", ""),
         ("<style>code {opacity: 0}</style>\n\nFees <code>1</code> <code>2", "Fees", "HIDDEN"),
         (
             "<style>p a {color: #000}</style>\n\n<a href='a' style='background: #000'>Fees</a>",

@@ -11,16 +11,17 @@ _ATTRIBUTE = re.compile(r"""\w=|=\s*["']""")
 _TAG = re.compile(r"(?<!\]\()<(?P<end>/?)(?P<name>[A-Za-z][A-Za-z0-9-]*)(?P<rest>[\s/][^<>]*)?>")
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _ALSO_BLANKS = {"title", "address", "time"}
-_BLANKS_IF_UNSTYLED = {"code", "label", "data", "quote", "section", "article"}
-"""Only a style rule could make one of these hide its content."""
+_BLANKS_IF_UNSTYLED = {"code", "label", "data", "quote"}
+"""Only a style rule could make one of these hide its content, and none opens a block of HTML."""
 _SWITCHES = ("hidden", "open", "reversed")
 _USUAL_BLANK = (
+    r"[\w'\u2019-]+(?: [\w'\u2019-]+){0,2}\]:\s*"
     rf"{LITERAL_BRACKET}(?i:name|company|party|address|date|title|amount|number|signature|email|insert)>"
     r"""(?![ \t]*\n?[ \t>]*["'(])"""
 )
-"""Any other word there may be a hidden comment, and so may a link's title after it."""
+"""Any other word there may be a hidden comment, and so may a longer label, or a link's title after it."""
 _BLANK_OR_FOOTNOTE = re.compile(
-    rf"\[(?:\^|(?!//|comment\])[^\]]*\]:\s*(?:__|\\_|\.{{3}}|[\u2026\[]|{_USUAL_BLANK}))"
+    rf"\[(?:\^|(?!//|comment\])(?:[^\]]*\]:\s*(?:__|\\_|\.{{3}}|[\u2026\[])|{_USUAL_BLANK}))"
 )
 
 
