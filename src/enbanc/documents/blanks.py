@@ -11,8 +11,6 @@ _ATTRIBUTE = re.compile(r"""\w=|=\s*["']""")
 _TAG = re.compile(r"(?<!\]\()<(?P<end>/?)(?P<name>[A-Za-z][A-Za-z0-9-]*)(?P<rest>[\s/][^<>]*)?>")
 _NEVER_CLOSED = {"br", "hr", "wbr", "p", "li", "tr", "td", "th"}
 _ALSO_BLANKS = {"title", "address", "time"}
-_BLANKS_IF_UNSTYLED = {"code", "label", "data", "quote"}
-"""Only a style rule could make one of these hide its content, and none opens a block of HTML."""
 _SWITCHES = ("hidden", "open", "reversed")
 _USUAL_BLANK = (
     r"[\w'\u2019-]+(?: [\w'\u2019-]+){0,2}\]:\s*"
@@ -33,7 +31,6 @@ def protect_blanks(source: str) -> str:
     closed = _closed(source)
     ended = {tag["name"] for tag in _TAG.finditer(source) if tag["end"]}
     names = set(map(str.lower, ended))
-    also_blanks = _ALSO_BLANKS if "style" in names else _ALSO_BLANKS | _BLANKS_IF_UNSTYLED
 
     def protect(tag: re.Match[str]) -> str:
         name, rest = tag["name"].lower(), _rest(tag)
@@ -43,7 +40,7 @@ def protect_blanks(source: str) -> str:
             real = rest == "/" or bool(_ATTRIBUTE.search(rest))
         else:
             real = tag.start() in closed or name in _NEVER_CLOSED
-            real |= tag["name"] in ended and name not in also_blanks
+            real |= tag["name"] in ended and name not in _ALSO_BLANKS
         return tag[0] if real or tag["end"] else LITERAL_BRACKET + tag[0][1:]
 
     return _TAG.sub(protect, source)
