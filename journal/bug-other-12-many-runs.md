@@ -15,3 +15,5 @@
 **Runs that all differ.** With 196,000 runs of as many colours, the reader took 542 MiB, of which 25 are the uncompressed file. Formats now also share their equal settings, only the first 20,000 formats and looks are remembered, and equal texts are shared and keep no attributes. That file takes 186 MiB. `test_a_file_whose_runs_all_differ_is_read_up_to_the_limit` failed before.
 
 **Tried and dropped.** Forgetting all formats after each 10,000: a file that cycles through 12,000 went from 138 to 224 MiB beside the file itself, and would have been refused. It now takes 86 MiB in all.
+
+**Cost of that.** A tester, a model, put 175,000 runs of one format after 21,000 other formats. At a load of about 150 that took 20 s where it had taken 11 to 14, and so met the time limit twice. It was not tried on an idle machine.
