@@ -34,4 +34,4 @@ Condemning a node for missing log was built, and [failed](bug-loss-new-recycled-
 Nor was condemning a node with no seal: every new or upgraded database begins without one.
 Damage on a running primary acts until the next check, as [a blank page does](bug-loss-7-blank-page.md).
 
-**Blank log passed for missing log.** That undoing counted only two of PostgreSQL's errors as damage. A tester, a model, blanked a sector at a record's start, or the page that the seal points to, and a sector of `pg_xact`. That disk won, and 20 confirmed keys were gone. Now every unreadable record in a file that exists is damage, which is the tester's own proposal. The case `at the seal` of `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` failed without it. From the same tester's reading, a rewind now stops if its source's `CHECKPOINT` fails, which `test_no_rewind_begins_if_its_source_cannot_make_a_checkpoint` shows on real nodes. It failed with that fix taken out.
+**Blank log passed for missing log.** That undoing counted only two of PostgreSQL's errors as damage. A tester, a model, blanked a sector at a record's start, or the page that the seal points to, and a sector of `pg_xact`. That disk won, and 20 confirmed keys were gone. Now every unreadable record in a file that exists is damage, which is the tester's own proposal. [A file that is cut short](bug-loss-new-short-log.md) was added later. The case `at the seal` of `test_the_longest_log_does_not_win_if_the_log_that_could_expose_it_is_damaged` failed without it. From the same tester's reading, a rewind now stops if its source's `CHECKPOINT` fails, which `test_no_rewind_begins_if_its_source_cannot_make_a_checkpoint` shows on real nodes. It failed with that fix taken out.

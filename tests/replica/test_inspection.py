@@ -1,13 +1,16 @@
 """The parts of a check of the pages that need no database."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from enbanc.replica import pages
+from enbanc.replica import damage, pages
+from enbanc.replica.inspector import Inspector
 
 
 async def rest_after_a_freeze(monkeypatch: pytest.MonkeyPatch, leisure_s: float) -> float:
@@ -34,3 +37,45 @@ async def test_a_batch_that_was_frozen_is_followed_by_no_long_rest(monkeypatch: 
 
 async def test_a_rest_ends_when_the_node_takes_office(monkeypatch: pytest.MonkeyPatch) -> None:
     assert 1 <= await rest_after_a_freeze(monkeypatch, 1) < 1.5
+
+
+@pytest.mark.parametrize(("found", "counted"), [("a wrong outcome", 3), ("", 0)])
+async def test_a_finding_that_waits_for_replay_counts_its_crashes(
+    monkeypatch: pytest.MonkeyPatch, found: str, counted: int
+) -> None:
+    member: Any = SimpleNamespace(damaged=False, inspected=False, unchecked=False, reign="", duty=str)
+    replaying = SimpleNamespace(recovering=True)
+    readings = iter([replaying, replaying, None, None] * 3)
+
+    async def sleep(_: float) -> None:
+        if (reading := next(readings, "over")) == "over":
+            raise EOFError
+        member.reading = reading
+
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    monkeypatch.setattr(pages, "damage", AsyncMock(return_value=found))
+    inspector, condemn = Inspector(MagicMock(), MagicMock(), member), MagicMock()
+    with contextlib.suppress(EOFError):
+        await inspector.run(condemn)
+    assert inspector.cut_short == counted
+    condemn.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    ("last", "cause"),
+    [("XX000|FATAL:  no status", "no status"), ("00000|LOG:  waiting for WAL to become available", None)],
+)
+async def test_an_examination_to_the_end_outlasts_the_first_login(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path, last: str, cause: str | None
+) -> None:
+    lines, log = ["00000|LOG:  consistent recovery state reached", last], tmp_path / "log"
+
+    async def refusal(_: str) -> str:
+        with log.open("a") as file:
+            file.write(f"startup|{lines.pop(0)}\n" if lines else "")
+        return ""
+
+    monkeypatch.setattr(pages, "damage", AsyncMock(return_value="a wrong outcome"))
+    disk, server = MagicMock(refusal=refusal), MagicMock(poll=lambda: None)
+    found = await damage._verdict(disk, "", server, log, to_the_end=True)
+    assert (found and found.cause) == cause

@@ -36,8 +36,11 @@ class Damage(NamedTuple):
     """Whether a primary could still send what is missing."""
 
 
-async def examine(disk: Disk, node: str) -> Damage | None:
-    """Starts the database once more, and reads its log."""
+async def examine(disk: Disk, node: str, *, to_the_end: bool = False) -> Damage | None:
+    """Starts the database once more, and reads its log.
+
+    A standby's replay goes on after it has let clients in, and `to_the_end` waits for all of that.
+    """
     postgres, log = disk.programs.postgres / "postgres", disk.write(disk.scratch / "examination.log", "")
     try:  # This reads the control file, and needs none of our settings, no port and no shared memory.
         await disk.programs.run(postgres, "-C", "data_checksums", "-D", disk.data, "--config-file=/dev/null")
@@ -46,14 +49,14 @@ async def examine(disk: Disk, node: str) -> Damage | None:
     await disk.forget_unentered_timelines()
     with log.open("ab") as output:
         server = disk.programs.start(postgres, "-D", disk.data, disk.config, _PREFIX, output=output.fileno())
-    found = await _verdict(disk, node, server, log)
+    found = await _verdict(disk, node, server, log, to_the_end=to_the_end)
     server.send_signal(signal.SIGQUIT)
     while server.poll() is None:  # noqa: ASYNC110
         await asyncio.sleep(POLL_S)
     return found
 
 
-async def _verdict(disk: Disk, node: str, server: Process, log: Path) -> Damage | None:
+async def _verdict(disk: Disk, node: str, server: Process, log: Path, *, to_the_end: bool) -> Damage | None:
     text = ""
     while True:
         await asyncio.sleep(POLL_S)
@@ -64,7 +67,7 @@ async def _verdict(disk: Disk, node: str, server: Process, log: Path) -> Damage 
             return Damage(found[1])
         if _OUT_OF_LOG in text and _CONSISTENT not in text:
             return Damage("its log ends before its tables are consistent", lacks_only_log=True)
-        if not refusal or _CRASH.search(text):
+        if (not refusal and (over or not to_the_end)) or _CRASH.search(text):
             return await _crash(disk, node, log)
         if over:
             return None

@@ -31,7 +31,10 @@ def _suggests_a_crash(error: Exception) -> bool:
 class Inspector:
     def __init__(self, config: StoreConfig, disk: Disk, member: Member) -> None:
         self.cut_short = 0
-        """How many inspections in a row have lost their connection, as when they crash the server."""
+        """How many inspections in a row have lost their connection, as when they crash the server.
+        So does one that waits for the end of a replay that crashes it."""
+        self.undecided = False
+        """Whether the last one found something that the rest of replay may yet explain."""
         self._config = config
         self._disk = disk
         self._member = member
@@ -49,11 +52,12 @@ class Inspector:
 
     async def _inspect(self, condemn: Callable[[str], None]) -> None:
         """Files can be ahead of a replay that has begun again, so what is found during that must recur."""
-        member, due, excuse, found = self._member, 0.0, "", ""
+        member, due, excuse, reading = self._member, 0.0, "", None
         while True:
             await asyncio.sleep(POLL_S)
-            reading = member.reading
-            if not reading or member.damaged or (found and reading.recovering):
+            before, reading = reading, member.reading
+            self.cut_short += bool(self.undecided and before and not reading)
+            if not reading or member.damaged or (self.undecided and reading.recovering):
                 continue
             if self._rest() and (time.monotonic() < due or member.duty() == "slow standby"):
                 continue
@@ -66,7 +70,8 @@ class Inspector:
                     log.info("the check of the pages was interrupted", reason=excuse)
                 await asyncio.sleep(1)
                 continue
-            if found and reading.recovering:
+            self.undecided = bool(found) and reading.recovering
+            if self.undecided:
                 log.info("the check will be repeated once the log has been replayed", found=found)
             elif found:
                 condemn(found)

@@ -72,7 +72,7 @@ class Keeper:
                 if self._disk.surplus:
                     continue
                 if ending in ("failed", "mute"):
-                    await self._examine()
+                    await self._examine(to_the_end=ending == "mute" and self._inspector.undecided)
                 if not self._member.damaged:
                     rewound = await self._mend(ending)
             except (ProgramFailed, OSError) as error:
@@ -118,10 +118,10 @@ class Keeper:
             return "rival"
         return "ahead" if ours and ours.timeline > theirs.timeline else "behind"
 
-    async def _examine(self) -> None:
+    async def _examine(self, *, to_the_end: bool) -> None:
         self._examined_in = self._member.term.id if self._member.term else ""
         self._settings.reset()
-        found = await damage.examine(self._disk, self._config.node)
+        found = await damage.examine(self._disk, self._config.node, to_the_end=to_the_end)
         await self._stop()
         curable = found and found.lacks_only_log and self._member.working_primary() is not None
         if found and not curable and self._member.disk_takes_writes:

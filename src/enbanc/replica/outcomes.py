@@ -6,6 +6,7 @@ place in the log. The record must hold exactly those, and the ones that the log 
 
 import asyncio
 import contextlib
+import errno
 import os
 import re
 import zlib
@@ -41,15 +42,22 @@ _OLDEST = """
 """
 """A vacuum moves this on and then removes the files before it. The control file follows only later."""
 _COMMITS = """
-    SELECT (max(start_lsn) - '0/0')::bigint,
+    SELECT max((start_lsn - '0/0')::bigint)
+            FILTER (WHERE (start_lsn - '0/0')::bigint >> 24 = (end_lsn - '0/0')::bigint >> 24),
         array_agg((start_lsn - '0/0')::bigint) FILTER (WHERE record_type = 'COMMIT'),
         array_agg(concat(xid, substring(description, '; subxacts:([ 0-9]+)')))
             FILTER (WHERE record_type = 'COMMIT')
     FROM pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
 """
-_NO_LOG = asyncpg.InternalServerError, asyncpg.UndefinedFileError, asyncpg.InvalidParameterValueError
+"""The first value is where the next query begins: a record that lies within one 16 MB file. PostgreSQL
+reads its first record twice, and the second time would look for its start under the timeline of its end."""
+_BAD_FILE = asyncpg.DataCorruptedError, asyncpg.PostgresIOError
+"""A file of log is cut short, or the disk cannot read it. Each has its full size before it gets its name."""
 _BAD_RECORD = re.compile(r"could not read WAL at \S+: |could not find a valid record")
-"""Only this is damage. A sound node may lack any old file of log: it recycled that, or never copied it."""
+"""Told by its words, since PostgreSQL takes the code from whichever system call failed last."""
+_NO_LOG = asyncpg.InternalServerError, asyncpg.UndefinedFileError, asyncpg.InvalidParameterValueError
+"""No evidence. A sound node may lack any old file of log: it recycled that, or never copied it. Or a record
+is too large to describe. After any other error, such as a lack of memory, the check is tried again."""
 
 Ask = Callable[..., Awaitable[Sequence[Any]]]
 _Record = dict[int, bytes]
@@ -65,27 +73,32 @@ class _Seal(msgspec.Struct):
     """Where the log ended when the first seal was made."""
 
 
+class Unreadable(OSError):
+    """The disk cannot read a seal, or a file of the record."""
+
+
 class _BadLog(Exception):
     pass
 
 
 async def has_begun(ask: Ask, data: Path) -> bool:
     """Whether the record was checked at an earlier place in the log, so that `pg_walinspect` must exist."""
-    seal = await asyncio.to_thread(_load, data)
+    seals = await asyncio.to_thread(_load, data)
     [(end,)] = await ask(_END)
-    return bool(seal and seal.since <= end)
+    return any(seal.since <= end for seal in seals)
 
 
 async def damage(ask: Ask, data: Path) -> str:
     """What is wrong with the record, if anything. Otherwise the seal moves up to the last checkpoint."""
-    seal = await asyncio.to_thread(_load, data)
+    seals = await asyncio.to_thread(_load, data)
     [(written,)] = await ask(_WRITTEN)
-    if seal and seal.lsn > written:  # replay began at an earlier checkpoint, as after a rewind
+    if not seals:
+        return await _damage(ask, data, None, written)
+    if seals[0].lsn > written:  # replay began at an earlier checkpoint, as after a rewind
         await ask("CHECKPOINT")
         [(written,)] = await ask(_WRITTEN)
-    if seal and seal.lsn > written:
-        return ""  # it came with a copy or a rewind, from a node that was a checkpoint ahead
-    return await _damage(ask, data, seal, written)
+    # A later one came with a copy or a rewind, from a node that was a checkpoint ahead.
+    return await _damage_by_any(ask, data, [seal for seal in seals if seal.lsn <= written], written)
 
 
 async def damage_in_copy(ask: Ask, copy: Path, written: int) -> str:
@@ -94,11 +107,18 @@ async def damage_in_copy(ask: Ask, copy: Path, written: int) -> str:
     `written` is where the source's last checkpoint began, before any of its files were read. The seal may
     be of a later one. It then moves back, so that the copy's first check can use it.
     """
-    seal = await asyncio.to_thread(_load, copy)
-    return await _damage(ask, copy, seal, written) if seal else ""
+    return await _damage_by_any(ask, copy, await asyncio.to_thread(_load, copy), written)
 
 
-async def _damage(ask: Ask, data: Path, seal: _Seal | None, written: int) -> str:
+async def _damage_by_any(ask: Ask, data: Path, seals: list[_Seal], written: int) -> str:
+    """Of two that differ, either may have a wrong bit that makes it useless. So the record must pass both."""
+    for seal in seals:
+        if wrong := await _damage(ask, data, seal, written, reseal=seal is seals[-1]):
+            return wrong
+    return ""
+
+
+async def _damage(ask: Ask, data: Path, seal: _Seal | None, written: int, *, reseal: bool = True) -> str:
     record = await asyncio.to_thread(_read, data)
     [(end,)] = await ask(_END)
     if seal and seal.lsn > max(written, end):
@@ -118,7 +138,7 @@ async def _damage(ask: Ask, data: Path, seal: _Seal | None, written: int) -> str
             wrong = await asyncio.to_thread(_wrong_files, record, seal, commits, written)
         if wrong:
             return f"pg_xact/{min(wrong):04X} disagrees with the log about which transactions committed"
-    if recent is not None and (not seal or seal.lsn != written):
+    if reseal and recent is not None and (not seal or seal.lsn != written):
         later = [xid for xid, lsn in recent.items() if lsn >= written]
         digests = await asyncio.to_thread(_digests, record, later)
         kept = {file: digest for file, digest in digests.items() if digest}
@@ -132,16 +152,24 @@ async def _commits(ask: Ask, start: int, end: int) -> dict[int, int] | None:
     found: dict[int, int] = {}
     try:
         for stop in range(start + _STEP, end + _STEP, _STEP):
-            [(last, places, families)] = await ask(_COMMITS, start, min(stop, end))
+            [(last, places, families)] = await _step(ask, start, min(stop, end))
             for lsn, family in zip(places or (), families or (), strict=True):
                 found.update(dict.fromkeys(map(int, family.split()), lsn))
             start = last or start
-    except _NO_LOG as error:
-        if _BAD_RECORD.match(str(error)):
+    except asyncpg.PostgresError as error:
+        if isinstance(error, _BAD_FILE) or _BAD_RECORD.match(str(error)):
             raise _BadLog from error
+        if not isinstance(error, _NO_LOG):
+            raise
         log.info("the log cannot vouch for the record of transactions", reason=str(error))
         return None
     return found
+
+
+async def _step(ask: Ask, start: int, stop: int) -> Sequence[Any]:
+    while True:
+        with contextlib.suppress(asyncpg.TransactionRollbackError):  # a standby's replay went first
+            return await ask(_COMMITS, start, stop)
 
 
 def _wrong_files(record: _Record, seal: _Seal, commits: dict[int, int], written: int) -> set[int]:
@@ -184,15 +212,27 @@ def _read(data: Path) -> _Record:
     record = {}
     for path in (data / "pg_xact").glob("[0-9A-F]" * 4):
         with contextlib.suppress(FileNotFoundError):
-            record[int(path.name, 16)] = path.read_bytes().translate(_COMMITTED)
+            record[int(path.name, 16)] = _content(path).translate(_COMMITTED)
     return record
 
 
-def _load(data: Path) -> _Seal | None:
+def _load(data: Path) -> list[_Seal]:
+    """The latest first. A crash or a copy between their two writes leaves two that are both right."""
+    seals: list[_Seal] = []
     for name in _SEALS:
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode((data / name).read_bytes(), type=_Seal)
-    return None
+        with contextlib.suppress(FileNotFoundError, ValueError, msgspec.DecodeError):
+            if (seal := msgspec.json.decode(_content(data / name), type=_Seal)) not in seals:
+                seals.append(seal)
+    return sorted(seals, key=lambda seal: -seal.lsn)
+
+
+def _content(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno == errno.EIO:
+            raise Unreadable(f"the disk cannot read {path}") from error
+        raise
 
 
 def _save(data: Path, seal: _Seal) -> None:

@@ -121,7 +121,7 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     try:
         connection = await _connect(node, disk)
         await _Inspection(connection, disk.data, rest).run()
-    except _Lost as lost:
+    except (_Lost, outcomes.Unreadable) as lost:
         return str(lost)
     except asyncpg.PostgresError as error:
         if str(error.sqlstate).startswith(_BAD_FILES):
