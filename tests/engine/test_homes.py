@@ -7,7 +7,7 @@ import pytest
 
 from enbanc.coordinator.placement import homes
 from enbanc.coordinator.placement.loads import SERVER, Loads
-from enbanc.domain.settings import Settings
+from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.tuning import Tuning
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.spans import Span
@@ -149,6 +149,31 @@ def test_a_server_that_is_leaving_is_emptied_without_a_pause():
         assert len(rig.rounds(3)) == 24
     assert rig.scorers[0].sessions == 0
     rig.assert_ends_right(links=range(1, 6))
+
+
+@pytest.mark.parametrize("caps", [(1,), (1, 1000)], ids=["a lesser twin", "and an equal one"])
+@pytest.mark.parametrize("audit", [False, True], ids=["low cap", "no audits"])
+def test_a_server_that_is_leaving_hands_no_session_to_a_twin_that_has_declined_it(audit, caps):
+    rig, links = Rig((1, 1), servers=1 + len(caps), tuning=NO_COPIES), range(2 + 2 * len(caps))
+    for link, cap in enumerate(caps, 1):
+        rig.restart(link, 1000 if audit else cap, audits=cap > 1)
+    request = Settings(
+        seed=1, max_tokens=300, ignore_eos=True, k=8, reconstruction=Reconstruction.RENORMALIZE
+    )
+    for session in range(20):
+        rig.engine.open(str(session), PROMPT, 0, request, 0, audit=audit)
+    rig.run(steps=30)
+    rig.scorers[0].leaving = True
+    for turn in range(150):
+        rig.step()
+        for link in links[turn % 6 > 0 :]:  # It is slower than its twins.
+            rig.score(link)
+            rig.deliver(link)
+        if turn > 20 and len(caps) == 1:
+            assert rig.scorers[0].homes == rig.scorers[1].sessions == 20  # which keeps their texts read
+    assert not rig.halted
+    assert rig.scorers[0].sessions == (20 if len(caps) == 1 else 0)
+    assert all(tokens == rig.expected(PROMPT, request)[: len(tokens)] for tokens in rig.written.values())
 
 
 @pytest.mark.parametrize("audit", [False, True], ids=["low cap", "no audits"])

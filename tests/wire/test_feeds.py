@@ -54,3 +54,32 @@ def test_an_idle_coordinator_gets_no_session_for_a_firm_that_the_busy_ones_wait_
     assert feeds.absent("old") == ["a"]
     hearing(feeds, ({"old": 1}, ["a"], ["a"]), ({"old": 1}, [], []))
     assert feeds.absent("old") == []
+
+
+def test_an_unfit_coordinator_alone_cannot_have_new_sessions_refused() -> None:
+    """Without the store it never learns that its sessions were taken, and goes on reporting them."""
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    hearing(feeds, ({"old": 8}, ["a"], ["a"]), ({}, [], []))
+    cut_off, sound = feeds.statuses
+    cut_off.fit, sound.coordinator = False, "sound"
+    feeds.review()
+    assert (feeds.absent("old"), feeds.waiting_for("session", "old")) == ([], [])
+    assert feeds.choose("old") == "sound"
+    sound.fit = False
+    feeds.review()
+    assert feeds.absent("old") == ["a"]
+
+
+def test_an_unfit_coordinator_that_writes_still_vouches_for_the_firms() -> None:
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    hearing(feeds, ({"old": 8}, [], []), ({}, ["a"], ["a"]))
+    feeds.statuses[0].fit = False
+    feeds.review()
+    assert feeds.absent("old") == []
+
+
+def test_a_firm_is_named_if_its_return_is_among_the_least_that_some_coordinator_needs() -> None:
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    a, b, ac = (({"old": 1}, firms, firms) for firms in (["a"], ["b"], ["a", "c"]))
+    assert hearing(feeds, ac, a) == ["a"]
+    assert hearing(feeds, b, ac, a) == ["b", "a"]

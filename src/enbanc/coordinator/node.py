@@ -248,7 +248,7 @@ class Coordinator:
             spans={roster: panel.engine.span for roster, panel in panels.items()},
             servers=[server.status() for server in self._links.servers.values()],
             counters=dict(counters),
-            rosters=dict(Counter(held.panel.id for held in self._sessions.held.values())),
+            rosters=self._sessions.witnesses(silent),
             draining=self._membership.draining,
             fit=self._membership.fit,
             lag_s=self._membership.lag_s,

@@ -6,6 +6,7 @@ Deciding never waits for the store. A session has at most one append out at a ti
 decided meanwhile goes into its next one.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from weakref import WeakSet
@@ -85,6 +86,11 @@ class Sessions:
                 if firms and name in self.held:
                     waiting[name] = firms
         return waiting
+
+    def witnesses(self, silent: Mapping[str, list[str]]) -> dict[str, int]:
+        """`Status.rosters`. Sessions that only wait for their turn do not show that the firms answer."""
+        counts = Counter(draft.panel for draft in self.held.values())
+        return {panel.id: n for panel, n in counts.items() if silent.get(panel.id) or panel.engine.is_writing}
 
     def queue(self) -> dict[str, Queued]:
         return {

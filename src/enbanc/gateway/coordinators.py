@@ -53,7 +53,7 @@ class Coordinators:
         return sum(status.absent.get(self._roster) == [] for status in self.feeds.statuses)
 
     def waiting_for(self, session: Session) -> list[str]:
-        return self.feeds.waiting_for(session.id, session.roster) if session.open else []
+        return self.feeds.waiting_for(session.id, session.roster, session.owner) if session.open else []
 
     def place(self, session: Session) -> int | None:
         return self.feeds.place(session.id) if session.open else None

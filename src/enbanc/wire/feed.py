@@ -113,7 +113,8 @@ class Status(msgspec.Struct, tag=2):
     expires_at: float = 0.0
     """When its certificate does, in Unix time."""
     rosters: dict[str, int] = {}
-    """How many of its sessions each roster has."""
+    """How many of its sessions each roster has. One is left out if it says nothing about the firms: none is
+    silent, and no session is being written."""
     stranded: list[str] = []
     """The gateways that say they cannot reach the store."""
     other_versions: dict[str, int] = {}

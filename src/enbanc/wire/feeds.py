@@ -55,7 +55,7 @@ class Feeds:
         self.on_gap = on_gap
         self.live: dict[_Feed, Status] = {}
         self.silent: dict[str, list[str]] = {}
-        """For each roster, the firms that all its sessions wait for."""
+        """For each roster whose sessions all wait, the firms that they wait for."""
         self.names: dict[str, str] = {}
         """Who was last heard at each address."""
         self.other_versions = OtherVersions()
@@ -96,10 +96,13 @@ class Feeds:
         known = [status.absent[roster] for status in self.live.values() if roster in status.absent]
         return (min(known, key=len) or self.silent.get(roster, [])) if known else None
 
-    def waiting_for(self, session: str, roster: str) -> list[str]:
-        """The firms that an open session is paused for."""
+    def waiting_for(self, session: str, roster: str, owner: str | None = None) -> list[str]:
+        """The firms that an open session is paused for. Where coordinators differ, its `owner` decides."""
         own = {firm for status in self.live.values() for firm in status.paused.get(session, ())}
         silent = self.silent.get(roster, [])
+        for status in self.live.values():
+            if status.coordinator == owner:
+                silent = [firm for firm in silent if firm in status.absent.get(roster, ())] or silent
         return sorted(own.union(silent)) if own else silent
 
     def review(self) -> None:
@@ -107,15 +110,19 @@ class Feeds:
 
         A firm stays silent until a coordinator has it: one that has just started has waited for nobody yet.
         Sessions leave a coordinator that alone lacks a firm, and one with none of a roster asks it nothing.
+        An unfit one may report sessions that it has lost, so it never outweighs an idle one that is fit.
         """
         statuses = self.statuses
         for roster in {roster for status in statuses for roster in status.silent}:
             known = [status for status in statuses if roster in status.silent]
             busy = [status for status in known if status.rosters.get(roster)] or known
+            if not any(status.fit for status in busy):
+                busy = [status for status in known if status.fit or status.rosters.get(roster)] or known
             missed = set(self.silent.get(roster, ())).union(*(status.silent[roster] for status in known))
-            lacked = ([*status.absent.get(roster, ()), *status.silent[roster]] for status in busy)
-            views = ([firm for firm in dict.fromkeys(firms) if firm in missed] for firms in lacked)
-            self.silent[roster] = min(views, key=len)
+            lacked = [[*status.absent.get(roster, ()), *status.silent[roster]] for status in busy]
+            views = [missed.intersection(firms) for firms in lacked]
+            least = {firm for view in views if not any(other < view for other in views) for firm in view}
+            self.silent[roster] = [firm for firm in dict.fromkeys(itertools.chain(*lacked)) if firm in least]
         self.on_status()
 
     def place(self, session: str) -> int | None:

@@ -103,6 +103,11 @@ class Engine:
         return self.states[State.HELD_BACK].keys()
 
     @property
+    def is_writing(self) -> bool:
+        """Whether a running session has had a token in its present turn."""
+        return any(len(x.tokens) > len(x.arrival.prefix) for x in self.states[State.RUNNING].values())
+
+    @property
     def full_firm(self) -> int | None:
         """The firm for whose room sessions wait, if any do."""
         return self._admission.full_firm

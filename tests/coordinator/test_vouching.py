@@ -1,0 +1,56 @@
+"""What a gateway makes of a whole coordinator's status."""
+
+import time
+
+import msgspec
+
+from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.placement.states import State
+from enbanc.domain.session import NewSession
+from enbanc.domain.settings import Settings
+from enbanc.gateway.metrics import paused
+from enbanc.wire.feed import SILENCE_S, Status
+from enbanc.wire.feeds import Feeds
+from tests.coordinator.court import Court
+from tests.coordinator.test_rosters_in_use import coordinator_of
+from tests.engine.rig import Rig
+from tests.simulation.parts import Letters
+from tests.wire.test_feeds import Feed
+
+
+async def test_only_a_session_that_is_being_written_vouches_for_the_firms(court: Court) -> None:
+    rig, coordinator = Rig([1]), coordinator_of(court)
+    panel = Panel(rig.roster, Letters(rig.models[0]), rig.engine, time.monotonic() + 3600)
+    coordinator._links.add(panel)
+    await court.store.rosters.add(rig.roster)
+    user = await court.store.accounts.add_user("ada", "a")
+    settings = Settings(seed=1, max_tokens=300, ignore_eos=True)
+    new = NewSession(user=user.id, roster=panel.id, prompt=[1, 7], settings=settings)
+    session = (await court.store.sessions.create(new, owner="me"))[0].id
+    coordinator._sessions.adopt(await court.store.sessions.read(session), panel, 0)
+    lacking = {panel.id: ["firm-0"]}
+    other = Status("other", 1, lacking, lacking, {}, [], {}, rosters={panel.id: 1})
+
+    def named() -> list[str]:
+        feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+        own = msgspec.structs.replace(coordinator._status(), absent={panel.id: []}, fit=True)
+        feeds.live = {Feed(): own, Feed(): other}
+        feeds.review()
+        return feeds.waiting_for("another session", panel.id)
+
+    rig.engine.tenancy.leases[0, 0] = None
+    rig.engine.limit(0, 1000)
+    rig.step()
+    assert session in rig.engine.states[State.AWAITING_ROOM]
+    assert named() == ["firm-0"]
+    rig.engine.tenancy.leases.clear()
+    rig.engine.limit(0, None)
+    rig.step()
+    assert session in rig.engine.states[State.RUNNING]
+    assert named() == ["firm-0"]
+    panel.backdate("firm-0", time.monotonic() - SILENCE_S)
+    assert paused([coordinator._status()]) == 1
+    panel.backdate("firm-0", time.monotonic() + 3600)
+    rig.run(steps=10)
+    assert rig.written[session]
+    assert named() == []
