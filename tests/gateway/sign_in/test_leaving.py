@@ -90,7 +90,11 @@ async def test_signing_out_offline_revokes_every_tabs_key_later(
 
 async def stop_the_clock(page: Page, site: str) -> None:
     """Opens the page with a clock that only `passes` moves, so that a busy machine changes no outcome."""
-    await page.add_init_script("Date.now = () => Number(localStorage.clock ?? 1e12)")
+    await page.add_init_script("""{
+      Date.now = () => Number(localStorage.clock ?? 1e12);
+      const restamped = location.href.replace(/returned_at=\\d+/, `returned_at=${Date.now()}`);
+      if (restamped !== location.href) history.replaceState(null, "", restamped);
+    }""")
     await page.goto(site)
 
 

@@ -26,7 +26,7 @@ LOOKS_LIKE_A_COLLEAGUES = pytest.mark.xfail(
     reason="it looks the same as a colleague's reload",
 )
 WAITS = {
-    "by its stamp": (0, (45, 0, 0)),
+    "by its stamp": (0, (45, 45, 45)),
     "for the scripts": (45, (0, 0, 100)),
     "for the page": (15, (0, 15, 15)),
 }
@@ -40,7 +40,8 @@ STOPPED_CLOCKS = """{
   if (stamp) {
     const [waited, responseStart, now] = JSON.parse(localStorage.clocks ?? "[0, 0, 0]").map((s) => s * 1000);
     const [{ type, redirectCount } = {}] = performance.getEntriesByType("navigation");
-    Date.now = () => stamp + waited;
+    const came = Math.max(stamp, new Date() - performance.now()); // A repeat begins after its stamp.
+    Date.now = () => came + waited;
     performance.now = () => now;
     performance.getEntriesByType = () => [{ type, redirectCount, responseStart }];
   }

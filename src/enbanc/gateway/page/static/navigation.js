@@ -10,8 +10,11 @@ const WORKER = "assets/worker.js";
 const { type, redirectCount, responseStart = 0 } = performance.getEntriesByType("navigation")[0] ?? {};
 const policy = window.trustedTypes?.createPolicy("worker", { createScriptURL: () => WORKER });
 
-/** Whether this page had begun to load by that time, in Unix milliseconds. */
-export const beganBefore = (time) => performance.timeOrigin < Number(time) + CLOCKS_MS;
+/** Firefox's `timeOrigin` misses every step that the clock has made since the tab's process started. */
+const began = Date.now() - performance.now();
+
+/** Whether this page had begun to load by that time, in Unix milliseconds. One in the future tells nothing. */
+export const beganBefore = (time) => began < Number(time) + CLOCKS_MS && Number(time) < Date.now() + CLOCKS_MS;
 
 /** The time since this page came. Its `timeOrigin` is earlier by any wait, and in Firefox by an error page's stay. */
 export const sinceArrival = () => performance.now() - responseStart;

@@ -1,0 +1,105 @@
+"""Chromium imitates what Firefox 153 was seen to do."""
+
+import time
+
+import pytest
+from playwright.async_api import Page, expect
+
+from enbanc.gateway.page import assets
+from tests.gateway.page import test_second_thoughts
+from tests.gateway.page.browser import NEEDS_BROWSER, bad_gateway, button, sign_in
+from tests.gateway.rig import Rig
+from tests.gateway.sign_in import test_unfinished
+from tests.gateway.sign_in.careless import Careless
+from tests.gateway.sign_in.test_unfinished import (
+    STOPPED_CLOCKS,
+    depart_and_stay,
+    is_kept_out,
+    open_site,
+    outcome,
+    returns,
+)
+
+pytestmark = NEEDS_BROWSER
+HOUR_MS = 3_600_000
+
+
+@pytest.fixture
+def _unnamed_reloads(monkeypatch: pytest.MonkeyPatch) -> None:
+    script, tag = assets._files()["worker.js"]
+    lacking = b"delete Request.prototype.isReloadNavigation;\n" + script
+    monkeypatch.setitem(assets._files(), "worker.js", (lacking, tag))
+
+
+async def misses_a_step(page: Page, step_ms: int) -> None:
+    """In a tab that was open when the clock stepped, each new page's `timeOrigin` is by the old clock."""
+    origin = f"{{ value: performance.timeOrigin - ({step_ms}) }}"
+    await page.add_init_script(f"Object.defineProperty(performance, 'timeOrigin', {origin})")
+
+
+async def she_goes(page: Page) -> None:
+    await page.wait_for_function("(then) => Date.now() - then > 2000", arg=time.time() * 1000)
+
+
+async def signs_in_with_a_key(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    await expect(page.locator("#who")).to_contain_text("Ada")
+
+
+@pytest.mark.usefixtures("_unnamed_reloads")
+@pytest.mark.parametrize("outage", ["no connection", "bad gateway"])
+async def test_a_reload_that_the_browser_does_not_name_waits_out_an_outage(
+    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch, outage: str
+) -> None:
+    await test_second_thoughts.test_a_reload_in_an_outage_keeps_the_tabs_key(page, rig, monkeypatch, outage)
+
+
+@pytest.mark.usefixtures("_unnamed_reloads")
+async def test_a_return_by_such_a_reload_does_not_wait(
+    page: Page, careless: Careless, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await test_unfinished.test_a_waiting_pages_return_does_not_wait_out_an_outage(page, careless, monkeypatch)
+
+
+async def test_an_open_tab_signs_in_after_the_clock_steps_back(page: Page, careless: Careless) -> None:
+    careless.login_age_s = 0
+    await page.add_init_script(STOPPED_CLOCKS)
+    await misses_a_step(page, -HOUR_MS)
+    await open_site(page, careless)
+    async with page.expect_event("domcontentloaded"):
+        await button(page, "Continue with your firm").click()
+    assert await outcome(page) == "app"
+
+
+async def test_a_reload_keeps_the_key_after_the_clock_steps_back(page: Page, rig: Rig) -> None:
+    await misses_a_step(page, -HOUR_MS)
+    await signs_in_with_a_key(page, rig)
+    await page.reload()
+    assert await outcome(page) == "app"
+
+
+@pytest.mark.parametrize("step", ["forward", "back", "back, in a new process"])
+async def test_a_tab_that_she_left_has_no_key_though_the_clock_steps(page: Page, rig: Rig, step: str) -> None:
+    await signs_in_with_a_key(page, rig)
+    await page.goto(f"{rig.url}/health")
+    await she_goes(page)
+    if step != "forward":
+        await page.evaluate("(ms) => { sessionStorage['enbanc.key.left'] -= ms; }", -HOUR_MS)
+    if step != "back, in a new process":
+        await misses_a_step(page, HOUR_MS if step == "forward" else -HOUR_MS)
+    await page.goto(rig.url)
+    assert await outcome(page) == "sign-in"
+
+
+async def test_an_error_page_finishes_no_return_after_the_clock_steps_forward(
+    page: Page, rig: Rig, careless: Careless, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await misses_a_step(page, HOUR_MS)
+    provider = await depart_and_stay(page, careless)
+    with monkeypatch.context() as outage:
+        outage.setattr(assets, "_serve", bad_gateway)
+        await returns(page, provider)
+        await expect(page.locator("body")).to_contain_text("Away")
+    await she_goes(page)
+    await page.evaluate("location.reload()")
+    await is_kept_out(page, rig)
