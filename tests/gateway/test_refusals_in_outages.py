@@ -6,6 +6,7 @@ import fcntl
 import re
 import socket
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -232,11 +233,21 @@ async def test_a_repeat_spares_a_later_hide_when_the_stores_clock_steps(
 
 
 @pytest.mark.usefixtures("no_detection")
-async def test_a_waiting_release_spares_a_later_hide_when_the_stores_clock_steps(
+async def test_a_gateways_first_release_holds_though_the_stores_clock_answers_slowly(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """As in a failover to a machine whose clock is fast. The Hide that came before is still taken back."""
-    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
+    async def slowly() -> float:
+        return await asyncio.sleep(1, time.time())
+
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+    monkeypatch.setattr(rig.store.terms, "now", slowly)
+    body = {"prompt": "The elk", "matter": "Sale", "mask": {"release": ["elk"]}}
+    newcomer = Client(rig.http, await rig.gateway(), rig.user.key)
+    assert (await newcomer.call("POST", "/v1/sessions", 201, json=body))["masking"]["prompt"] == "The elk"
+
+
+async def released_late(rig: Rig, monkeypatch: pytest.MonkeyPatch, meanwhile: Callable[[], Awaitable]) -> str:
+    """What the firms get of a request that releases two terms, and waits at its gateway."""
     begin, waiting, resumed = Masker.begin, asyncio.Event(), asyncio.Event()
 
     async def held(masker: Masker, context: Context, first_sent: Any) -> None:
@@ -249,10 +260,54 @@ async def test_a_waiting_release_spares_a_later_hide_when_the_stores_clock_steps
     body = {"prompt": "The elk and owl", "matter": "Sale", "mask": {"release": ["elk", "owl"]}}
     releasing = asyncio.create_task(rig.user.call("POST", "/v1/sessions", 201, json=body))
     await waiting.wait()
-    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
-    monkeypatch.setattr(rig.store.terms, "now", AsyncMock(side_effect=lambda: time.time() + 600))
+    await meanwhile()
     resumed.set()
-    assert re.fullmatch(r"The \[Name \d\] and owl", (await releasing)["masking"]["prompt"])
+    return (await releasing)["masking"]["prompt"]
+
+
+@pytest.mark.usefixtures("no_detection")
+@pytest.mark.parametrize(("step_s", "owl"), [(600, "owl"), (-600, ".*")])
+async def test_a_waiting_release_spares_a_later_hide_when_the_stores_clock_steps(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, step_s: int, owl: str
+) -> None:
+    """As in a failover. After a step forward, the Hide that came before is still taken back."""
+
+    async def hide_and_step() -> None:
+        await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+        monkeypatch.setattr(rig.store.terms, "now", AsyncMock(side_effect=lambda: time.time() + step_s))
+
+    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
+    assert re.fullmatch(rf"The \[Name \d\] and {owl}", await released_late(rig, monkeypatch, hide_and_step))
+
+
+@pytest.mark.usefixtures("no_detection")
+@open_bug("the waiting gateway cannot tell that the clock was wrong meanwhile")
+async def test_a_waiting_release_spares_a_hide_that_was_made_while_the_clock_was_slow(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def hide() -> None:
+        with monkeypatch.context() as wrong:
+            wrong.setattr(rig.store.terms, "now", AsyncMock(side_effect=lambda: time.time() - 600))
+            await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+
+    assert "elk" not in await released_late(rig, monkeypatch, hide)
+
+
+@pytest.mark.usefixtures("no_detection")
+async def test_a_slow_answer_from_a_fast_clock_does_not_date_a_hide_too_early(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def slowly() -> float:
+        return await asyncio.sleep(1, time.time() + 600)
+
+    async def hide() -> None:
+        with monkeypatch.context() as slow:
+            slow.setattr(rig.store.terms, "now", slowly)
+            await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+
+    monkeypatch.setattr(rig.store.terms, "now", AsyncMock(side_effect=lambda: time.time() + 600))
+    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
+    assert "elk" not in await released_late(rig, monkeypatch, hide)
 
 
 @pytest.mark.usefixtures("no_detection")

@@ -59,6 +59,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     secure = https.configure(config)
     asyncio.get_running_loop().set_default_executor(MeteredThreads())
     gateway = Gateway(config, store)
+    await gateway.intake.clock.refresh()  # Until it has been read, no release takes back a Hide.
     runner = await _listen(gateway, secure)
     chores: list[Callable[[], Awaitable[object]]] = [
         gateway.coordinators.discover,

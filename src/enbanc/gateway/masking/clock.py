@@ -33,15 +33,18 @@ class StoreClock:
     def ago(self, seconds: float) -> Moment:
         return Moment(time.time() - seconds, self._skew)
 
-    async def skew(self) -> float:
-        """The least by which the store's clock is ahead of this gateway's."""
+    async def skews(self) -> tuple[float, float]:
+        """The least by which the store's clock is ahead of this gateway's, and the most if it is ahead."""
         before, theirs, after = time.time(), await self._store.terms.now(), time.time()
         self._skew = theirs - min(max(theirs, before), after)
-        return self._skew
+        return self._skew, theirs - before if theirs > after else self._skew
 
     async def follow(self) -> NoReturn:
         """A request may come while the store is away, so the skew must be known beforehand."""
         while True:
-            with contextlib.suppress(StoreError):
-                await self.skew()
             await asyncio.sleep(_EVERY_S)
+            await self.refresh()
+
+    async def refresh(self) -> None:
+        with contextlib.suppress(StoreError):
+            await self.skews()

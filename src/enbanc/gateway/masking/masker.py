@@ -83,16 +83,16 @@ class Masker:
     async def begin(self, context: Context, first_sent: Moment) -> None:
         """Learns which Hides came before the request's first attempt. Its releases take back no others."""
         is_repeat = first_sent.at != context.stamp
-        skew = await self.clock.skew() if context.asked.hide or context.asked.release else 0
-        context.stamp += skew
+        least, most = await self.clock.skews() if context.asked.hide or context.asked.release else (0, 0)
+        context.stamp += most
         if context.key or context.sources.matters:
             await self._store.terms.give_keys(context.user)
         await self.refresh(context)
         stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
         known = [*stored, *context.sources.choices, *context.sources.absent_hides]
         # A stamp in the future is from before the clock went back, which may be after a first attempt.
-        read_at = math.inf if is_repeat else time.time() + skew
-        context.followed = choices.preceding(known, first_sent.earliest(skew), read_at)
+        read_at = math.inf if is_repeat else time.time() + max(most, first_sent.skew)
+        context.followed = choices.preceding(known, first_sent.earliest(least), read_at)
 
     async def refresh(self, context: Context) -> None:
         keys = filter(None, {context.key, *map(matter_key, context.sources.matters)})
