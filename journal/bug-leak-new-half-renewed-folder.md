@@ -13,3 +13,5 @@
 **Cost.** Python loads keys only from files. So when a new list meets a broken folder, the earlier key is in a private temporary folder for a moment. If that cannot be written, the dial fails. An older list counts on links to the store until the node next looks at its folder.
 
 **Tried and dropped.** Considered and not built: adding the new list to the old context. All lists carry the same date, so nothing would tell OpenSSL which is newer.
+
+**A list that is cut short or missing.** A tester, a model, then showed a gateway dialling a revoked store node in both cases. A running node now writes its list back, unless the folder has a new authority. Two cases of `test_a_running_node_puts_back_the_list_that_its_folder_has_lost` failed without that. It takes until the node next looks at its folder.

@@ -13,3 +13,5 @@
 **Cost.** Two limits stay below those of 0.2.0: 98 filters in one chain, for 197, and about 200 terms in a sum of nothing but constants, for 491.
 
 **Tried and dropped.** Nothing else was tried.
+
+**A constant that raises.** A tester, a model, got 500 for `{{ {[1]: 2}[0] }}`, since compiling works it out. Any error in compiling is now a refusal. That case of `test_a_template_that_python_cannot_compile_is_refused` failed without the fix.

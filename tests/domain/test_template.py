@@ -54,8 +54,9 @@ def test_a_long_sum_that_an_earlier_release_stored_still_renders():
         "{% for a in messages %}" * 30 + "{% endfor %}" * 30,
         "{% if a %}" * 110 + "{% endif %}" * 110,
         "{% break %}",
+        "{{ {[1]: 2}[0] }}",
     ],
-    ids=["sum", "filters", "brackets", "loops", "conditions", "stray break"],
+    ids=["sum", "filters", "brackets", "loops", "conditions", "stray break", "bad constant"],
 )
 def test_a_template_that_python_cannot_compile_is_refused(source):
     with pytest.raises(ValueError, match="the chat template does not compile"):

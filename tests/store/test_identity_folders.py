@@ -105,3 +105,28 @@ def test_a_list_that_a_wrong_clock_signed_shuts_nobody_out(
     monkeypatch.setattr(certificates, "_SLACK", datetime.timedelta(days=-5))
     (client / REVOCATIONS).write_bytes(authority.listing([7]))
     shake_hands(client, server)
+
+
+@pytest.mark.parametrize("damage", ["cut short", "missing", "missing under a new authority"])
+def test_a_running_node_puts_back_the_list_that_its_folder_has_lost(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, damage: str
+) -> None:
+    monkeypatch.setattr(credentials, "_REFRESH_S", 0)
+    authority = Authority.create(tmp_path / "ca")
+    ours = Credentials(authority.issue(Role.GATEWAY, "b", tmp_path / "b"), Role.GATEWAY)
+    stolen = authority.issue(Role.STORE, "a", tmp_path / "a", hosts=["db"])
+    shake_hands(ours.folder, stolen)
+    authority.revoke("a")
+    assert ours.learn(authority.revocations())
+    (ours.folder / REVOCATIONS).unlink()
+    if damage == "cut short":
+        (ours.folder / REVOCATIONS).write_bytes(ours.revocations[:100])
+    elif damage != "missing":
+        renewed = Authority.create(tmp_path / "new").issue(Role.GATEWAY, "b", tmp_path / "renewed")
+        shutil.copy(renewed / TRUST, ours.folder)
+    ours.refresh()
+    if damage.endswith("authority"):
+        assert not (ours.folder / REVOCATIONS).exists()
+    else:
+        with pytest.raises(ssl.SSLCertVerificationError, match="revoked"):
+            shake_hands(ours.folder, stolen)

@@ -119,7 +119,7 @@ class Template:
             self._template = _SANDBOX.from_string(tree.set_environment(_SANDBOX), globals=dict(names))
         except (RecursionError, MemoryError):  # Python's parser raises the second when its stack is full.
             raise ValueError("the chat template does not compile: it is nested too deeply") from None
-        except (jinja2.TemplateError, SyntaxError) as error:
+        except Exception as error:  # Compiling works out constants, which can raise anything.
             reason = error.msg if isinstance(error, SyntaxError) else error  # Its line is not the template's.
             raise ValueError(f"the chat template does not compile: {reason}") from None
 

@@ -136,10 +136,20 @@ class Credentials:
 
     def _load_revocations(self) -> None:
         """Links to the store go by the file, so it must not fall back when an older copy is put over it."""
-        if (self.folder / REVOCATIONS).exists():
+        if self.revocations and self._has_lost_revocations():
+            _log.warning("the revocation list was missing or cut short, so it is written again")
+            self._save_revocations()
+        elif (self.folder / REVOCATIONS).exists():
             self._take(found := (self.folder / REVOCATIONS).read_bytes())
             if revoked_grants(found, self._root) < revoked_grants(self.revocations or found, self._root):
                 self._save_revocations()
+
+    def _has_lost_revocations(self) -> bool:
+        """Not if it has a new authority, which would refuse the old list."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            x509.load_pem_x509_crl((self.folder / REVOCATIONS).read_bytes())
+            return False
+        return (self.folder / TRUST).read_bytes() == self.trust
 
     def _save_revocations(self) -> None:
         try:
