@@ -13,3 +13,5 @@
 **Cost.** One small query a second from each pool while the server is crowded. A pool may notice new room a second later.
 
 **Tried and failed.** Nothing.
+
+**Searches took the places too.** At a load of about 150 that test failed again: the server was full for all of the coordinator's 3 s. By the code, a borrower that only queued for a shared connection counted as slow after 0.4 s, and so started a search for a newer primary, which dials. That wait no longer counts. `test_waiting_for_a_shared_connection_starts_no_search` failed without the change. Eight runs of the first test on two cores did not repeat its failure, so it is not shown that this was the only cause.

@@ -25,7 +25,7 @@ async def copy_primarys_disk(trio: Trio, load: Load) -> tuple[int, ...]:
 
 async def leave_behind(trio: Trio, load: Load, standby: int) -> None:
     """Stops the standby's intake, and writes more than its sockets can hold for it."""
-    trio.program(standby, "walreceiver").suspend()
+    await trio.stop_intake(standby)
     async with await open_store(trio.address) as store:
         await store.registry.put("ballast", os.urandom(20 << 20))
     await load.advance(30)

@@ -35,7 +35,7 @@ async def test_a_visible_row_is_neither_acknowledged_nor_shown_until_it_is_on_tw
         await store.rosters.add(ROSTER)
         session = await create(store)
         for standby in standbys:
-            trio.program(standby, "walreceiver").suspend()
+            await trio.stop_intake(standby)
         appending = asyncio.create_task(accepts(store, append(session, 0, [7])))
         async with asyncio.timeout(60):
             while not await peek.fetchval("SELECT count FROM live WHERE id = $1", session.id):
@@ -56,7 +56,7 @@ async def test_a_caller_that_gives_up_does_not_cancel_its_commit(trio: Trio) -> 
     peek = await dial(trio.nodes[primary], trio.identity)
     async with await open_store(trio.address) as store:
         for standby in standbys:
-            trio.program(standby, "walreceiver").suspend()
+            await trio.stop_intake(standby)
         writing = asyncio.create_task(store.registry.put("note", b"1"))
         async with asyncio.timeout(60):
             while not await peek.fetchval(f"SELECT count(*) {WAITING}"):  # noqa: ASYNC110
@@ -81,7 +81,7 @@ async def test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_
 
     async def held_up(verb: str, count: int) -> list[object]:
         for standby in standbys:
-            trio.program(standby, "walreceiver").suspend()
+            await trio.stop_intake(standby)
         calls = [asyncio.create_task(getattr(database, verb)(sql[verb], n)) for n in range(count)]
         async with asyncio.timeout(60):
             while not await peek.fetchval(f"SELECT count(*) {WAITING}"):  # noqa: ASYNC110
@@ -119,7 +119,7 @@ async def test_a_former_primary_confirms_nothing_until_it_is_rewound(trio: Trio)
             receiver.kill()
         roles = await trio.wait_for(lambda roles: {"primary", "standby"} <= set(roles))
         await store.registry.put("confirmed", b"0")
-        trio.program(roles.index("standby"), "walreceiver").suspend()
+        await trio.stop_intake(roles.index("standby"))
         writing = asyncio.create_task(patient_write(trio))
         trio.signal(old, signal.SIGCONT)
         await writing

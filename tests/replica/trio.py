@@ -84,6 +84,17 @@ class Trio:
                     return process
         raise LookupError(part_of_command)
 
+    async def stop_intake(self, index: int) -> None:
+        """Freezes a standby's receiver. That is replaced whenever its disk turns slow, so it may be away."""
+
+        def stopped() -> bool:
+            with contextlib.suppress(LookupError, psutil.NoSuchProcess):
+                self.program(index, "walreceiver").suspend()
+                return True
+            return False
+
+        await until(stopped)
+
     def signal(self, index: int, number: int) -> None:
         """To every process of a node."""
         if number == signal.SIGSTOP:

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import asyncpg
 import pytest
@@ -240,3 +242,23 @@ async def test_a_connection_that_is_dropped_inside_the_driver_is_only_lost(
             monkeypatch.setattr(asyncpg.Connection, "prepare", dropped_meanwhile)
             [[(answer,)]] = await database.transact(Statement("SELECT 7"))
             assert (answer, asyncpg.Connection.prepare is dropped_meanwhile) == (7, False)
+
+
+async def test_waiting_for_a_shared_connection_starts_no_search(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A search dials, and so takes a coordinator's place. The connection's holder shows if it is slow."""
+    monkeypatch.setattr("enbanc.store.postgres.pool._SLOW_S", 0)
+    monkeypatch.setattr(Pool, "_suspect", suspect := Mock())
+    pool, done = Pool(Mock(reuse_s=math.inf), yielding=True), asyncio.Event()
+    pool.primary, pool._idle, pool._crowded_until = Mock(), {Mock(): 0.0}, math.inf
+
+    async def borrow() -> None:
+        async with pool.borrow():
+            await done.wait()
+
+    with contextlib.closing(pool):
+        borrowers = asyncio.gather(*(borrow() for _ in range(5)))
+        await until(lambda: suspect.called)
+        suspects = suspect.call_count
+        done.set()
+        await borrowers
+    assert suspects == 1

@@ -58,6 +58,7 @@ class Pool:
         primary, loan, connection = self.primary, object(), None
         if primary is None:
             raise ConnectionError("the primary is changing")
+        await self._turn(primary)  # This wait is no sign of a slow server, and a search would dial.
         alarm = asyncio.get_running_loop().call_later(_SLOW_S, self._suspect, loan)
         try:
             connection = await self._take(primary)
@@ -124,20 +125,27 @@ class Pool:
             connection.terminate()
             return True
 
+    async def _turn(self, primary: Primary) -> bool:
+        """While the server is crowded, borrowers share what we have, and one dials now and then.
+
+        False if the primary has changed.
+        """
+        while self.primary is primary and not self._idle and (self._lent or self._dialling):
+            if (left := self._crowded_until - time.monotonic()) <= 0:
+                break
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(left):
+                    await self._returned.wait()
+        return self.primary is primary
+
     async def _take(self, primary: Primary) -> Connection:
-        """While the server is crowded, borrowers share what we have, and one dials now and then."""
-        while self.primary is primary:
+        while await self._turn(primary):
             if self._idle:
                 connection, returned = self._idle.popitem()
                 if time.monotonic() - returned < self._servers.reuse_s or await self._works(connection):
                     return connection
                 continue
             held, now = len(self._lent) + len(self._dialling), time.monotonic()
-            if held and now < self._crowded_until:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(self._crowded_until - now):
-                        await self._returned.wait()
-                continue
             if self._crowded_until:
                 self._crowded_until = now + CROWDED_S
             try:
