@@ -25,3 +25,5 @@ The readers now keep struck pieces beside the others, and `documents/struck.py` 
 A figure's stop or comma counts as part of it, so `12.~~ It is void. ~~30` is no longer `12.30`. Two raised figures stay apart too.
 `tests/documents/test_struck.py` has the cases, and a seeded test that no split into runs changes the text, in Word or Markdown. Fifteen of its tests failed before.
 The cost is that a doubtful edit such as `5~~ or 6~~.2` reads `5 .2`. In an equation, whose runs are read one by one, a struck blank always leaves a space. Nothing else was tried.
+
+**Still open.** A tester, a model, showed what the one rule costs: `£5~~ (five)~~,000` reads `£5 ,000`. The rule before it joined that rightly, but also read `2023.~~ Old sentence. ~~5 days` as one figure. A gap shows, and a wrong figure does not, so this rule stays. `test_a_strike_beside_a_figures_comma_leaves_it_whole` is an expected failure.

@@ -19,3 +19,5 @@
 **Narrowed.** They are now told apart where a wrong guess can show nothing hidden. A definition is kept if its address is one of eleven usual blanks and no title follows. `<code>` and five other tags need an end tag of their own if the file has no style sheet, so a real one that is never closed is read as a blank. Both cases of `test_a_blank_that_looks_like_mark_up_is_kept` failed before. None of 611 Markdown files from installed software and this manual reads differently. Other words may be hidden comments, and other tags are often left unclosed: `test_a_rarer_blank_that_looks_like_mark_up_is_kept` is an expected failure.
 
 A tester, a model, then showed two leaks in that. As a blank, an unclosed `<section>`, or any of those tags alone on its line, no longer opened a block of HTML, so struck-out and hidden text below it was read. And a long hidden note was kept if `<date>` followed it. The change for those six tags is undone, so `<code>` is an expected failure again, and a label has at most three words. Four cases failed without that.
+
+**Still open.** A `<section>` that the file never closes is a blank, as before, and struck-out paragraphs just below it are then read. A hidden note of up to three words is read if a usual blank follows it. Each is the price of keeping a blank of that form, and `test_unseen_text_beside_what_looks_like_a_blank_is_left_out` is an expected failure.

@@ -261,3 +261,16 @@ def test_many_animations_ask_no_more_of_an_element_than_one():
         return Sheet("".join(rules), LexborHTMLParser("<p>")).doubted
 
     assert doubted(100) == doubted(1) != {}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it has the form of a struck sentence between two"
+)
+def test_a_strike_beside_a_figures_comma_leaves_it_whole(tmp_path):
+    assert markdown(tmp_path, "Pay £5<del> (five)</del>,000").text == "Pay £5,000"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of a blank")
+@pytest.mark.parametrize("source", ["<section>\n<del><p>SECRET</p></del>", "[SECRET is 90]: <date>"])
+def test_unseen_text_beside_what_looks_like_a_blank_is_left_out(tmp_path, source):
+    assert "SECRET" not in markdown(tmp_path, f"Fees\n\n{source}").text

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from typing import Any
 from unittest.mock import AsyncMock, MagicMock
 
+import asyncpg
 import pytest
 
 from enbanc.replica import damage, pages
@@ -79,3 +80,19 @@ async def test_an_examination_to_the_end_outlasts_the_first_login(
     disk, server = MagicMock(refusal=refusal), MagicMock(poll=lambda: None)
     found = await damage._verdict(disk, "", server, log, to_the_end=True)
     assert (found and found.cause) == cause
+
+
+@pytest.mark.parametrize(
+    ("refusal", "is_damage"),
+    [("could not write init file", False), ("cache lookup", True)],
+)
+async def test_a_login_that_a_full_disk_refuses_shows_no_damage(
+    monkeypatch: pytest.MonkeyPatch, refusal: str, is_damage: bool
+) -> None:
+    monkeypatch.setattr(pages, "_connect", AsyncMock(side_effect=asyncpg.InternalServerError(refusal)))
+    found = ""
+    with contextlib.suppress(asyncpg.InternalServerError):
+        found = await pages.damage("node", MagicMock(), float)
+    assert (
+        bool(found) == bool(damage._BAD_FILES.search(f"client backend|XX000|FATAL:  {refusal}")) == is_damage
+    )

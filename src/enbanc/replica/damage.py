@@ -20,7 +20,8 @@ from enbanc.store.postgres.servers import LOST
 _PREFIX = "--log_line_prefix=%b|%e|"
 _BAD_FILES = re.compile(
     r"^(?:startup|client backend|not initialized)\|"
-    r"(?:XX...|58P01|58030|3D000|22023|28000(?=.*does not exist))\|(?:FATAL|PANIC): +(.*)",
+    r"(?:XX...|58P01|58030|3D000|22023|28000(?=.*does not exist))\|"
+    rf"(?!.*{pages.NO_ROOM})(?:FATAL|PANIC): +(.*)",
     re.MULTILINE,
 )
 """Recovery or a login met corrupt, missing or unreadable files. The postmaster is left out, since it gives

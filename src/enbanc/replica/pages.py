@@ -31,6 +31,8 @@ _OUTCOMES_S = 60.0
 """A long check returns to `pg_xact` this often, while the log since its last visit is still there."""
 _BAD_FILES = ("XX", "58P01", "58030", "3D000", "22023", "42P01", "42703", "42704", "42883")
 """Error codes: corrupt, missing or unreadable files, or a catalogue that lacks what these queries name."""
+NO_ROOM = "could not write init file"
+"""A login must sometimes write that cache, and on a full disk fails with the code for corruption."""
 _OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
 """It was dropped meanwhile. Or the log ends with it locked, and then only a promotion frees it."""
 _RELATIONS = """
@@ -124,7 +126,7 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     except (_Lost, outcomes.Unreadable) as lost:
         return str(lost)
     except asyncpg.PostgresError as error:
-        if str(error.sqlstate).startswith(_BAD_FILES):
+        if str(error.sqlstate).startswith(_BAD_FILES) and not str(error).startswith(NO_ROOM):
             return str(error)
         raise
     finally:

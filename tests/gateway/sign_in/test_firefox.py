@@ -103,3 +103,16 @@ async def test_an_error_page_finishes_no_return_after_the_clock_steps_forward(
     await she_goes(page)
     await page.evaluate("location.reload()")
     await is_kept_out(page, rig)
+
+
+async def test_a_page_that_back_brings_from_the_cache_keeps_no_key_whatever_the_clock_shows(
+    page: Page, rig: Rig
+) -> None:
+    """She seems to have left as its reload began, as when the clock steps back while that waits."""
+    await signs_in_with_a_key(page, rig)
+    async with page.expect_event("domcontentloaded"):
+        await page.evaluate(
+            """for (const name of ["pagehide", "pageshow"])
+                dispatchEvent(new PageTransitionEvent(name, { persisted: true }))"""
+        )
+    assert await outcome(page) == "sign-in"

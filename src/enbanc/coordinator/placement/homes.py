@@ -55,7 +55,6 @@ _PLACE = np.dtype(
         ("checked", np.bool_),
         ("cold", np.bool_),  # its former home has restarted
         ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
-        ("referred", np.bool_),  # a server that discloses less has declined it, and would not answer again
     ]
 )
 _SESSION = np.dtype([("salt", np.int64)])
@@ -86,8 +85,7 @@ def _review(
                 place["worthwhile"] = prices[firm] < _KEEP_COPY
             else:  # A text that was lost is read once first. Servers that have restarted seem to be free.
                 place["worthwhile"] = prices[firm] < 1 and place["former"] == NONE
-            stays = home["leaving"] and place["referred"]  # Its copy takes over once the home has gone.
-            if home["overdue"] or place["checked"] or place["worthwhile"] or stays:
+            if home["overdue"] or place["checked"] or place["worthwhile"]:
                 if copy == NONE or (home["overdue"] and row[copy]["overdue"]):
                     salt = place["home"] if place["checked"] else session["salt"]
                     other = other_than(row, place["home"], salt)
@@ -176,7 +174,7 @@ class Homes:
         self._places, self._sessions = grown(self._places, len(slots)), grown(self._sessions, len(slots))
         size, key = int(slots[slot]["size"]), int(slots[slot]["handle"] if tag is None else tag)
         position, loyalty = Affinity.of(key, 0 if tag is None else size, self._tuning)
-        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, False, False, False, False
+        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, False, False, False
         sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
         roams = tag is not None and sessions <= _ROAMING_SESSIONS
         self._places["home"][slot] = room.choose(size, position, loyalty, roams=roams)
@@ -240,12 +238,7 @@ class Homes:
         sizes, sessions = slots["size"][: len(self._places)], _count(slots, self._places, servers)
         for firm, number in np.argwhere(servers["leaving"] & (each == np.inf)).tolist():
             for slot in np.flatnonzero((sizes > 0) & (self._places["home"][:, firm] == number)).tolist():
-                row = servers[firm].copy()
-                if self._places[slot, firm]["referred"]:
-                    caps = row["caps"][:, int(slots[slot]["audit"])]
-                    row["present"] &= (caps >= caps[number]) & (each[firm] < np.inf)
-                if (other := other_than(row, number, self._sessions[slot]["salt"])) != NONE:
-                    self._move(slot, firm, other)
+                self._move(slot, firm, other_than(servers[firm], number, self._sessions[slot]["salt"]))
         loads = np.where(each < np.inf, (sessions + 1) * each, np.nan)
         most, least = np.fmax.reduce(loads, axis=1), np.fmin.reduce(loads, axis=1)
         self._lopsided_for = (self._lopsided_for + 1) * (most > _LOPSIDED * least + _SPARE_SESSIONS)
@@ -263,7 +256,6 @@ class Homes:
     def refer(self, slot: int, firm: int, at_hand: list[Server]) -> None:
         """Move a session to the one of these servers that discloses most, unless it is at such a one."""
         audit = self._editor.forest.slots[slot]["audit"]
-        self._places["referred"][slot, firm] = True
         most = max(each.caps[audit] for each in at_hand)
         self.confine(slot, firm, sorted(each.server for each in at_hand if each.caps[audit] == most))
 

@@ -122,6 +122,7 @@ export async function signIn({ admin }) {
   if (!reloaded && !document.wasDiscarded) sessionStorage.removeItem(slot);
   const noteLeaving = () => sessionStorage.getItem(slot) && sessionStorage.setItem(left, Date.now());
   addEventListener("pagehide", noteLeaving, { once: true });
+  addEventListener("pageshow", (event) => event.persisted && sessionStorage.removeItem(left));
 
   if (signedOut()) clearTab();
   revokeEnded();
