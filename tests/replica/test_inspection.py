@@ -45,6 +45,7 @@ async def test_a_finding_that_waits_for_replay_counts_its_crashes(
     monkeypatch: pytest.MonkeyPatch, found: str, counted: int
 ) -> None:
     member: Any = SimpleNamespace(damaged=False, inspected=False, unchecked=False, reign="", duty=str)
+    member.disk_takes_writes = True
     replaying = SimpleNamespace(recovering=True)
     readings = iter([replaying, replaying, None, None] * 3)
 
@@ -96,3 +97,20 @@ async def test_a_login_that_a_full_disk_refuses_shows_no_damage(
     assert (
         bool(found) == bool(damage._BAD_FILES.search(f"client backend|XX000|FATAL:  {refusal}")) == is_damage
     )
+
+
+async def test_what_is_found_on_a_full_disk_must_recur_once_it_has_room(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    member: Any = SimpleNamespace(damaged=False, inspected=False, unchecked=False, reign="", duty=str)
+    member.reading, room = SimpleNamespace(recovering=False), iter([False, False, True])
+
+    async def check(*_: object) -> str:
+        member.disk_takes_writes = next(room)
+        return "checkpoint request failed"
+
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
+    monkeypatch.setattr(pages, "damage", check)
+    with pytest.raises(EOFError):
+        await Inspector(MagicMock(), MagicMock(), member).run(MagicMock(side_effect=EOFError))
+    assert member.disk_takes_writes

@@ -70,6 +70,11 @@ class Inspector:
                     log.info("the check of the pages was interrupted", reason=excuse)
                 await asyncio.sleep(1)
                 continue
+            if found and not member.disk_takes_writes:  # A lack of room can look like corruption.
+                if excuse != (excuse := found):
+                    log.info("the check will be repeated once the disk takes writes", found=found)
+                await asyncio.sleep(1)
+                continue
             self.undecided = bool(found) and reading.recovering
             if self.undecided:
                 log.info("the check will be repeated once the log has been replayed", found=found)
