@@ -1,4 +1,4 @@
-# Firefox held no reload in an outage
+# Firefox held no reload in an outage (open)
 
 **Found by** a tester of the sign-in fixes, a model.
 
@@ -16,12 +16,11 @@ In that version another F5 in the same tab brought the page back with its key, s
 
 A forced reload did not reach the worker. The address had its fragment, so the worker can still tell a provider's return, which must not wait.
 
-**Fix.** Where that property is missing, a navigation with `no-cache` is a reload.
+**Tried and undone.** Where that property was missing, a navigation with `no-cache` counted as a reload.
 In Firefox the old page then stayed, and the new one came with its key. A tab that was closed during the wait had no key when reopened, during the outage or after it.
 
-**Test.** `test_a_reload_that_the_browser_does_not_name_waits_out_an_outage` takes the property from Chromium's worker. Both cases failed without the fix.
-`test_a_return_by_such_a_reload_does_not_wait` guards the exception.
+Firefox gave up between 50 and 60 s, and showed its error page.
 
-**Cost.** In Firefox too, a held reload now hides the reason for the failure.
+**Why it was undone.** Another tester, a model, pressed F5 in an outage and then went to a site that was also unreachable. Once the gateway was back, Back opened her account. That was seen once, and not without the hold. Firefox seems to date Back by the failed visit, until which the hold had kept her page. An error page is the smaller harm.
 
-**Limit.** Firefox gave up between 50 and 60 s, and showed its error page. F5 there kept the key.
+**Test.** `test_a_reload_that_the_browser_does_not_name_waits_out_an_outage` takes the property from Chromium's worker, and is an expected failure.

@@ -3,11 +3,11 @@
 import time
 
 import pytest
+from aiohttp import web
 from playwright.async_api import Page, expect
 
 from enbanc.gateway.page import assets
-from tests.gateway.page import test_second_thoughts
-from tests.gateway.page.browser import NEEDS_BROWSER, bad_gateway, button, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, bad_gateway, button, settled, sign_in
 from tests.gateway.rig import Rig
 from tests.gateway.sign_in import test_unfinished
 from tests.gateway.sign_in.careless import Careless
@@ -47,11 +47,20 @@ async def signs_in_with_a_key(page: Page, rig: Rig) -> None:
 
 
 @pytest.mark.usefixtures("_unnamed_reloads")
-@pytest.mark.parametrize("outage", ["no connection", "bad gateway"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holding it in Firefox lets a colleague in")
 async def test_a_reload_that_the_browser_does_not_name_waits_out_an_outage(
-    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch, outage: str
+    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    await test_second_thoughts.test_a_reload_in_an_outage_keeps_the_tabs_key(page, rig, monkeypatch, outage)
+    await signs_in_with_a_key(page, rig)
+    await settled(page)
+    await page.evaluate("navigator.serviceWorker.ready.then(() => true)")
+    serve, failures = assets._serve, iter([bad_gateway])
+
+    def away_once(request: web.Request, *rest: object) -> object:
+        return (next(failures, serve) if request.path == "/" else serve)(request, *rest)
+
+    monkeypatch.setattr(assets, "_serve", away_once)
+    assert (await page.reload()).ok
 
 
 @pytest.mark.usefixtures("_unnamed_reloads")

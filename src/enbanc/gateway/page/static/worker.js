@@ -12,9 +12,6 @@ function stamped(url) {
   return Response.redirect(url);
 }
 
-/** Firefox has no `isReloadNavigation`. Its other navigations, such as Back, use the cache differently. */
-const isReload = (request) => request.isReloadNavigation ?? (request.mode === "navigate" && request.cache === "no-cache");
-
 /** While a reload waits, the old page stays, and sees whether its tab is closed. */
 async function whenBack(request) {
   for (;;) {
@@ -33,7 +30,7 @@ addEventListener("fetch", (event) => {
     event.respondWith(stamped(url));
   }
   // A return must not wait, since she may have gone by the time that it signs her in.
-  if (isReload(request) && PAGES.includes(url.pathname) && !url.hash.startsWith("#sign-in?")) {
+  if (request.isReloadNavigation && PAGES.includes(url.pathname) && !url.hash.startsWith("#sign-in?")) {
     event.respondWith(whenBack(request));
   }
 });
