@@ -1,10 +1,13 @@
 """What a gateway makes of a whole coordinator's status."""
 
 import time
+from types import SimpleNamespace
 
 import msgspec
+import pytest
 
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator import node
+from enbanc.coordinator.panel import Panel, Seat
 from enbanc.coordinator.placement.states import State
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
@@ -54,3 +57,34 @@ async def test_only_a_session_that_is_being_written_vouches_for_the_firms(court:
     rig.run(steps=10)
     assert rig.written[session]
     assert named() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silence is judged for each roster apart")
+async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
+    court: Court, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The rosters differ in a weight. The second firm's server heartbeats, and answers nothing."""
+    old, new, coordinator = Rig([1, 1]), Rig([2, 1]), coordinator_of(court)
+    user = await court.store.accounts.add_user("ada", "a")
+    lines = [SimpleNamespace(heard_at=0.0, payload_at=0.0) for _ in range(2)]
+    new.engine.tenancy.leases[1, 0] = None
+    new.engine.limit(1, 1000)
+    for lane, rig in enumerate((old, new)):
+        panel = Panel(rig.roster, Letters(rig.models[0]), rig.engine, 0)
+        coordinator._links.add(panel)
+        panel.seats = {at: Seat(line, lane, at, 0, f"firm-{at}/0", True) for at, line in enumerate(lines)}
+        await court.store.rosters.add(rig.roster)
+        settings = Settings(seed=1, max_tokens=300, ignore_eos=True)
+        request = NewSession(user=user.id, roster=panel.id, prompt=[1, 7], settings=settings)
+        session = (await court.store.sessions.create(request, owner="me"))[0].id
+        coordinator._sessions.adopt(await court.store.sessions.read(session), panel, 0)
+        rig.run(steps=10)
+        rig.run(links=[0], steps=100)
+    lines[0].heard_at = lines[0].payload_at = lines[1].heard_at = old.now
+    monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: old.now))
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    feeds.live = {Feed(): msgspec.structs.replace(coordinator._status(), fit=True)}
+    feeds.review()
+    if feeds.absent(old.roster.id) != ["firm-1"] or session not in new.engine.states[State.AWAITING_ROOM]:
+        pytest.fail("the old roster should wait for the firm, and the new one for room")
+    assert (feeds.waiting_for(session, new.roster.id), feeds.absent(new.roster.id)) == (["firm-1"],) * 2

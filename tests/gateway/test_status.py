@@ -153,6 +153,14 @@ def test_lesser_faults_are_named_too() -> None:
     ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report believes idle coordinators")
+def test_a_coordinator_that_asks_a_hung_firm_nothing_is_not_said_to_get_answers() -> None:
+    idle = status(server("a"), server("b"), name="c1")
+    idle.sessions, idle.rosters = 0, {}
+    found = after([status(server("a"), server("b", state="silent"), silent="b"), idle])
+    assert found.problems == ["No answer from b. Sessions are paused, and new ones are refused."]
+
+
 def test_a_firm_that_waits_for_a_seat_is_no_problem() -> None:
     found = after([status(server("a"), server("b"), server("c", state="refused", detail="not in roster"))])
     assert (found.firms[-1].state, found.firms[-1].share, found.problems) == ("unseated", None, [])
