@@ -21,3 +21,5 @@
 **A step back while a release waits.** A tester, a model, showed that a first attempt took a Hide that came while it waited for an old one, since the step had put its stamp in the future. The future now begins after the later of the two clocks, before and after the step. The backward case of `test_a_waiting_release_spares_a_later_hide_when_the_stores_clock_steps` failed without that.
 
 **Still open.** A step back before the Hide that is corrected before the release resumes leaves no trace at the waiting gateway. That tester saw it once, and `test_a_waiting_release_spares_a_hide_that_was_made_while_the_clock_was_slow` is an expected failure. Only an order that needs no clock would mend it, and a request that has not reached the store has none.
+
+**A cost of reading the clock first.** A tester, a model, cut the store off at that very query. The gateway then took 15 s to listen, or to heed SIGTERM.

@@ -12,3 +12,5 @@
 **Test.** Those tests, with the same limits.
 
 **Cost.** None.
+
+**A third, in another such run.** `test_two_nodes_that_lack_a_commit_wait_for_the_third` asked the nodes for their roles once, and one did not answer in time. It now asks until all three answer, and demands the same of that answer.

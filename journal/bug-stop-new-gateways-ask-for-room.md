@@ -15,3 +15,5 @@
 **Tried and failed.** Nothing.
 
 **Searches took the places too.** At a load of about 150 that test failed again: the server was full for all of the coordinator's 3 s. By the code, a borrower that only queued for a shared connection counted as slow after 0.4 s, and so started a search for a newer primary, which dials. That wait no longer counts. `test_waiting_for_a_shared_connection_starts_no_search` failed without the change. Eight runs of the first test on two cores did not repeat its failure, so it is not shown that this was the only cause.
+
+**Not ended.** At a load of about 110 it failed once more, in another way: the coordinator had found the primary, and no attempt was refused, but its write had not returned in 3 s. That was not traced. The sweep for abandoned connections had lengthened every dial, and now runs at most every 15 s. The test's limit is unchanged.

@@ -13,7 +13,6 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from enbanc.config import GatewayConfig
-from enbanc.gateway.masking.clock import StoreClock
 from enbanc.gateway.node import serving
 from enbanc.store import open_store
 from tests.gateway.rig import Client, Rig, until
@@ -46,19 +45,11 @@ async def gateway_on_its_own_loop(store_file: Path) -> AsyncIterator[tuple[str, 
 
 @pytest.mark.parametrize("connected", [False, True])
 async def test_a_release_that_waits_at_a_frozen_gateway_takes_back_only_earlier_hides(
-    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, connected: bool
+    rig: Rig, tmp_path: Path, connected: bool
 ) -> None:
     await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
-    frozen, thawed, skew, have_read = threading.Event(), threading.Event(), StoreClock.skew, set()
-
-    async def noted(clock: StoreClock) -> float:
-        found = await skew(clock)
-        have_read.add(asyncio.get_running_loop())
-        return found
-
-    monkeypatch.setattr(StoreClock, "skew", noted)
+    frozen, thawed = threading.Event(), threading.Event()
     async with gateway_on_its_own_loop(tmp_path / "store.db") as (url, loop):
-        await until(lambda: loop in have_read)
         await Client(rig.http, url, rig.user.key).create()
         with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"))) as line:
             if connected:

@@ -52,6 +52,12 @@ async def test_a_block_that_cannot_match_is_not_read(store: Store) -> None:
     assert len(await candidates(store, "planted")) == 3
 
 
+async def test_the_loser_of_a_race_seals_no_short_block(store: Store) -> None:
+    await indexed(store, ["lease"] * (BLOCK + 3))
+    await store.search._seal("ann")  # It had counted the rows before the winner sealed them.
+    assert len(await store.database.read("SELECT 1 FROM search_words WHERE block = 0")) == 3
+
+
 async def test_a_session_that_is_not_indexed_is_a_candidate_for_anything(store: Store) -> None:
     running, ended = await create(store, matter="Bank"), await create(store)
     await store.sessions.cancel(ended.id)

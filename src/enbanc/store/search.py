@@ -130,6 +130,8 @@ class SearchIndex:
                 ORDER BY session LIMIT {BLOCK}""",
             user,
         )
+        if len(rows) < BLOCK:  # another gateway has sealed them since they were counted
+            return
         block = 1 + secrets.randbits(62)
         bits = await asyncio.to_thread(lambda: _filter(_all_runs(words for _, words in rows)))
         await self._database.write(

@@ -2,6 +2,7 @@
 
 import contextlib
 import ssl
+import time
 from urllib.parse import quote, urlencode
 
 import asyncpg
@@ -57,6 +58,7 @@ class OrdinaryServers(Nodes):
         self._timeout_s = settings.timeout_s or _CONNECT_S
         self._promotes = settings.promotes
         self._standbys = standbys.SURVEY
+        self._sweep_at = 0.0
         self.reuse_s = _UNUSED_S / 2
 
     async def dial(self, node: str) -> Connection:
@@ -65,7 +67,8 @@ class OrdinaryServers(Nodes):
             sees_activity, *settings = await glance(connection, _SURVEY, self._timeout_s)
             self._judge(*settings)
             await glance(connection, _EXPIRE.format(_UNUSED_S), self._timeout_s)
-            if sees_activity:
+            if sees_activity and time.monotonic() >= self._sweep_at:  # A dial may hold a coordinator's place.
+                self._sweep_at = time.monotonic() + _ABANDONED_S / 10
                 with contextlib.suppress(asyncpg.InsufficientPrivilegeError):
                     await glance(connection, _END_ABANDONED.format(_ABANDONED_S), self._timeout_s)
             self._standbys = standbys.SURVEY if sees_activity else standbys.SURVEY_BY_SLOTS
