@@ -4,4 +4,6 @@
 
 **Cause.** The half-loaded page does not note when it is left, so the second reload looks like a new visit.
 
-**Not fixed.** No fix was tried, and there is no test. It fails safe: she signs in again.
+**Not fixed.** No fix was tried. It fails safe: she signs in again.
+
+**Test.** `test_a_second_reload_before_the_scripts_have_run_keeps_the_key` is an expected failure.

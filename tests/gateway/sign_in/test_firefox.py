@@ -125,3 +125,27 @@ async def test_a_page_that_back_brings_from_the_cache_keeps_no_key_whatever_the_
                 dispatchEvent(new PageTransitionEvent(name, { persisted: true }))"""
         )
     assert await outcome(page) == "sign-in"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the clock tells a reload")
+async def test_a_load_that_waits_while_the_clock_repeats_her_leaving_has_no_key(page: Page, rig: Rig) -> None:
+    await signs_in_with_a_key(page, rig)
+    await page.goto(f"{rig.url}/health")
+    await page.add_init_script("sessionStorage['enbanc.key.left'] = Date.now()")
+    await page.goto(rig.url)
+    assert await outcome(page) == "sign-in"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a page with no scripts notes no leaving")
+async def test_a_second_reload_before_the_scripts_have_run_keeps_the_key(
+    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await signs_in_with_a_key(page, rig)
+    await settled(page)
+    serve = assets._serve
+    with monkeypatch.context() as slow:
+        slow.setattr(assets, "_serve", lambda r, name: (serve if r.path == "/" else bad_gateway)(r, name))
+        await page.reload()
+    await she_goes(page)
+    await page.reload()
+    assert await outcome(page) == "app"
