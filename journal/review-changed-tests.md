@@ -115,3 +115,8 @@ Each fix was undone in a copy of the tree. The bugs' own files have the details.
 A return's clocks are now stopped, and the tests wait for the service worker. With every return held up for 33 s, four of five cases failed before, and none does now.
 Seven broken builds of the page fail the same cases before and after. An eighth, which does not wait for its service worker, passed seven chosen cases both times.
 The limits on single steps remain, such as the gateway's 10 s for a provider, and two tests need their next try within 98 s.
+
+## After `861ccf0`
+
+Models that had not written the changes checked each changed test, mostly by reading. Two had become weaker. The test of abandoned connections no longer swept at every dial, which is restored.
+The test of Firefox's reload, now an expected failure, lost its case with no connection. `test_two_nodes_that_lack_a_commit_wait_for_the_third` now waits for all three nodes to answer, and demands the same roles.

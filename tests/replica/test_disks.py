@@ -49,7 +49,7 @@ async def test_two_nodes_that_lack_a_commit_wait_for_the_third(trio: Trio, disk:
         trio.start(primary)
         await trio.votes(primary, laggard)
         await asyncio.sleep(2)
-        assert await trio.wait_for(all) == ["voting"] * 3  # A node may miss one question.
+        assert await trio.wait_for(all) == ["voting"] * 3  # A busy node may not answer at once.
         trio.signal(witness, signal.SIGCONT)
         assert (await trio.healthy())[0] == witness
 

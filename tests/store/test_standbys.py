@@ -117,6 +117,7 @@ async def test_a_new_connection_ends_those_that_were_left_amid_a_statement_and_n
         nodes = ordinary.OrdinaryServers(server.address(query="promotes=none"))
 
         async def dial() -> servers.Connection:
+            nodes._sweep_at = 0  # so that each one sweeps
             stack.callback((connection := await nodes.dial(server.host)).terminate)
             return connection
 

@@ -61,6 +61,7 @@ async def test_a_reload_that_the_browser_does_not_name_waits_out_an_outage(
 
     monkeypatch.setattr(assets, "_serve", away_once)
     assert (await page.reload()).ok
+    assert await outcome(page) == "app"
 
 
 @pytest.mark.usefixtures("_unnamed_reloads")
