@@ -60,7 +60,20 @@ The second row is one run on a faster machine, whose workers took 0.31 of a core
 
 In 0.2.0's first turn the vCPUs waited 39 s for the host, against 2 to 8 s in the others. This too is the sum of the speed work and the fixes. The command takes 18 s longer, outside its window; where was not traced.
 
+## The last fixes
+
+These put a look for disputes into every commit. `small-drafter` on SQLite, on a fresh machine of the same size, in turns. All six runs exited with 0, and their compared sessions equalled the reference.
+
+| | `861ccf0` | `19b872a` |
+| --- | --- | --- |
+| Slowest 1% | 21.05, 20.71, 21.49 | 21.42, 21.58, 21.86 |
+| Median | 24.48, 23.98, 24.73 | 24.37, 24.51, 24.91 |
+| First token, p99 | 1.33, 1.39, 1.20 s | 1.10, 1.07, 1.05 s |
+| Longest pause, p99 | 1.51, 1.58, 1.37 s | 1.40, 1.36, 1.31 s |
+
+No cost shows. Nor does a gain: in `861ccf0`'s first two turns the vCPUs waited 9 and 5 s for the host, against at most 2.4 s in the others.
+
 ## Not measured
 
 - `workday`, and firms with two servers, where the simulator says that copies cost most.
-- SQLite and `large-models` after `421f7dc`.
+- `large-models` after `421f7dc`, and the replicated store after `8c8b51c`.
