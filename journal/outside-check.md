@@ -392,3 +392,6 @@ The seventeen rules cover the five promises, idempotency, refusals, cancellation
 
 `9db87d4` on one machine with nothing else on it: 24 firms of two servers, 400 clients, the replicated store and 30 faults, with no masked prompts and no heavy user. All 17 rules held over 20,078 sessions and 6,638,848 tokens, and all 17 forgeries were caught.
 Killing every process paused sessions for up to 21.8 s, and killing the store's primary for 6.7 s. An earlier run, of `1f6029b`, had broken one rule with [a 500 in a failover](bug-other-new-dropped-inside-the-driver.md).
+
+`6189bdd` then ran the same with `--mask --heavy 10`, beside two chaos runs and other tests. All 17 rules held over 11,031 sessions, 1,721 of them masked, and 3,810,334 tokens. No forgery was tried.
+Those chaos runs held every promise: 449,823 tokens on SQLite, and 1,519,417 on the replicated store. There `standby-power-slow-twin` paused sessions for 7.6 s against a goal of 5, and for 5.9 s at `861ccf0`, both on a busy machine.
