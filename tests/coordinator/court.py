@@ -19,8 +19,9 @@ from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
 from enbanc.wire import address
 from enbanc.wire.authority import Authority
-from enbanc.wire.channel import Channel, Guard, connect
+from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.dialling import connect
 from enbanc.wire.link import Hello, Offer, ToWorker
 
 TOKENIZER = standin_tokenizer()

@@ -5,11 +5,9 @@ import fcntl
 import socket
 import sys
 import time
-from collections.abc import Callable
-from typing import Any, Generic, NamedTuple, NoReturn, TypeVar, cast
+from typing import Generic, NamedTuple, TypeVar, cast
 
 import msgspec
-import structlog
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
@@ -24,12 +22,9 @@ BEAT_S = 0.25
 _PATIENT_S = 4.0
 """With such a timeout a heartbeat goes only at every other beat, which is under the least timeout that a peer
 may have. So a firm's link that carries only reports needs none."""
-_CONNECT_S = 2.0
-_REDIAL_S = 0.2
 _SIOCOUTQNSD = 0x894B
 
 _Message = TypeVar("_Message")
-_log = structlog.get_logger()
 
 
 def encode(message: msgspec.Struct) -> bytes:
@@ -229,35 +224,3 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         elif self._silent_s >= (2 * BEAT_S if self.timeout_s >= _PATIENT_S else BEAT_S):
             self.write(HEARTBEAT)
         self._silent_s += BEAT_S
-
-
-async def connect(target: str, channel: Channel[Any]) -> str:
-    """Run `channel` to `target` until it ends, and say why it did."""
-    tls = None
-    if channel.guard:
-        channel.guard.credentials.refresh()
-        tls = channel.guard.credentials.client
-    try:
-        async with asyncio.timeout(max(_CONNECT_S, channel.timeout_s / 2)):
-            await asyncio.get_running_loop().create_connection(
-                lambda: channel, *address.split(target), ssl=tls
-            )
-        return await channel.ended
-    except OSError as error:
-        if isinstance(error, ConnectionRefusedError):
-            channel.on_nobody()
-        return str(error) or "no answer"
-    finally:
-        channel.close("shutting down")
-
-
-async def dial(target: str, make: Callable[[], Channel[Any]]) -> NoReturn:
-    """Keep a channel to `target` open until cancelled."""
-    last = ""
-    while True:
-        began = time.monotonic()
-        reason = await connect(target, make())
-        if reason != last:
-            _log.warning("no connection; trying again", to=target, reason=reason)
-        last = reason
-        await asyncio.sleep(max(0.0, began + _REDIAL_S - time.monotonic()))

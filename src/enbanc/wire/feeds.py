@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from enbanc.chores import persist
 from enbanc.domain.session import Session
-from enbanc.wire.channel import Channel, Guard, dial, encode
+from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.dialling import dial
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.feed import (
     MAX_REQUEST,

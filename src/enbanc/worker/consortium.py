@@ -7,8 +7,9 @@ import msgspec
 from enbanc.domain.outline import Outline
 from enbanc.errors import ConfigError
 from enbanc.wire import link
-from enbanc.wire.channel import Channel, Guard, connect
+from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.dialling import connect
 from enbanc.wire.link import Describe, Description, ToWorker
 
 

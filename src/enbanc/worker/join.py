@@ -10,8 +10,9 @@ from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.wire import link
 from enbanc.wire.certificates import Identity, key_pem, load_key, new_key, public_pem, revoked_grants
-from enbanc.wire.channel import Channel, Guard, connect
+from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST, Credentials, Role, require_begun
+from enbanc.wire.dialling import connect
 from enbanc.wire.kit import Kit
 from enbanc.wire.link import Certificate, Enrol, Notice, ToWorker
 

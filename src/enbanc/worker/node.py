@@ -21,8 +21,9 @@ from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import score_one_token
 from enbanc.wire import link
-from enbanc.wire.channel import Channel, Guard, dial, encode
+from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.dialling import dial
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import frame
