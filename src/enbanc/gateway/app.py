@@ -13,11 +13,11 @@ from enbanc.gateway.limits import bounds
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
-from enbanc.gateway.replies import ApiError, StoreAway, draining, no_such_session, outcome_unknown
+from enbanc.gateway.replies import ApiError, StoreAway, draining, no_such_session, outcome_unknown, store_damaged
 from enbanc.gateway.sign_in import providers
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status
-from enbanc.store import NoSuchSession, Unavailable
+from enbanc.store import Damaged, NoSuchSession, Unavailable
 
 _LONGEST_URL = 16384
 """Room for the longest search and matter, at 12 bytes for an escaped character."""
@@ -60,6 +60,9 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
         return error.response()
     except NoSuchSession:
         return no_such_session().response()
+    except Damaged as error:
+        structlog.get_logger().error("the store is damaged", lost=str(error))
+        return store_damaged().response()
     except RequestError as error:
         return ApiError(400, error.code, str(error), error.param).response()
     except web.HTTPClientError as error:

@@ -62,6 +62,12 @@ def draining() -> ApiError:
     return ApiError(503, "draining", "this gateway is shutting down; send the request again", retry_after=1)
 
 
+def store_damaged() -> ApiError:
+    """It names nothing, since what is lost may be someone else's."""
+    message = "the store has lost something that this answer needs; the operator must repair it"
+    return ApiError(503, "store_damaged", message, retry_after=60)
+
+
 class StoreAway(ApiError):
     """A request gave up on the store. One that may have changed something is told `outcome_unknown`."""
 

@@ -2,7 +2,7 @@
 
 from enbanc.store.accounts import Key, User
 from enbanc.store.base import Store
-from enbanc.store.errors import NoSuchSession, RosterRetired, StoreError, Unavailable
+from enbanc.store.errors import Damaged, NoSuchSession, RosterRetired, StoreError, Unavailable
 from enbanc.store.ledger import Append, Committed, Lease, Receipt
 from enbanc.store.opening import open_store
 from enbanc.store.registry import Coordinator
@@ -12,6 +12,7 @@ __all__ = [
     "Append",
     "Committed",
     "Coordinator",
+    "Damaged",
     "Key",
     "Lease",
     "NoSuchSession",

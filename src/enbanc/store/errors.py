@@ -15,6 +15,10 @@ class SnapshotLost(Unavailable):
     """The moment that was being read is gone, as after a failover. Another can be taken."""
 
 
+class Damaged(StoreError):
+    """The store has lost something that the answer rests on. The message names it, and quotes no text."""
+
+
 class RosterRetired(StoreError):
     """The roster is retired or was never added."""
 
