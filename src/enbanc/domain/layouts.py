@@ -31,9 +31,13 @@ def lay_out(layout: str, precedent: str, words: str) -> list[Turn]:
     return [Turn(turn.role, turn.content.format_map(slots)) for turn in LAYOUTS[layout]]
 
 
+def is_revision(messages: Sequence[Turn]) -> bool:
+    return len(messages) > 1 and messages[0] == LAYOUTS["revise"][0]
+
+
 def precedent_at(messages: Sequence[Turn]) -> int:
     """The index of the message at whose start a precedent would be."""
-    return int(len(messages) > 1 and messages[0] == LAYOUTS["revise"][0])
+    return int(is_revision(messages))
 
 
 def without_layout(messages: Sequence[Turn]) -> list[str]:

@@ -14,6 +14,7 @@ from typing import Annotated, ClassVar, TypeVar
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.layouts import is_revision
 from enbanc.domain.masks import AskedTerms
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
@@ -190,10 +191,12 @@ def resolve_tidied(
     if request.max_tokens and room < request.max_tokens <= limits.output_tokens:
         message = f"max_tokens can be at most {room:,} after a prompt of {len(prompt):,} tokens"
         raise RequestError(message, "max_tokens", "context_length_exceeded")
+    # A revision writes its clause out again, and may add as much.
+    default = max(request.default_max_tokens, 2 * len(prompt) * is_revision(request.messages))
     widest = min(limits.k, roster.vocabulary.size)
     return prompt, Settings(
         seed=seed_of(request),
-        max_tokens=_capped("max_tokens", request.max_tokens, request.default_max_tokens, room),
+        max_tokens=_capped("max_tokens", request.max_tokens, default, room),
         temperature=request.temperature,
         top_p=request.top_p,
         frequency_penalty=request.frequency_penalty,

@@ -76,7 +76,7 @@ def test_a_redline_takes_bounded_work_and_still_holds_both_texts() -> None:
     old, new = "; ".join(words), " ".join(words)
     turns = (Turn("assistant", old), Turn("user", "Drop the semicolons"))
     began = time.thread_time()
-    parts = redline(SimpleNamespace(prompt_text="", clause_start=0, messages=turns), new).parts
+    parts = redline(SimpleNamespace(prompt_text="", clause_start=0, messages=turns), new, whole=True).parts
     assert time.thread_time() - began < 15  # With no bound it takes over a minute.
     for without, text in ("inserted", old), ("deleted", new):
         assert "".join(part.text for part in parts if part.kind != without) == text

@@ -8,7 +8,7 @@ from enbanc.domain.session import Session
 from enbanc.gateway.context import GATEWAY, ID, caller, whole_number
 from enbanc.gateway.page import word
 from enbanc.gateway.page.passages import Passages, passages
-from enbanc.gateway.page.redline import redline
+from enbanc.gateway.page.redline import Redline, redline
 from enbanc.gateway.replies import reply
 from enbanc.store import User
 
@@ -19,32 +19,36 @@ _SESSION = f"/v1/sessions/{ID}"
 
 @routes.get(f"{_SESSION}/passages")
 async def show_passages(request: web.Request) -> web.Response:
-    _, record = await _read(request, await caller(request))
+    _, record, _ = await _read(request, await caller(request))
     return reply(record)
 
 
 @routes.get(f"{_SESSION}/redline")
 async def show_redline(request: web.Request) -> web.Response:
-    session, record = await _read(request, await caller(request))
-    return reply(await asyncio.to_thread(redline, session, record.text))
+    session, record, whole = await _read(request, await caller(request))
+    return reply(await asyncio.to_thread(redline, session, record.text, whole=whole))
 
 
 @routes.get(f"{_SESSION}/export.docx")
 async def export(request: web.Request) -> web.Response:
     user = await caller(request)
-    session, record = await _read(request, user)
-    tracked = bool(whole_number("tracked", request.query.get("tracked", "0"), 0, 1))
+    session, record, whole = await _read(request, user)
+    changes: Redline | None = None
+    if whole_number("tracked", request.query.get("tracked", "0"), 0, 1):
+        changes = await asyncio.to_thread(redline, session, record.text, whole=whole)
     return web.Response(
-        body=await asyncio.to_thread(word.document, session, user.name, record, tracked),
+        body=await asyncio.to_thread(word.document, session, user.name, record, changes),
         content_type=word.CONTENT_TYPE,
         headers={"Content-Disposition": f'attachment; filename="clause-{session.id[:8]}.docx"'},
     )
 
 
-async def _read(request: web.Request, user: User) -> tuple[Session, Passages]:
+async def _read(request: web.Request, user: User) -> tuple[Session, Passages, bool]:
+    """The last says whether the models ended the text, and no limit, stop string or user did."""
     gateway = request.app[GATEWAY]
     transcript = await gateway.sessions.read(user, request.match_info["id"])
     session = transcript.session
     spans = await gateway.store.sessions.provenance(session.id)
     entry = await gateway.catalog.get(session.roster)
-    return session, passages(entry, transcript, await gateway.sessions.text(transcript), spans)
+    whole = session.finish_reason == "stop" and transcript.tokens[-1] in entry.roster.vocabulary.ends
+    return session, passages(entry, transcript, await gateway.sessions.text(transcript), spans), whole

@@ -3,6 +3,7 @@
 import difflib
 import itertools
 import re
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -21,9 +22,14 @@ class Piece(msgspec.Struct):
 
 
 class Redline(msgspec.Struct):
-    """Without the inserted parts it is the earlier clause, and without the deleted ones the revision."""
+    """The parts but the deleted ones are the revision.
+
+    The parts but the inserted ones, and then `unreached`, are the earlier clause.
+    """
 
     parts: list[Piece]
+    unreached: str = ""
+    """The end of the earlier clause, if the revision was cut off or stopped, or is not there yet."""
 
 
 class _Matcher(difflib.SequenceMatcher[str]):
@@ -45,16 +51,39 @@ class _Matcher(difflib.SequenceMatcher[str]):
         return super().find_longest_match(alo, ahi, blo, bhi)
 
 
-def redline(session: Session, text: str) -> Redline:
-    """The earlier clause is the assistant's last finished message. If there is none, all is kept."""
+def redline(session: Session, text: str, *, whole: bool) -> Redline:
+    """The earlier clause is the assistant's last finished message. If there is none, all is kept.
+
+    Only a `whole` revision, which the models ended themselves, can have deleted the end of that clause.
+    """
     clause = session.prompt_text[session.clause_start :] + text
     earlier = [message.content for message in session.messages[:-1] if message.role == "assistant"]
     if not earlier:
         return Redline([Piece("kept", clause)])
     old, new = _WORDS.findall(earlier[-1]), _WORDS.findall(clause)
+    steps = _Matcher(old, new).get_opcodes()
     parts = []
-    for change, old_from, old_to, new_from, new_to in _Matcher(old, new).get_opcodes():
+    old_at = new_at = 0
+    for change, old_from, old_to, new_from, new_to in steps if whole else steps[: _reached(steps)]:
         before, after = "".join(old[old_from:old_to]), "".join(new[new_from:new_to])
         changed = [Piece("deleted", before), Piece("inserted", after)]
         parts += [Piece("kept", after)] if change == "equal" else changed
-    return Redline([part for part in parts if part.text])
+        old_at, new_at = old_to, new_to
+    unreached, last = "".join(old[old_at:]), "".join(new[new_at:])
+    is_mid_word = unreached.startswith(last)
+    parts.append(Piece("kept" if is_mid_word else "inserted", last))
+    return Redline([part for part in parts if part.text], unreached.removeprefix(last))
+
+
+def _reached(steps: Sequence[tuple[str, int, int, int, int]]) -> int:
+    """How many of these steps lead to the start of the earlier clause that is fewest edits from the revision.
+
+    Its last words may match by chance far ahead. So each kept word speaks for going on, and each word
+    that is dropped with nothing in its place speaks against.
+    """
+    gains = (
+        new_to - new_from if change == "equal" else min(0, (new_to - new_from) - (old_to - old_from))
+        for change, old_from, old_to, new_from, new_to in steps
+    )
+    totals = [0, *itertools.accumulate(gains)]
+    return totals.index(max(totals))

@@ -2,17 +2,18 @@
 
 import io
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 
 import docx
 from docx.document import Document
+from docx.enum.text import WD_COLOR_INDEX
 from docx.shared import Inches, Pt, RGBColor
 
 from enbanc.domain.session import Session
 from enbanc.gateway.page.paragraphs import add_paragraphs, write
 from enbanc.gateway.page.passages import Passages
-from enbanc.gateway.page.redline import Piece, redline
+from enbanc.gateway.page.redline import Piece, Redline
 
 CONTENT_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document"
 
@@ -28,16 +29,22 @@ _ENDINGS = {
 }
 
 
-def document(session: Session, author: str, record: Passages, tracked: bool = False) -> bytes:
-    """With `tracked`, a revision shows as tracked changes to the clause that it revises."""
+def document(session: Session, author: str, record: Passages, changes: Redline | None = None) -> bytes:
+    """With `changes`, a revision shows as tracked changes to the clause that it revises."""
     opening = session.prompt_text[session.clause_start :]
     text = record.text
     word = _blank(session, author)
     write(word.add_heading(level=1), [Piece("kept", _legible(session.matter) or "Draft clause")])
-    parts = redline(session, text).parts if tracked else [Piece("kept", opening + text)]
+    changes = changes or Redline([Piece("kept", opening + text)])
+    parts = [*changes.parts, Piece("kept", changes.unreached)] if changes.unreached else changes.parts
+    for warning in _warnings(opening + text, changes.unreached):
+        write(paragraph := word.add_paragraph(), [Piece("kept", _legible(warning))])
+        for run in paragraph.runs:
+            run.font.highlight_color = WD_COLOR_INDEX.YELLOW
     add_paragraphs(word, [Piece(part.kind, _legible(part.text)) for part in parts])
     word.add_heading("Provenance note", 2).paragraph_format.page_break_before = True
-    write(word.add_paragraph(), [Piece("kept", _account(session, opening, text, len(record.firms)))])
+    account = _account(session, opening, text, changes.unreached, len(record.firms))
+    write(word.add_paragraph(), [Piece("kept", account)])
     _table(word, (1.5, 4.5), _facts(session, author))
     word.add_paragraph()
     _table(word, (1.5, 0.8, 0.9, 2.8), _firms(record), header=True)
@@ -63,11 +70,22 @@ def _blank(session: Session, author: str) -> Document:
     return word
 
 
-def _account(session: Session, opening: str, text: str, firms: int) -> str:
+def _warnings(clause: str, unreached: str) -> Iterator[str]:
+    """What she must know before she uses the clause. The note is on a page that she may never turn to."""
+    if unreached.strip():
+        place = f"after “{_last_words(clause)}”" if clause.strip() else "before its first word"
+        yield f"Incomplete: the revision breaks off {place}. The rest is the earlier clause, unrevised."
+
+
+def _last_words(text: str) -> str:
+    return " ".join(text.split()[-8:])
+
+
+def _account(session: Session, opening: str, text: str, unreached: str, firms: int) -> str:
     """Which words this session generated. The others may have been pasted, or be a deleted draft's."""
     sentences = []
     if words := opening.split():
-        sentences.append(f"The text up to and including “{' '.join(words[-8:])}” came with the request.")
+        sentences.append(f"The text up to and including “{_last_words(opening)}” came with the request.")
         sentences.append(
             "That part was taken from an earlier session, and may hold generated text."
             if session.parent
@@ -80,6 +98,8 @@ def _account(session: Session, opening: str, text: str, firms: int) -> str:
         )
     else:
         sentences.append("No text was generated.")
+    if unreached.strip():
+        sentences.append("What follows the place where it breaks off is from the earlier clause, unrevised.")
     if session.clause_start:
         read = "an instruction" if session.messages else "a precedent"
         sentences.append(f"The models also read {read}, which is not reproduced here.")

@@ -6,7 +6,7 @@ import { beingRead, collect, readFile } from "./files.js";
 import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
 import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
-import { countWords, hasWords, join, split } from "./prompt.js";
+import { countWords, hasWords, isRevision, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
 import { REUSED, STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
 
@@ -138,6 +138,11 @@ export class Composer {
     return this.#view === "new" && this.#chat ? this.#values.mode : this.#view;
   }
 
+  /** Whether the models are to write out an earlier clause, from its start or from where they broke off. */
+  get #revising() {
+    return this.#mode === "revise" || (this.#mode === "edit" && isRevision(this.#earlier));
+  }
+
   get #values() {
     const ticks = ["masked", "stop_at_clause_end"].map((name) => [name, this.#fields[name].checked]);
     return Object.fromEntries([...new FormData(this.#form), ...ticks]);
@@ -150,11 +155,11 @@ export class Composer {
       parent: this.#earlier?.deleted ? null : this.#earlier?.id,
       ...join(this.#mode, precedent, opening, this.#earlier),
       matter: matter.replace(/[\s\p{Cc}]+/gu, " ").trim().toWellFormed(),
-      max_tokens: Number(max_tokens),
+      max_tokens: this.#revising ? null : Number(max_tokens), // The gateway fits it to the clause.
       temperature: Number(temperature),
       // A revision should repeat its clause word for word, and the answer to an instruction ends by itself.
-      frequency_penalty: this.#mode === "revise" ? 0 : Number(frequency_penalty),
-      stop_at_clause_end: stop_at_clause_end && ["new", "edit"].includes(this.#mode),
+      frequency_penalty: this.#revising ? 0 : Number(frequency_penalty),
+      stop_at_clause_end: stop_at_clause_end && !this.#revising && this.#mode !== "instruct",
       seed: seed.trim() ? Number(seed) : null,
     };
   }
@@ -182,6 +187,7 @@ export class Composer {
   #refresh() {
     const mode = (this.#form.dataset.mode = this.#mode);
     for (const part of this.#form.querySelectorAll("[data-when]")) part.hidden = !part.dataset.when.includes(mode);
+    if (this.#revising) for (const part of this.#form.querySelectorAll(".unless-revising")) part.hidden = true;
     this.#fields.opening.placeholder = PLACEHOLDERS[mode] ?? "";
     const file = beingRead(this.#slot);
     say(byId("file-remarks"), file ? `Reading ${file}…` : this.#fields.remarks.value, "wait");

@@ -115,8 +115,9 @@ export class Draft {
   }
 
   async #showRedline({ id }, signal) {
-    const { parts } = await persist(() => this.#api.read(sessionPath(id, "/redline"), { signal }), signal);
+    const { parts, unreached } = await persist(() => this.#api.read(sessionPath(id, "/redline"), { signal }), signal);
     byId("redline").replaceChildren(...parts.map(({ kind, text }) => element(TAGS[kind], {}, text)));
+    [byId("unreached").textContent, byId("unreached-box").hidden] = [unreached.trim(), !unreached.trim()];
     Object.assign(byId("redline-box"), { hidden: false, open: true });
     if (getSelection().isCollapsed) scrollTo(0, 0);
   }
