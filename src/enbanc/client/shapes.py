@@ -75,6 +75,7 @@ class Session(_Overview, frozen=True, kw_only=True):
     prompt_token_ids: list[int]
     tokens: list[int]
     text: str
+    unknown_placeholders: list[str] = []
 
 
 class Summary(_Overview, frozen=True, kw_only=True):

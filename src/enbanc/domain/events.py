@@ -28,6 +28,8 @@ class Done(msgspec.Struct, frozen=True, omit_defaults=True):
     count: int
     text: str
     error: str | None = None
+    unknown_placeholders: list[str] = []
+    """Those in the session's whole text that the models made up, and that no name could replace."""
 
 
 Event = Commit | Paused | Resumed | Done

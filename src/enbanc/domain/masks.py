@@ -50,6 +50,11 @@ _UNFINISHED = {
     2: _unfinished(_KINDS, "(?:[.,/:]|(?<=[0-9])s?(?: [A-Za-z]{0,8}){0,2})?"),
 }
 _CUT = re.compile(rf"(?:\[[A-Za-z]{{0,10}}(?: [0-9-]{{0,11}})?|{LABEL.pattern}-?)\Z")
+_LEFT_OVER = re.compile(
+    rf"\[(?:(?i:{'|'.join(_KINDS)})(?![a-z])[^][\n]{{0,20}}|[A-Za-z]{{2,20}} {_NUMBER})\]"
+    rf"|\b(?P<bare>{_PLACEHOLDER[2].pattern})"
+)
+"""What looks like a placeholder, also as models misspell or imitate one: [party1], [Party B], [Date 1]."""
 CONTEXT = 40
 """The characters before a text that can change how it is revealed."""
 
@@ -128,6 +133,19 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
         doubtful = cut_off and (len(meant) > 1 or piece[0].lower().startswith("amount"))
         last = "" if doubtful else self._real.get(begun.removesuffix("-"), "")
         return self.reveal(text[: piece.start()], before) + last
+
+    def unknown_placeholders(self, text: str) -> list[str]:
+        """What stands in a revealed `text` as a placeholder, though there is no name to put in its place.
+
+        A bare label that the prompt had is her own word, as when a contract calls its sides Party 1 and 2.
+        """
+        found, own = _LEFT_OVER.finditer(text if self.masks else ""), self.own_labels()
+        left = (each[0] for each in found if not (each["bare"] and (each[0] in own or _is_prose(each, ""))))
+        return list(dict.fromkeys(left))
+
+    def own_labels(self) -> set[str]:
+        """The prompt's words that look like a bare placeholder."""
+        return set(LABEL.findall(self.prompt)) - self._real.keys()
 
     @functools.cached_property
     def _real(self) -> dict[str, str]:

@@ -9,6 +9,7 @@ from collections.abc import AsyncGenerator, Callable
 from enbanc.domain.events import Commit, Done, Paused, Resumed
 from enbanc.domain.text import TextStream
 from enbanc.gateway.hub import Tail
+from enbanc.gateway.masking.revealing import RevealedStream
 from enbanc.wire.feeds import Feeds
 
 _MOST_TOKENS = 1024
@@ -55,7 +56,8 @@ async def events(
             taken, released = text.feed(fresh)
             yield Commit(start, fresh[:taken], released)
         elif finish_reason:
-            yield Done(finish_reason, start, text.held, tail.failure)
+            unknown = text.unknown_placeholders() if isinstance(text, RevealedStream) else []
+            yield Done(finish_reason, start, text.held, tail.failure, unknown)
             return
         elif waiting and waiting != said and _is_current(waiting, feeds, time.monotonic() - resumed_at):
             said = waiting

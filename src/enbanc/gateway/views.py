@@ -59,6 +59,8 @@ class SessionView(Overview, kw_only=True):
     prompt_token_ids: list[int]
     tokens: list[int]
     text: str
+    unknown_placeholders: list[str]
+    """Those in `text` that the models made up, and that no name could replace."""
 
 
 class Summary(Overview, kw_only=True):
@@ -136,6 +138,7 @@ def session_view(
         prompt_token_ids=session.prompt,
         tokens=tokens,
         text=text,
+        unknown_placeholders=session.masking.unknown_placeholders(text) if session.masking else [],
     )
 
 

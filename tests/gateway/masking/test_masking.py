@@ -127,6 +127,25 @@ async def test_everything_that_she_reads_has_the_real_words(rig: Rig) -> None:
     assert "repays Quillon Ltd" in "".join((await found())[0]["match"].values())
 
 
+@pytest.mark.parametrize("route", ["completions", "responses"])
+async def test_a_placeholder_that_the_models_make_up_is_pointed_out(rig: Rig, route: str) -> None:
+    prompt, made_up = f"Party 9 says that {PROMPT}", ["[Party 2-1]"]
+    body = {"model": "enbanc", "mask": True, "prompt" if route == "completions" else "input": prompt}
+    asking = asyncio.create_task(rig.user.call("POST", f"/v1/{route}", json=body))
+    session = await rig.puppet.next_session()
+    tokens = [
+        *rig.spell("[Party 2-1] pays [Party 1] and Party 9."),
+        min(rig.puppet.tokenizer.vocabulary.ends),
+    ]
+    await rig.puppet.commit(session, tokens)
+    answer = await asking
+    assert answer.get("choices", [answer])[0]["unknown_placeholders"] == made_up
+    shown = await asyncio.to_thread(Program(rig.url, rig.user.key).get, session)
+    assert (shown.text, shown.unknown_placeholders) == (" [Party 2-1] pays Quillon Ltd and Party 9.", made_up)
+    async with rig.user.stream(session, f"?after={len(tokens)}") as stream:
+        assert (await stream.rest())[-1].data["unknown_placeholders"] == made_up
+
+
 async def test_a_continuation_inherits_the_map_unless_it_declines(rig: Rig) -> None:
     parent = await rig.user.create(PROMPT, mask={"hide": ["heron"], "release": ["$900"]})
     later = "Zentara Inc. and Quillon Ltd sell a heron at $900"

@@ -126,3 +126,22 @@ def test_a_session_has_one_text_wherever_its_commits_fall(
         readings.add(("".join(stream.feed(commit).text for commit in commits), stream.held))
     [(said, held)] = readings
     assert said + held == stored
+
+
+@pytest.mark.parametrize(
+    ("written", "unknown"),
+    [
+        ("[Party 2-1] pays [Party 1], Party 2 and [Party 2-1]", ["[Party 2-1]"]),
+        ("[party 1], [Party1], [Party B] or [Date 1]", ["[party 1]", "[Party1]", "[Party B]", "[Date 1]"]),
+        ("Person 2 pays Party 7", ["Person 2"]),
+        ("a Third Party 3 has [insert date], and gives the Party 5 days", []),
+    ],
+)
+def test_placeholders_that_stand_for_nothing_are_listed(
+    tokenizer: Tokenizer, written: str, unknown: list[str]
+) -> None:
+    masks = tuple(Mask(*mask) for mask in REAL.items())
+    masking = Masking("Her own Party 7 and [Party 1]", (), masks, Terms(), rule=RULE)
+    stream = RevealedStream(tokenizer, tokenizer.encode("To"), Settings(seed=0), masking)
+    text = "".join(stream.feed([token]).text for token in tokenizer.encode(written)[1:]) + stream.held
+    assert stream.unknown_placeholders() == masking.unknown_placeholders(text) == unknown

@@ -19,7 +19,10 @@ def for_streaming(session: Session) -> Session:
     """Without the terms, which only its continuations need."""
     if not (masking := session.masking):
         return session
-    light = replace(_shared(masking), prompt=masking.prompt[-CONTEXT:])
+    prompt = masking.prompt
+    if len(prompt) > CONTEXT:
+        prompt = "\n".join([*masking.own_labels(), prompt[-CONTEXT:]])
+    light = replace(_shared(masking), prompt=prompt)
     return replace(session, masking=light, choices=(), absent_names=(), absent_hides=())
 
 
@@ -43,7 +46,8 @@ class RevealedStream(TextStream):
         super().__init__(tokenizer, prompt, settings)
         self._masking = _shared(masking)
         self._before = masking.prompt[-CONTEXT:]
-        self._unclosed = ""
+        self._own_labels = "\n".join(masking.own_labels())
+        self._said = self._unclosed = ""
         self._stops_in_numbers = any(stop[:1].isdigit() for stop in settings.stop)
 
     @property
@@ -62,4 +66,9 @@ class RevealedStream(TextStream):
         self._unclosed = self._masking.unfinished(text.removesuffix(tail)) + tail if tail else ""
         text = text.removesuffix(self._unclosed)
         self._before = (before + text)[-CONTEXT:]
-        return Fed(taken, self._masking.reveal(text, before, self._unclosed))
+        self._said += (revealed := self._masking.reveal(text, before, self._unclosed))
+        return Fed(taken, revealed)
+
+    def unknown_placeholders(self) -> list[str]:
+        """Those of the whole text, once it has ended."""
+        return replace(self._masking, prompt=self._own_labels).unknown_placeholders(self._said + self.held)

@@ -29,6 +29,7 @@ class Answer:
         self._n = asked.n
         self._counts = [0] * len(sessions)
         self._ends: dict[int, str] = {}
+        self._unknown: dict[int, list[str]] = {}
         self._failure: ApiError | None = None
         self._spoken: set[int] = set()
 
@@ -70,7 +71,7 @@ class Answer:
             message = f"session {self._sessions[index].id} ended early: {event.error or event.finish_reason}"
             self._failure = ApiError(410, event.finish_reason, message)
         else:
-            self._ends[index] = event.finish_reason
+            self._ends[index], self._unknown[index] = event.finish_reason, event.unknown_placeholders
 
     def _whole_choice(self, index: int, text: str) -> Choice:
         return Choice(index, self._ends[index], text=text)
@@ -87,8 +88,9 @@ class Answer:
         return _frame(self._completion(self.chunk_object, [choice], usage))
 
     def _completion(self, kind: str, choices: list[Choice], usage: Usage | UnsetType | None) -> Completion:
-        if len(self._sessions) > 1:
-            for choice in choices:
+        for choice in choices:
+            choice.unknown_placeholders = self._unknown.get(choice.index) or UNSET
+            if len(self._sessions) > 1:
                 own = self._sessions[choice.index]
                 choice.session, choice.seed = own.id, own.settings.seed
         first = self._sessions[0]

@@ -8,6 +8,7 @@ import re
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import FinishReason, Session
@@ -54,7 +55,7 @@ class ResponseUsage(msgspec.Struct):
 
 
 class Response(msgspec.Struct, kw_only=True):
-    """`id` is the session's. `seed` and `roster` are ours."""
+    """`id` is the session's. `seed`, `roster` and `unknown_placeholders` are ours."""
 
     id: str
     object: str = "response"
@@ -73,6 +74,7 @@ class Response(msgspec.Struct, kw_only=True):
     top_p: float
     seed: int
     roster: str
+    unknown_placeholders: list[str] | UnsetType = UNSET
     parallel_tool_calls: bool = False
     tool_choice: str = "none"
     tools: list[str] = []
@@ -100,6 +102,8 @@ def with_text(session: Session, text: str, background: bool | None = None) -> Re
     response.status = status = _STATUSES[session.finish_reason]
     own: Status = status if status in ("in_progress", "completed") else "incomplete"
     response.output = [OutputMessage(_item_id(session), own, [OutputText(text)])]
+    if session.masking:
+        response.unknown_placeholders = session.masking.unknown_placeholders(text) or UNSET
     response.usage = ResponseUsage(
         read,
         session.count,

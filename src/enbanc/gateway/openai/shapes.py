@@ -100,6 +100,8 @@ class Choice(msgspec.Struct, gc=False):
     session: str | UnsetType = UNSET
     seed: int | UnsetType = UNSET
     """The choice's own session and seed, if the request has several."""
+    unknown_placeholders: list[str] | UnsetType = UNSET
+    """With its `finish_reason`, if the models made up any."""
     logprobs: None = None
 
 
