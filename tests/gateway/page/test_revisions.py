@@ -72,7 +72,7 @@ async def test_only_the_models_own_ending_deletes_the_rest(rig: Rig, tmp_path: P
         body = docx.Document(io.BytesIO(await response.read())).element
     assert body.xpath("//w:del//w:delText/text()") == struck(found)
     shown = "".join(body.xpath("//w:t/text()"))
-    assert (text + rest in shown, "it breaks off after “" in shown) == (not whole, not whole)
+    assert (text + rest in shown, "breaks off after “" in shown) == (not whole, not whole)
 
 
 @NEEDS_BROWSER[0]
