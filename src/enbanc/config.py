@@ -16,6 +16,7 @@ from msgspec import Meta
 from enbanc.domain.evaluation import Stance
 from enbanc.errors import ConfigError as ConfigError
 from enbanc.wire import address
+from enbanc.wire.capabilities import Capability
 
 
 def _help(text: str, **limits: Any) -> Meta:
@@ -113,6 +114,9 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     cache_mib: Annotated[int, _help("The most memory that those may take, in MiB.", ge=0)] = DEFAULT_CACHE_MIB
     record: Annotated[str | None, _help("A file to note what was disclosed in.", extra=_PATH)] = None
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
+    without: Annotated[
+        list[Capability], _help(f"A list of the capabilities to turn off: {', '.join(Capability)}.")
+    ] = []
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0
     position_us: Annotated[float, _help("Injected: the microseconds that each token adds.", ge=0)] = 0.0
     stall_rate: Annotated[float, _help("Injected: the share of passes that stall.", ge=0, le=1)] = 0.0

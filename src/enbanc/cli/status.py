@@ -97,7 +97,7 @@ def _show(report: Report) -> None:
         console.print(sentence, style="yellow", soft_wrap=True)
     else:
         console.print("No one firm sets the pace.")
-    for table in (_figures(report), _firms(report), _coordinators(report)):
+    for table in (_figures(report), _firms(report), _releases(report), _coordinators(report)):
         if table.rows:
             console.print()
             console.print(table)
@@ -125,6 +125,18 @@ def _firms(report: Report) -> Table:
             f"{firm.bytes_per_s / 1000:,.1f}",
             _sparkline(firm.latency_history[-16:]),
         )
+    return table
+
+
+def _releases(report: Report) -> Table:
+    alike: dict[tuple[str, str], list[str]] = {}
+    for firm in report.firms:
+        for server in filter(lambda server: server.release, firm.servers):
+            key = server.release, ", ".join(server.lacks) or "nothing"
+            alike.setdefault(key, []).append(f"{firm.name}/{server.number}")
+    table = Table("Release", "Lacks", "Servers", box=None, pad_edge=False)
+    for key, names in sorted(alike.items()):
+        table.add_row(*key, " ".join(names) if len(alike) > 1 else "all")
     return table
 
 

@@ -19,6 +19,7 @@ from enbanc.domain.roster import Roster
 from enbanc.store import StoreError
 from enbanc.store.standing import Cap, ServerId
 from enbanc.wire import link
+from enbanc.wire.capabilities import Capability, all_but, known
 from enbanc.wire.channel import BEAT_S, Channel, Guard
 from enbanc.wire.credentials import Role
 from enbanc.wire.errors import ProtocolError
@@ -42,6 +43,7 @@ from enbanc.wire.link import (
     Release,
     Report,
     Serve,
+    Welcome,
 )
 from enbanc.wire.reuse import Reused
 from enbanc.wire.versions import OtherVersions
@@ -160,6 +162,8 @@ class Downlink(Channel[FromWorker]):
             max_queue=link.MAX_QUEUE,
         )
         self.hello: Hello | None = None
+        self.capabilities: frozenset[Capability] = frozenset()
+        """Those that both ends have named."""
         self.needed: frozenset[str] | None = None
         self._links = links
         self._report = Report()
@@ -310,6 +314,8 @@ class Downlink(Channel[FromWorker]):
             max_entries=hello.max_entries,
             evaluations=hello.evaluations,
             delays=self._delays,
+            release=hello.release,
+            lacks=sorted(all_but(self.capabilities)),
         )
 
     def _sample(self) -> None:
@@ -332,6 +338,9 @@ class Downlink(Channel[FromWorker]):
             rival.close("it has connected again")
         _log.info("server joined", server=name)
         self.hello, self.ponged_at = hello, self.heard_at
+        self.capabilities = known(hello.capabilities)
+        if self.capabilities:
+            self.send(Welcome(self.capabilities))
         self._links.servers[hello.firm, hello.server] = self
         self._links.on_accused(hello.firm, hello.accused)
         self._renew()

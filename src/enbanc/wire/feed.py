@@ -78,6 +78,9 @@ class ServerStatus(msgspec.Struct):
     evaluations: Stance = "blended"
     delays: Delays = Delays()
     """Since the server connected."""
+    release: str = ""
+    lacks: list[str] = []
+    """The coordinator's capabilities that it does not have, or has turned off."""
 
 
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):

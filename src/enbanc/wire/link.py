@@ -24,6 +24,7 @@ _Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 _Server = Annotated[int, Meta(ge=0, le=255)]
 _Seconds = Annotated[float, Meta(ge=0, le=3600)]
 _Lane = Annotated[int, Meta(ge=LANES[0], le=LANES[-1])]
+_Capabilities = Annotated[frozenset[_Name], Meta(max_length=256)]
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -62,6 +63,15 @@ class Hello(msgspec.Struct, tag=1):
     evaluations: Stance = "blended"
     accused: tuple[Accused, ...] = ()
     """Those that it holds. They come with it, so that it is not seated first."""
+    release: _Name = "0.3.0"
+    """Of enbanc. That is the only release of this protocol that does not say."""
+    capabilities: _Capabilities = frozenset()
+
+
+class Welcome(msgspec.Struct, tag=50):
+    """The capabilities that both ends have, if there are any. It is the first answer to `Hello`."""
+
+    capabilities: _Capabilities
 
 
 class Load(msgspec.Struct, frozen=True, array_like=True):
@@ -166,6 +176,7 @@ class Recorded(msgspec.Struct, tag=43):
 FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused
 ToWorker = (
     Description
+    | Welcome
     | Serve
     | Release
     | Needed

@@ -21,6 +21,7 @@ from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import score_one_token
 from enbanc.wire import link
+from enbanc.wire.capabilities import RELEASE, Capability, all_but, known
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.dialling import dial
@@ -42,6 +43,7 @@ from enbanc.wire.link import (
     Revocations,
     Serve,
     ToWorker,
+    Welcome,
 )
 from enbanc.wire.reuse import Erased, Published, Reused
 from enbanc.worker.accusations import Accusations
@@ -249,6 +251,8 @@ class Uplink(Channel[ToWorker]):
             max_queue=link.MAX_QUEUE,
         )
         self.needed: frozenset[str] | None = None
+        self.capabilities: frozenset[Capability] = frozenset()
+        """Those that both ends have named."""
         self._worker = worker
         self._feeds: dict[int, int] = {}
         self._backlog = 0
@@ -274,7 +278,8 @@ class Uplink(Channel[ToWorker]):
         worker.connections.add(self)
         limits = config.max_entries, config.audits, config.evaluations
         accused = tuple(worker.accusations.held)
-        self.send(Hello(config.firm, config.server, worker.holdings.offers, *limits, accused))
+        speaks = RELEASE, all_but(config.without)
+        self.send(Hello(config.firm, config.server, worker.holdings.offers, *limits, accused, *speaks))
 
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
@@ -286,6 +291,8 @@ class Uplink(Channel[ToWorker]):
                 worker.routes[feed] = self, lane, model
                 worker.scorer.attach(feed, served)
                 _log.info("attached", to=self.identity.name, model=model)
+            case Welcome(capabilities):
+                self.capabilities = known(capabilities) & all_but(worker.config.without)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
             case Claim(lane) if lane in self._feeds:

@@ -110,7 +110,14 @@ def _server(number: int, links: list[ServerStatus]) -> Server:
         return Server(number=number, state="silent", detail="not connected", coordinators=0)
     worst = max(links, key=lambda link: ("serving", "silent", "refused").index(link.state))
     serving = sum(link.state == "serving" for link in links)
-    return Server(number=number, state=worst.state, detail=worst.detail, coordinators=serving)
+    return Server(
+        number=number,
+        state=worst.state,
+        detail=worst.detail,
+        coordinators=serving,
+        release=worst.release,
+        lacks=worst.lacks,
+    )
 
 
 def _problems(
