@@ -13,7 +13,14 @@ from enbanc.gateway.limits import bounds
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
-from enbanc.gateway.replies import ApiError, StoreAway, draining, no_such_session, outcome_unknown, store_damaged
+from enbanc.gateway.replies import (
+    ApiError,
+    StoreAway,
+    draining,
+    no_such_session,
+    outcome_unknown,
+    store_damaged,
+)
 from enbanc.gateway.sign_in import providers
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status

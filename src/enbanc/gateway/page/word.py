@@ -33,17 +33,18 @@ def document(session: Session, author: str, record: Passages, changes: Redline |
     """With `changes`, a revision shows as tracked changes to the clause that it revises."""
     opening = session.prompt_text[session.clause_start :]
     text = record.text
+    unknown = session.masking.unknown_placeholders(opening + text) if session.masking else []
     word = _blank(session, author)
     write(word.add_heading(level=1), [Piece("kept", _legible(session.matter) or "Draft clause")])
     changes = changes or Redline([Piece("kept", opening + text)])
     parts = [*changes.parts, Piece("kept", changes.unreached)] if changes.unreached else changes.parts
-    for warning in _warnings(opening + text, changes.unreached):
+    for warning in _warnings(opening + text, changes.unreached, unknown):
         write(paragraph := word.add_paragraph(), [Piece("kept", _legible(warning))])
         for run in paragraph.runs:
             run.font.highlight_color = WD_COLOR_INDEX.YELLOW
     add_paragraphs(word, [Piece(part.kind, _legible(part.text)) for part in parts])
     word.add_heading("Provenance note", 2).paragraph_format.page_break_before = True
-    account = _account(session, opening, text, changes.unreached, len(record.firms))
+    account = _account(session, opening, text, changes.unreached, unknown, len(record.firms))
     write(word.add_paragraph(), [Piece("kept", account)])
     _table(word, (1.5, 4.5), _facts(session, author))
     word.add_paragraph()
@@ -70,18 +71,22 @@ def _blank(session: Session, author: str) -> Document:
     return word
 
 
-def _warnings(clause: str, unreached: str) -> Iterator[str]:
+def _warnings(clause: str, unreached: str, unknown: Sequence[str]) -> Iterator[str]:
     """What she must know before she uses the clause. The note is on a page that she may never turn to."""
     if unreached.strip():
         place = f"after “{_last_words(clause)}”" if clause.strip() else "before its first word"
         yield f"Incomplete: the revision breaks off {place}. The rest is the earlier clause, unrevised."
+    if unknown:
+        yield f"Replace before use: {', '.join(unknown)}. No name or detail is known for such a placeholder."
 
 
 def _last_words(text: str) -> str:
     return " ".join(text.split()[-8:])
 
 
-def _account(session: Session, opening: str, text: str, unreached: str, firms: int) -> str:
+def _account(
+    session: Session, opening: str, text: str, unreached: str, unknown: Sequence[str], firms: int
+) -> str:
     """Which words this session generated. The others may have been pasted, or be a deleted draft's."""
     sentences = []
     if words := opening.split():
@@ -103,7 +108,10 @@ def _account(session: Session, opening: str, text: str, unreached: str, firms: i
     if session.clause_start:
         read = "an instruction" if session.messages else "a precedent"
         sentences.append(f"The models also read {read}, which is not reproduced here.")
-    if session.masking and session.masking.masks:
+    if unknown:
+        sentences.append("They had placeholders for some names and details.")
+        sentences.append(f"Nothing could be put back for {', '.join(unknown)}.")
+    elif session.masking and session.masking.masks:
         sentences.append("They had placeholders for some names and details, which have been put back.")
     sentences.append(
         "Generated text is a draft for a lawyer to review. This note does not cover later edits."

@@ -1,6 +1,7 @@
 // Several drafts from the same words, side by side. Each is an ordinary session.
 
 import { byId, element, say, whileBusy } from "./dom.js";
+import { pointOut } from "./placeholders.js";
 import { split } from "./prompt.js";
 import { report } from "./refusals.js";
 import { notice, stop, watch } from "./session.js";
@@ -54,7 +55,8 @@ export class Alternatives {
 }
 
 function card(session, number, choose) {
-  const [badge, note] = [element("span", { className: "badge" }), element("p", { className: "notice", role: "status" })];
+  const badge = element("span", { className: "badge" });
+  const [note, madeUp] = [1, 2].map(() => element("p", { className: "notice", role: "status" }));
   const text = new Text(session.text);
   const opening = element("span", { className: "supplied" }, split(session).opening);
   const clause = element("p", { className: "prose", tabIndex: 0 }, opening, text);
@@ -65,8 +67,9 @@ function card(session, number, choose) {
     text.appendData(added);
     markState(badge, session);
     say(note, ...(["length", "cancelled"].includes(session.finish_reason) ? [] : notice(session)));
+    pointOut(session, text, madeUp);
     if (fresh && session.finish_reason) clause.scrollTop = opening.offsetHeight - NEAR_END_PX;
     else if (following) clause.scrollTop = clause.scrollHeight;
   }
-  return { update, box: element("section", { className: "card" }, heading, clause, note, choose) };
+  return { update, box: element("section", { className: "card" }, heading, clause, note, madeUp, choose) };
 }

@@ -4,6 +4,7 @@ import { ALWAYS, persist, sessionPath } from "./api.js";
 import { byId, counted, dateTime, element, say, whileBusy } from "./dom.js";
 import { announceDeleted, formSlot } from "./kept.js";
 import { marked, outgoing, preview } from "./masking.js";
+import { pointOut } from "./placeholders.js";
 import { countWords, isRevision, split } from "./prompt.js";
 import { report } from "./refusals.js";
 import { notice, stop, watch } from "./session.js";
@@ -109,6 +110,7 @@ export class Draft {
     byId("stop").hidden = Boolean(session.finish_reason);
     byId("draft-words").textContent = counted(countWords(byId("clause").textContent), "word");
     say(byId("draft-notice"), ...notice(session));
+    pointOut(session, this.#text, byId("made-up"));
     if (following) scrollBy(0, Math.max(0, endHidden()));
     this.#sources.refresh();
     this.#on.changed(session);

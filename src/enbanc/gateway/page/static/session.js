@@ -58,20 +58,21 @@ export async function watch(api, session, signal, onChange) {
   } finally {
     ended.abort();
   }
-  const { text, finish_reason, error } = ending;
+  const { text, finish_reason, error, unknown_placeholders = [] } = ending;
   // Deleting a session ends its stream just as stopping it does.
   if (finish_reason === "cancelled") await persist(() => api.read(sessionPath(session.id), { signal }), signal);
-  change({ finish_reason, error, waiting_for: [], place: null }, text);
+  change({ finish_reason, error, unknown_placeholders, waiting_for: [], place: null }, text);
 }
 
 /** Catch up once without a stream. Returns what the stream's `done` event would, if the session has ended. */
 async function poll(api, session, signal, change) {
   await sleep(POLL_MS);
   const ask = () => api.read(sessionPath(session.id), { signal });
-  const { state, waiting_for, place, count, text, finish_reason, error } = await persist(ask, signal, () => change({ lost: true }));
+  const now = await persist(ask, signal, () => change({ lost: true }));
+  const { state, waiting_for, place, count, text, finish_reason } = now;
   signal.throwIfAborted();
   const added = text.slice(session.text.length);
-  if (finish_reason) return { text: added, finish_reason, error };
+  if (finish_reason) return { ...now, text: added };
   if (count >= session.count) change({ state, waiting_for, place, count }, added);
   return null;
 }
