@@ -17,6 +17,7 @@ from enbanc.domain.evaluation import Stance
 from enbanc.errors import ConfigError as ConfigError
 from enbanc.wire import address
 from enbanc.wire.capabilities import Capability
+from enbanc.wire.proxies import proxy_for
 
 
 def _help(text: str, **limits: Any) -> Meta:
@@ -31,6 +32,7 @@ _ADDRESS = {"kind": "address"}
 _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
 _STORE = {"kind": "store"}
+_PROXY = {"kind": "proxy"}
 _MEANT_OTHERWISE = re.compile(r"[^/]*[=:]")
 """As in `host=db dbname=enbanc`, `db-1:8500,db-2:8500` and `postgresql:/db`."""
 _IDENTITY = re.compile(r"(?<=[?&]identity=)[^&]+")
@@ -103,6 +105,9 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     coordinators: Annotated[
         list[str], _help("A list with every coordinator's host:port.", min_length=1, extra=_ADDRESS)
     ]
+    proxy: Annotated[
+        str | None, _help('An HTTP proxy\'s URL, or "direct". By default HTTPS_PROXY decides.', extra=_PROXY)
+    ] = None
     max_entries: Annotated[
         int, _help("The most distinct tokens to disclose for one session and position.", ge=1, lt=2**31)
     ] = DEFAULT_MAX_ENTRIES
@@ -178,7 +183,10 @@ def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
             return str(base / os.path.expanduser(item))
         if meta.extra == _STORE:
             return _settle_store(item, base)
-        address.split(item)
+        if meta.extra == _ADDRESS:
+            address.split(item)
+        else:
+            proxy_for("", item)
         return item
 
     try:

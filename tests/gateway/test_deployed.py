@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import shutil
 import signal
 import socket
@@ -62,8 +63,9 @@ def nginx(folder: Path, gateways: list[str], idle_s: int) -> Iterator[tuple[str,
     spools = "".join(
         f"{kind}_temp_path {folder};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )
+    limits = " ".join(re.findall(r"^#     (.*)", site, re.MULTILINE))
     (folder / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {folder}/pid; events {{}} http {{ {spools}\n{site} }}"
+        f"daemon off; master_process off; pid {folder}/pid; {limits} http {{ {spools}\n{site} }}"
     )
     with subprocess.Popen([NGINX, "-e", "stderr", "-c", folder / "nginx.conf"]) as process:
         try:
@@ -167,6 +169,27 @@ async def test_nginx_passes_the_longest_search(tmp_path: Path) -> None:
     with nginx(tmp_path, [f"http://localhost:{server.port}"] * 2, idle_s=20) as (url, trust):
         async with aiohttp.request("GET", f"{url}/v1/sessions", params=query, ssl=trust) as response:
             assert (response.status, await response.text()) == (200, query["q"])
+    await server.close()
+
+
+@pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
+async def test_one_nginx_worker_carries_400_streams(tmp_path: Path) -> None:
+    together = asyncio.Barrier(400)
+
+    async def gateway(request: web.BaseRequest) -> web.Response:
+        if request.path != "/health":
+            await together.wait()
+        return web.Response()
+
+    async def stream() -> int:
+        async with http.get(f"{url}/v1/sessions", ssl=trust) as response:
+            response.raise_for_status()
+            return response.status
+
+    await (server := RawTestServer(gateway)).start_server()
+    with nginx(tmp_path, [f"http://127.0.0.1:{server.port}"] * 2, idle_s=60) as (url, trust):
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
+            assert await asyncio.gather(*(stream() for _ in range(400))) == [200] * 400
     await server.close()
 
 

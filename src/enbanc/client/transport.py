@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from enbanc.client.connections import HttpHandler, HttpsHandler
 from enbanc.client.errors import ApiError, ClientError, Unreachable
 
 _PASSING = {408, 429, 502, 503, 504}
@@ -49,9 +50,8 @@ class Transport:
         if not urls:
             raise ClientError("give the address of at least one gateway")
         hosts = {_host(url) for url in urls}
-        handlers: list[urllib.request.BaseHandler] = [_NoRedirects()]
-        if ca_file is not None:
-            handlers.append(urllib.request.HTTPSHandler(context=_trusting(ca_file)))
+        https = HttpsHandler(context=None if ca_file is None else _trusting(ca_file))
+        handlers: list[urllib.request.BaseHandler] = [_NoRedirects(), HttpHandler(), https]
         if hosts <= _LOOPBACK:
             handlers.append(urllib.request.ProxyHandler({}))
         self._opener = urllib.request.build_opener(*handlers)

@@ -24,6 +24,7 @@ from enbanc.store.address import is_postgres
 from enbanc.store.postgres.servers import postgres_address
 from enbanc.wire.authority import Authority
 from enbanc.wire.credentials import Role
+from enbanc.wire.proxies import DIRECT
 
 PORTS = {"gateway": 1, "coordinator": 2, "store": replica.PORTS, "worker": 0}
 """How many consecutive ports a node of each role listens on."""
@@ -152,6 +153,7 @@ class Layout:
             identity=self.identity(name),
             models=[str(folder) for folder in sorted(self._home.firm(index).glob("model*/"))],
             coordinators=[str(target) for target in targets],
+            proxy=DIRECT,
             max_entries=self._max_entries,
             record=str(self._home.node(name) / "disclosed.jsonl"),
             cache_tokens=self._conditions.cache_tokens,

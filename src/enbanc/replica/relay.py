@@ -12,6 +12,7 @@ import struct
 from collections.abc import AsyncIterator
 
 from enbanc.replica.disk import Disk
+from enbanc.sockets import open_socket
 from enbanc.store.postgres.servers import tls
 from enbanc.wire import address
 
@@ -55,7 +56,8 @@ async def _link(disk: Disk, primary: str, asked: asyncio.StreamReader, told: asy
     told.transport.set_write_buffer_limits(_ROOM)
     with contextlib.suppress(OSError, EOFError), contextlib.ExitStack() as stack:
         async with asyncio.timeout(_CONNECT_S):
-            log, replies = await asyncio.open_connection(host, port, limit=_ROOM)
+            connection = await open_socket(host, port, None)
+            log, replies = await asyncio.open_connection(sock=connection, limit=_ROOM)
             stack.callback(replies.transport.abort)
             replies.write(_ASK_FOR_TLS)
             if await log.read(2) != b"S":  # anything more would have bypassed TLS

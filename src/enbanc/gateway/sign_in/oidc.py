@@ -22,6 +22,7 @@ from yarl import URL
 
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sign_in.providers import Provider
+from enbanc.wire.proxies import proxy_for
 
 Claims = dict[str, Any]
 _Answer = TypeVar("_Answer")
@@ -124,6 +125,8 @@ class RelyingParty:
             raise _unusable("one of its endpoints is not https")
         method, body = "POST" if "data" in request else "GET", bytearray()
         try:
+            if proxy := proxy_for(URL(url).host or ""):  # aiohttp's errors would quote a password in its URL
+                request |= {"proxy": proxy.origin, "proxy_headers": proxy.headers}
             async with self._http.request(method, url, allow_redirects=False, **request) as response:
                 while len(body) <= _MOST_BYTES and (chunk := await response.content.readany()):
                     body += chunk

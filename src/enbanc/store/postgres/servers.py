@@ -17,6 +17,7 @@ import asyncpg
 import structlog
 from cryptography import x509
 
+from enbanc.sockets import open_socket
 from enbanc.store.errors import StoreError
 from enbanc.wire import address
 from enbanc.wire.certificates import revoked_grants
@@ -167,14 +168,33 @@ def _discard(attempt: asyncio.Task[Connection]) -> None:
         attempt.result().terminate()
 
 
+class _RacingLoop:
+    """The running loop as asyncpg sees it, which takes no socket and would wait on a name's first address."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+
+    def __getattr__(self, name: str) -> Any:
+        setattr(self, name, found := getattr(self.loop, name))
+        return found
+
+    async def create_connection(self, protocol: Any, host: str, port: int, **tls: Any) -> Any:
+        if tls.get("ssl"):
+            tls.setdefault("server_hostname", host)
+        connection = await open_socket(host, port, None)
+        return await self.loop.create_connection(protocol, sock=connection, **tls)
+
+
 async def _connect(options: dict[str, object]) -> Connection:
+    racing = _RacingLoop()
     try:
-        connection = await asyncpg.connect(**options, server_settings=_SETTINGS)
+        connection = await asyncpg.connect(**options, loop=racing, server_settings=_SETTINGS)
     except asyncpg.PostgresError as error:
         # Under sslmode=prefer, a full server is tried again without TLS, which it may then forbid.
         if isinstance(error.__cause__, asyncpg.TooManyConnectionsError):
             raise error.__cause__ from None
         raise
+    connection._loop = racing.loop
     link = connection._transport.get_extra_info("socket")
     if sys.platform == "linux" and link and link.family != socket.AF_UNIX:
         link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

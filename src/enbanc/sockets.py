@@ -1,0 +1,44 @@
+"""The one way in which enbanc opens a TCP connection to a name, which may have several addresses."""
+
+import asyncio
+import errno
+import os
+import socket
+
+import aiohappyeyeballs
+
+STAGGER_S = 0.25
+"""An address has this long to itself before the next is tried beside it, as RFC 8305 advises."""
+
+
+async def open_socket(host: str, port: int, timeout_s: float | None, turn: int = 0) -> socket.socket:
+    """Connected to whichever address accepts first. Raises OSError, in words.
+
+    The resolver keeps its own time, and the last address still gets all of `timeout_s`.
+    `turn` moves the start along the addresses, past one that accepts and then says nothing.
+    """
+    found = await _resolve(host, port)
+    turn %= len(found)
+    where = " and ".join(dict.fromkeys(str(each[4][0]) for each in found))
+    try:
+        async with asyncio.timeout(timeout_s and timeout_s + STAGGER_S * (len(found) - 1)):
+            connection = await aiohappyeyeballs.start_connection(
+                found[turn:] + found[:turn], happy_eyeballs_delay=STAGGER_S
+            )
+    except TimeoutError:
+        raise TimeoutError(f"no answer from port {port} of {where}") from None
+    except OSError as error:  # It has a number only if every address failed alike.
+        kind = ConnectionRefusedError if error.errno == errno.ECONNREFUSED else OSError
+        raise kind(f"port {port} of {where}: {os.strerror(error.errno) if error.errno else error}") from None
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+async def _resolve(host: str, port: int) -> list[aiohappyeyeballs.AddrInfoType]:
+    try:
+        try:
+            return [*socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)]
+        except socket.gaierror:
+            return [*await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)]
+    except (OSError, UnicodeError) as error:
+        raise OSError(f"the name {host} is not found: {getattr(error, 'strerror', error)}") from None
