@@ -45,6 +45,12 @@ class Lossy(Sound):
     def restore(self, handle, prefix, states):
         self.seen[handle] = np.concatenate(states)
 
+class Garbled(Sound):
+    def probabilities(self, handle, prefix):
+        row = np.full(self.vocabulary.size, 1e-8, np.float32)
+        row[3 + int(prefix.sum()) % 1000] = 1 - row[1:].sum()
+        return row
+
 class Unsteady(Sound):
     fingerprint = str(os.getpid())
 
@@ -71,7 +77,9 @@ def failures(tmp_path, monkeypatch):
 
 
 def test_a_standin_passes():
-    assert [finding.passed for finding in check(build_standins(3).firms[0])] == [True] * 8
+    findings = {finding.name: finding for finding in check(build_standins(3).firms[0])}
+    assert [finding.passed for finding in findings.values()] == [True] * 9
+    assert 1 < float(findings["loss on built-in text"].detail.split()[0]) < 6
 
 
 @pytest.mark.parametrize(
@@ -82,6 +90,7 @@ def test_a_standin_passes():
         ("Noisy", {"same in one batch of draft trees", "same after a rollback"}),
         ("Stale", {"same after a rollback"}),
         ("Lossy", {"same from a shared prefix"}),
+        ("Garbled", {"loss on built-in text"}),
         ("Unsteady", {"same after a restart"}),
     ],
 )

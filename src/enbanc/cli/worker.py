@@ -88,7 +88,7 @@ def check(
         Path | None, typer.Option("--config", help="Your worker.toml, to compare with the consortium.")
     ] = None,
 ) -> None:
-    """Test that a model's scores are repeatable and do not depend on how they are batched."""
+    """Show a model's loss on built-in text, and test that its scores do not depend on their batch."""
     consortium = _consortium(config.load(WorkerConfig, file)) if file else None
     passed = True
     for folder in folders:

@@ -1,4 +1,4 @@
-"""Tests that a model's scores depend on the prefix and on nothing else, before it joins a roster.
+"""Tests that a model's scores make sense and depend on the prefix alone, before it joins a roster.
 
 The scores of each prefix, asked alone and from an empty cache, are the truth. Every other way to
 ask must give the same lists, to the last code.
@@ -22,6 +22,7 @@ from enbanc.models.base import Model
 from enbanc.models.card import backend_of, load_tokenizer
 from enbanc.models.firms import load_model
 from enbanc.models.offers import offers_of
+from enbanc.models.sanity import built_in_loss
 
 _CLAUSES = (
     "The Supplier shall indemnify the Customer against all losses that arise from any breach of this "
@@ -156,12 +157,17 @@ def check(folder: Path) -> Iterator[Finding]:
     """Check the model in `folder`, here and in a second process. Raises ModelError if it does not load."""
     model = load_model(folder)
     yield Finding("loads", True, f"model {model.fingerprint}, context {model.context:,} tokens")
-    bench = _Bench(model, load_tokenizer(folder))
+    bench = _Bench(model, tokenizer := load_tokenizer(folder))
     yield (first := _attempt("gives probabilities", bench.establish))
     if first.passed:
         if not (offered := _attempt("can be offered", lambda: offers_of(model, 1))).passed:
             yield offered
+        yield _predicts(model, tokenizer)
         if backend_of(folder) == "transformers":
+            from enbanc.models.hf.contents import settings_not_in_force  # it needs Transformers
+
+            if idle := settings_not_in_force(folder):
+                yield Finding("settings that are not applied", True, ", ".join(idle), note=True)
             yield _attempt("same as Transformers", lambda: bench.as_transformers(folder))
         yield _attempt("same when asked again", lambda: bench.compare(bench.alone()))
         yield _attempt("same in one batch of draft trees", lambda: bench.compare(bench.batched()))
@@ -185,6 +191,19 @@ def compare(folder: Path, consortium: Outline | None) -> Iterator[Finding]:
     if not problem:
         for difference in other_conventions(own, consortium):
             yield Finding("other conventions", True, difference, note=True)
+
+
+def _predicts(model: Model, tokenizer: Tokenizer) -> Finding:
+    name = "loss on built-in text"
+    try:
+        loss = built_in_loss(model, tokenizer)
+    except Exception as error:  # a firm's own back end may raise anything
+        return Finding(name, False, repr(error))
+    if loss.absurd:
+        return Finding(name, False, f"{loss}. The weights are garbled, or do not go with this tokenizer")
+    if loss.poor:
+        return Finding(name, True, f"{loss}. The model is untrained or damaged", note=True)
+    return Finding(name, True, str(loss))
 
 
 def _attempt(name: str, trial: Callable[[], object]) -> Finding:

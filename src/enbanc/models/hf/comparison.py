@@ -8,7 +8,7 @@ import torch
 
 from enbanc.decoding.arrays import I32
 from enbanc.models.base import Model
-from enbanc.models.hf.network import pretrained
+from enbanc.models.hf.loading import pretrained
 
 _ROUNDING = 0.002
 """In total variation. Another order of float32 sums gives under a tenth of it."""

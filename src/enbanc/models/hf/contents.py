@@ -1,0 +1,130 @@
+"""Accounts for the files and settings of a folder that Transformers and PEFT would pass over in silence."""
+
+import dataclasses
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import safetensors
+import transformers
+from transformers.quantizers import AutoHfQuantizer
+
+from enbanc.models.adapters import ADAPTER_CONFIG, base_of
+from enbanc.models.errors import ModelError, read_json
+
+UNQUANTIZE = "save it with plain float32, float16 or bfloat16 weights"
+
+_CONFIG, _GENERATION = "config.json", "generation_config.json"
+_SINGLE, _INDEX = "model.safetensors", "model.safetensors.index.json"
+_ADAPTER = "adapter_model.safetensors"
+_PICKLED = "Other formats can run code when loaded: save it again with save_pretrained()"
+_QUANTIZATION_KEYS = "quantization_config", "compression_config", "quantization"
+_NO_SCORES = "_token_id", "dropout", "pdrop", "use_cache", "initializer_range", "torch_dtype"
+"""The endings of settings that change no probability."""
+
+
+class _Index(msgspec.Struct):
+    weight_map: dict[str, str]
+
+
+def weight_files(folder: Path) -> list[Path]:
+    """The files that Transformers reads the whole weights from. Raises ModelError if there are others."""
+    names = {_SINGLE}
+    if not (folder / _SINGLE).exists():
+        if not (folder / _INDEX).exists():
+            raise ModelError(f"{folder} has no .safetensors weights named {_SINGLE}, nor shards. {_PICKLED}")
+        names = set(read_json(folder / _INDEX, _Index).weight_map.values())
+    _require_no_others(folder, names)
+    return [folder / name for name in sorted(names)]
+
+
+def _require_no_others(folder: Path, read: set[str]) -> None:
+    """Mistral ships a second copy of its weights, named `consolidated`."""
+    adapter = (folder / ADAPTER_CONFIG).exists()
+    for path in sorted([*folder.glob("*.safetensors"), *([] if adapter else folder.glob("adapter_model.*"))]):
+        if not (
+            path.name in read or path.name.startswith("consolidated") or (adapter and path.name == _ADAPTER)
+        ):
+            fix = f"add its {ADAPTER_CONFIG}" if path.stem == "adapter_model" else "merge it into the weights"
+            raise ModelError(f"{path} would not be read: {fix}, or take it out of the folder")
+
+
+def require_own_class(folder: Path, loaded: str) -> None:
+    """A folder with code of its own can still name a kind of model that Transformers has."""
+    code = _settings(folder / _CONFIG).get("auto_map")
+    meant = str(code.get("AutoModelForCausalLM", loaded)) if isinstance(code, dict) else loaded
+    if meant.rpartition(".")[2] != loaded:
+        raise ModelError(
+            f"auto_map in {folder / _CONFIG} calls for {meant}, but a folder's code is never run"
+        )
+
+
+def require_quantization_applied(folder: Path, files: list[Path]) -> None:
+    """Only Transformers' own `quantization_config` is ever applied, and only for a method that it knows."""
+    settings = _settings(folder / _CONFIG)
+    known = settings.get(_QUANTIZATION_KEYS[0])
+    if known and AutoHfQuantizer.supports_quant_method(known):
+        return
+    signs = [f"{key} {settings[key]!s:.80} in {_CONFIG}" for key in _QUANTIZATION_KEYS if settings.get(key)]
+    signs += [path.name for path in sorted(folder.glob("*quant*config.json"))]
+    for file in files:
+        with safetensors.safe_open(file, "pt") as held:
+            kinds = {name: held.get_slice(name).get_dtype() for name in held.keys()}  # noqa: SIM118
+        weights = {name: kind for name, kind in kinds.items() if name.endswith(".weight")}
+        signs += [f"{name} is {kind}" for name, kind in weights.items() if not kind.startswith(("F", "BF"))]
+    if signs:
+        raise ModelError(f"{folder} is quantized in a way that cannot be applied ({signs[0]}): {UNQUANTIZE}")
+
+
+def require_adapter_applied(folder: Path, base: Path) -> None:
+    import peft
+
+    if not (folder / _ADAPTER).exists():
+        raise ModelError(f"{folder} has no {_ADAPTER}. {_PICKLED}")
+    settings, known = _settings(folder / ADAPTER_CONFIG), dataclasses.fields(peft.LoraConfig)
+    for name in sorted(settings.keys() - {field.name for field in known}):
+        if settings[name]:
+            raise ModelError(
+                f"PEFT {peft.__version__} does not know {name} in {folder / ADAPTER_CONFIG}: upgrade it"
+            )
+    if settings.get("alora_invocation_tokens"):  # Only PEFT's wrapper switches it on, and that is not traced.
+        raise ModelError(f"{folder} has alora_invocation_tokens, and an activated LoRA cannot be served")
+    if folder != base:
+        _require_no_others(folder, set())
+        if (folder / _CONFIG).exists():
+            _require_same_network(folder, base)
+
+
+def _require_same_network(folder: Path, base: Path) -> None:
+    """Trainers save the config.json that they tuned with beside an adapter, but the base's is in force."""
+    own, bases = _config(folder), _config(base)
+    ours, theirs = own.to_dict(), bases.to_dict()
+    for name in sorted(type(bases)().to_dict().keys() - transformers.PreTrainedConfig().to_dict().keys()):
+        if ours.get(name) != theirs.get(name) and not name.endswith(_NO_SCORES):
+            raise ModelError(
+                f"{name} is {ours.get(name)} in {folder / _CONFIG}, but {theirs.get(name)} in its base's, "
+                "which is the one in force: make them agree"
+            )
+
+
+def settings_not_in_force(folder: Path) -> list[str]:
+    """Those that the architecture does not declare, and those for sampling, which is each request's own."""
+    base = base_of(folder)
+    config = _config(base)
+    declared = type(config)().to_dict().keys() | config.attribute_map.keys() | set(_QUANTIZATION_KEYS)
+    given = {name for name, value in _settings(base / _CONFIG).items() if value}
+    given &= config.to_dict().keys()  # An older spelling has been turned into the present one.
+    for home in {base, folder}:
+        given |= {name for name in _settings(home / _GENERATION) if not name.startswith("_")}
+    return sorted(name for name in given - declared if not name.endswith(_NO_SCORES))
+
+
+def _config(folder: Path) -> Any:
+    try:
+        return transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False, local_files_only=True)
+    except Exception as error:  # Transformers and its parsers raise many kinds
+        raise ModelError(f"Transformers cannot read {folder / _CONFIG}: {error}") from error
+
+
+def _settings(path: Path) -> dict[str, Any]:
+    return read_json(path, dict[str, Any]) if path.exists() else {}

@@ -1,0 +1,91 @@
+"""Loads a folder with Transformers and PEFT. What they would skip with a warning stops the load."""
+
+import contextlib
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+
+from enbanc.models.adapters import ADAPTER_CONFIG, base_of
+from enbanc.models.errors import ModelError
+from enbanc.models.hf import contents
+
+
+def pretrained(folder: Path, *, attention: str | None, tables: Any = None) -> Any:
+    """The network with its adapter, in float32. With no `attention` named, it has Transformers' own.
+
+    The base is loaded within the context `tables`.
+    """
+    base = base_of(folder)
+    with tables or contextlib.nullcontext():
+        network = _whole(base, attention)
+    return _adapted(network, folder, base) if (folder / ADAPTER_CONFIG).exists() else network
+
+
+@contextlib.contextmanager
+def _without_adapter(folder: Path) -> Iterator[Path]:
+    """Transformers would load an adapter beside the weights, and then report on its keys alone."""
+    if not (folder / ADAPTER_CONFIG).exists():
+        yield folder
+        return
+    with tempfile.TemporaryDirectory() as view:
+        for path in folder.resolve().iterdir():
+            if not path.name.startswith("adapter_"):
+                Path(view, path.name).symlink_to(path)
+        yield Path(view)
+
+
+def _whole(folder: Path, attention: str | None) -> Any:
+    files = contents.weight_files(folder)
+    transformers.logging.disable_progress_bar()
+    try:
+        with _without_adapter(folder) as weights:
+            network, report = transformers.AutoModelForCausalLM.from_pretrained(
+                weights,
+                use_safetensors=True,
+                trust_remote_code=False,
+                local_files_only=True,
+                dtype=torch.float32,
+                attn_implementation=attention,
+                output_loading_info=True,
+                ignore_mismatched_sizes=True,  # so that the report names them
+            )
+    except Exception as error:  # Transformers and its parsers raise many kinds
+        raise ModelError(f"Transformers cannot load {folder}: {error}") from error
+    contents.require_own_class(folder, type(network).__name__)
+    if mismatched := sorted(report["mismatched_keys"]):
+        name, found, wanted = mismatched[0]
+        raise ModelError(
+            f"{name} in {folder} has the shape {list(found)}, but its config.json calls for {list(wanted)}"
+        )
+    if missing := sorted(report["missing_keys"]):
+        raise ModelError(f"{folder} lacks the weights {missing[0]}: copy the model again")
+    if unused := sorted(report["unexpected_keys"]):
+        raise ModelError(
+            f"{folder} holds {unused[0]}, which the architecture in its config.json does not use "
+            f"({len(unused)} such in all). If it is quantized, {contents.UNQUANTIZE}. "
+            "If they are left over from training, load the model and save it again"
+        )
+    contents.require_quantization_applied(folder, files)
+    return network.requires_grad_(False)
+
+
+def _adapted(network: Any, folder: Path, base: Path) -> Any:
+    """The adapter is not merged, so the base keeps its own precision."""
+    import peft
+
+    contents.require_adapter_applied(folder, base)
+    try:
+        adapted = peft.PeftModel.from_pretrained(network, folder, local_files_only=True)
+        needed = peft.get_peft_model_state_dict(adapted, save_embedding_layers=False).keys()
+        held = peft.utils.load_peft_weights(str(folder), "cpu")
+        unmatched = sorted(needed - held.keys())
+        unmatched = unmatched or sorted(peft.set_peft_model_state_dict(adapted, held).unexpected_keys)
+    except Exception as error:  # PEFT and its parsers raise many kinds
+        raise ModelError(f"PEFT cannot put {folder} on its base: {str(error)[:400]}") from error
+    if unmatched:
+        raise ModelError(f"{folder} and its base do not both have {unmatched[0]}: is it the right base?")
+    return adapted.get_base_model().eval().requires_grad_(False)
