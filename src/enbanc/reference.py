@@ -12,6 +12,7 @@ from enbanc.decoding.full import add_row, winner
 from enbanc.decoding.nucleus import checked
 from enbanc.decoding.penalties import Penalty
 from enbanc.decoding.rule import Rule
+from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.domain.text import TextStream
@@ -59,18 +60,34 @@ def _from_lists(models: Sequence[Model], roster: Roster, rule: Rule, handle: int
 
 
 def tokens(
-    models: Sequence[Model], roster: Roster, prompt: Sequence[int], settings: Settings
+    models: Sequence[Model],
+    roster: Roster,
+    prompt: Sequence[int],
+    settings: Settings,
+    pieces: Sequence[bytes] = (),
 ) -> Iterator[int]:
-    """The `max_tokens` tokens that the rule defines after `prompt`, whatever they spell."""
+    """The `max_tokens` tokens that the rule defines after `prompt`. Only rule 3 needs their `pieces`."""
     if [model.fingerprint for model in models] != [member.model for member in roster.members]:
         raise ValueError(f"these are not the models of roster {roster.id}")
     rule, handle = Rule.of(settings, roster.vocabulary.size), next(_handles)
-    choose = (_from_rows if rule.mode == EXACT else _from_lists)(models, roster, rule, handle)
+    chooser = _from_rows if rule.mode == EXACT else _from_lists
+    choose = chooser(models, roster, rule, handle)
+
+    def after_space(prefix: I32, penalty: Penalty) -> int:
+        token, redraws = first_token(choose(prefix, penalty), 0, pieces), 0
+        while token is None:
+            redraws += 1
+            again = chooser(
+                models, roster, Rule.of(redrawn(settings, redraws), roster.vocabulary.size), handle
+            )
+            token = first_token(again(prefix, penalty), redraws, pieces)
+        return token
+
     text = np.array([*prompt, *[0] * settings.max_tokens], np.int32)
     try:
-        for position in range(len(prompt), len(text)):
+        for done, position in enumerate(range(len(prompt), len(text))):
             penalty = Penalty(rule.frequency, rule.presence, text[len(prompt) : position])
-            text[position] = choose(text[:position], penalty)
+            text[position] = (after_space if has_seam(settings, done) else choose)(text[:position], penalty)
             yield int(text[position])
     finally:
         for model in models:
@@ -83,7 +100,7 @@ def generate(
     """What a session with this prompt and these settings writes."""
     stream = TextStream(tokenizer, prompt, settings)
     output, text = [], ""
-    for token in tokens(models, roster, prompt, settings):
+    for token in tokens(models, roster, prompt, settings, tokenizer.pieces):
         output.append(token)
         text += stream.feed([token])[1]
         if stream.finish_reason:

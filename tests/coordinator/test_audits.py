@@ -14,6 +14,7 @@ from enbanc.domain.masks import Mask, Masking, Terms
 from enbanc.domain.request import SessionRequest, resolve
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Reconstruction
+from enbanc.domain.text import TextStream
 from enbanc.domain.turn import Turn
 from enbanc.lab.study.panel import standin_panel
 from enbanc.models.card import load_tokenizer
@@ -32,7 +33,7 @@ class Archive:
 
     def __init__(self, store, models, tokenizer):
         self.store, self.tokenizer = store, tokenizer
-        self.rig = rig = Rig((1, 2), models=models, max_entries=128)
+        self.rig = rig = Rig((1, 2), models=models, max_entries=128, pieces=tokenizer.pieces)
         self.panel = Panel(rig.roster, tokenizer, rig.engine, 0)
         self.panel.roll_call = lambda now: ([], [])
 
@@ -122,7 +123,7 @@ FORGERIES = {
     "messages": lambda a: a.request(messages=(Turn("user", "Draft a clause."),)),
     "earlier session": lambda a: a.request(parent="never"),
     "temperature": lambda a: a.settings(temperature=50.0),
-    "rule 1 can have a penalty": lambda a: a.settings(presence_penalty=1.0),
+    "rule 1 can have a penalty": lambda a: a.settings(presence_penalty=1.0, rule=1),
     "context": lambda a: a.settings(max_tokens=1 << 40),
     "token 0 is not": lambda a: a.settings(seed=2, temperature=2.0),
     "token 3 is not": lambda a: a.output([*a.tokens[:3], 7, *a.tokens[4:]], [0, 0]),
@@ -184,3 +185,14 @@ async def test_a_masked_prompt_must_fit_both_its_tokens_and_its_real_words(archi
     await archive.write("[Party 1] shall")
     await archive.request(prompt_text=shown, masking=Masking(sent, (), (Mask("[Party 1]", "Acme"),), Terms()))
     assert (await archive.audit()).verdict == verdict
+
+
+async def test_a_space_before_a_comma_stays_in_a_session_of_an_earlier_rule(archive):
+    """It keeps its tokens and its text. Under rule 3, those tokens are a forgery."""
+    await archive.write(archive.tokenizer.encode(words := "This Licence is granted. However"))
+    old = replace(archive.new.settings, space_in_prompt=True)
+    await archive.request(prompt_text=f"{words} ", settings=old)
+    assert TextStream(archive.tokenizer, archive.new.prompt, old).feed(archive.tokens).text.startswith(",")
+    assert (await archive.audit()).verdict == "verified"
+    await archive.request(prompt_text=f"{words} ", settings=replace(old, rule=3))
+    assert (await archive.audit()).verdict != "verified"

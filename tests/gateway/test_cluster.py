@@ -35,9 +35,7 @@ async def test_prompt_and_output_read_as_one_sequence(
     user: Client, tokenizer: Tokenizer, prompt: str
 ) -> None:
     session = await write(user, prompt, temperature=1.2)
-    spelt = prompt.rstrip()  # A trailing space stands for the output's first, if it has one.
-    output = tokenizer.decode(tokenizer.encode(spelt) + session["tokens"]).removeprefix(spelt)
-    assert session["text"] == output.removeprefix(prompt.removeprefix(spelt))
+    assert prompt + session["text"] == tokenizer.decode(session["prompt_token_ids"] + session["tokens"])
 
 
 async def test_an_accepted_block_never_overshoots_the_cap(user: Client) -> None:

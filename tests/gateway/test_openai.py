@@ -228,6 +228,21 @@ async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
     assert (await rig.user.get("/v1/sessions"))["data"] == []
 
 
+async def test_a_completion_that_its_client_has_templated_is_pointed_to_messages(rig: Rig) -> None:
+    for prompt in ("<s>[INST] Draft. [/INST]", ["The", "\ufeff</s>"], [1, 2, 500]):
+        answer = await rig.user.call("POST", "/v1/completions", 400, json=COMPLETION | {"prompt": prompt})
+        assert (answer["error"]["param"], "as messages" in answer["error"]["message"]) == ("prompt", True)
+    assert (await rig.user.get("/v1/sessions"))["data"] == []
+    for route, body, text in (
+        ("completions", COMPLETION | {"prompt": "A <s>tag</s>"}, "A <s>tag</s>"),
+        ("chat/completions", CHAT | {"messages": [{"role": "user", "content": "<s>Old</s>"}]}, "<s>Old</s>"),
+    ):
+        async with rig.user.request("POST", f"/v1/{route}", json=body | {"stream": True}):
+            session = await rig.store.sessions.get(await rig.puppet.next_session())
+        assert rig.puppet.tokenizer.decode(session.prompt) == text
+    assert (await rig.user.get(f"/v1/sessions/{await rig.user.create('<s>Old')}"))["prompt"] == "<s>Old"
+
+
 async def test_what_stock_clients_send_by_default_is_accepted(rig: Rig, client: openai.AsyncOpenAI) -> None:
     stream = await client.chat.completions.create(**CHAT, seed=-1, top_p=0, tool_choice="auto", stream=True)
     settings = (await rig.store.sessions.get(await rig.puppet.next_session())).settings
@@ -330,6 +345,11 @@ async def test_a_roster_with_a_chat_template_gets_the_roles(
     await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
     await rig.store.rosters.add(rig.puppet.roster)
     rig.puppet.report([])
+
+    templated = COMPLETION | {"prompt": "<role>user\nDraft.<end>\n<role>assistant\n"}
+    assert (
+        "<role>" in (await rig.user.call("POST", "/v1/completions", 400, json=templated))["error"]["message"]
+    )
 
     async def turns(session: str) -> list[tuple[str, str]]:
         return [(turn.role, turn.content) for turn in (await rig.store.sessions.get(session)).messages]

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from typing import Any
 
 import openai
 import pytest
@@ -14,6 +15,7 @@ from enbanc.domain.prompts import tidy
 from enbanc.gateway.openai.messages import as_prompt
 from enbanc.gateway.openai.shapes import Message, Part
 from enbanc.lab.cluster import Cluster
+from enbanc.models.standins import held_out_documents, standin_tokenizer
 from tests.gateway.rig import Rig
 
 CLEAN = "The Licensee shall"
@@ -71,6 +73,41 @@ def test_prompt_plus_text_reads_the_same_on_every_interface(shared_cluster: Clus
         assert session.prompt + session.text == CLEAN + clean["text"]
         completed = stock.completions.create(model="enbanc", prompt=prompt, **settings).choices[0].text
         assert session.text == streamed == completed == reference["text"]
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_typed_space_is_the_first_tokens_own(shared_cluster: Cluster) -> None:
+    """Without the space, some of these go on with a comma, a full stop or 's."""
+    manifest, tokenizer = shared_cluster.manifest, standin_tokenizer()
+    client = Client(manifest.url, manifest.user_key)
+    stock = openai.OpenAI(base_url=f"{manifest.url}/v1", api_key=manifest.user_key)
+    words = "The Supplier shall indemnify the Licensee"
+    choices = [{"seed": seed, "max_tokens": 6} for seed in range(12)]
+
+    def written(prompt: str, **settings: Any) -> Any:
+        started = client.start(prompt, **settings)
+        streamed = "".join(getattr(event, "text", "") for event in client.stream(started.id))
+        session = client.get(started.id)
+        assert session.text == streamed
+        return session
+
+    lines = "".join(json.dumps({"prompt": f"{words} ", **settings}) + "\n" for settings in choices)
+    command = ["-m", "enbanc", "reference", "--dir", shared_cluster.directory, "--requests", "-"]
+    printed, redrawn = subprocess.check_output([sys.executable, *command], input=lines, text=True), []
+    for settings, line in zip(choices, printed.splitlines(), strict=True):
+        session, bare = written(f"{words} ", **settings), written(words, **settings)
+        assert f"{words} {session.text}" == tokenizer.decode(session.prompt_token_ids + session.tokens)
+        assert json.loads(line) == {"tokens": session.tokens, "text": session.text}
+        completed = stock.completions.create(model="enbanc", prompt=f"{words} ", **settings)
+        assert completed.choices[0].text == session.text
+        assert (session.tokens == bare.tokens) == bare.text.startswith(" ")
+        redrawn += [session.text] * (session.tokens != bare.tokens)
+    assert len(redrawn) > 1
+    assert all(text[0].isalpha() or text[0] == "(" for text in redrawn)
+    precedent = " ".join(held_out_documents()[0].split()[:300])
+    for settings in choices:  # Each opens otherwise, so none has a start in the firms' caches.
+        session = written(f"{settings['seed']}. Lease. {precedent}\n\n{words} ", **settings)
+        assert session.cached_tokens == 0
 
 
 @pytest.mark.parametrize(

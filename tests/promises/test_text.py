@@ -46,8 +46,7 @@ async def test_prompt_and_output_read_as_the_whole_token_sequence_does(
         prompt = transcript.body["prompt"]
         spelt = prompt.removesuffix(" ") or prompt  # A space after the last word is the output's own.
         whole = pieces.decode(pieces.encode(spelt) + transcript.tokens)
-        assert whole.startswith(spelt)
-        assert transcript.text == whole.removeprefix(spelt).removeprefix(prompt.removeprefix(spelt))
+        assert prompt + transcript.text == whole
         assert not {0, BOS} & set(transcript.tokens)
 
 

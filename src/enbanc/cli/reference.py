@@ -96,7 +96,8 @@ def _results(jobs: list[_Job]) -> Iterator[reference.Generated]:
         yield from itertools.starmap(reference.generate, jobs)
         return
     for job in {job.settings.reconstruction: job for job in jobs}.values():
-        next(reference.tokens(job.models, job.roster, job.prompt, job.settings))  # kernels are loaded once
+        first = msgspec.structs.replace(job.settings, max_tokens=1)
+        reference.generate(*job._replace(settings=first))  # so that kernels are loaded once
     pool = ProcessPoolExecutor(processes, multiprocessing.get_context("fork"), _inherit, (jobs,))
     try:
         yield from pool.map(_run, range(len(jobs)))

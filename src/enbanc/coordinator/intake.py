@@ -149,7 +149,8 @@ class Intake:
             return None
         drafter = self._drafter_for(roster.id, tokenizer)
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))
-        engine = Engine(roster, drafter, draft_tokens=self._config.draft_tokens, policy=self._config.policy)
+        draft_tokens, policy = self._config.draft_tokens, self._config.policy
+        engine = Engine(roster, drafter, draft_tokens=draft_tokens, policy=policy, pieces=tokenizer.pieces)
         return Panel(roster, tokenizer, engine, time.monotonic())
 
 

@@ -77,9 +77,12 @@ class Kinship:
         self._followed.pop(handle_of(session_id), None)
 
     def hear(self, firm: str, reused: Reused) -> None:
+        """A session that draws its first token again reuses its own reading, which spared nobody any."""
         for handle, tokens in reused.tokens.items():
             if followed := self._followed.get(handle):
-                followed.reused[firm] = max(followed.reused.get(firm, 0), tokens)
+                entry = followed.panel.engine.states.entries.get(followed.session.id)
+                if entry and not entry.redraws:
+                    followed.reused[firm] = max(followed.reused.get(firm, 0), tokens)
 
     def cached_tokens(self, session_id: str) -> int:
         """The prompt tokens that no firm had to read. It is final once the first token is decided."""

@@ -125,6 +125,8 @@ class HubTokenizer(Tokenizer):
         ends = (packed.eos, *packed.more_eos)
         byte_level = b'"ByteLevel"' in msgspec.json.encode(packed.tokenizer.get("decoder"))
         self.pieces = _pieces(self._model, byte_level, (*self.opening, *ends))
+        names = (self._model.id_to_token(token) for token, piece in enumerate(self.pieces) if not piece)
+        self.control_names = tuple(filter(None, names))
         self.vocabulary = self._vocabulary(ends)
         if packed.bos is None:
             self.vocabulary = msgspec.structs.replace(

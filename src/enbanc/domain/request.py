@@ -18,7 +18,7 @@ from enbanc.domain.layouts import is_revision
 from enbanc.domain.masks import AskedTerms
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
-from enbanc.domain.settings import Reconstruction, Settings
+from enbanc.domain.settings import SEAM_RULE, Reconstruction, Settings
 from enbanc.domain.turn import Turn, today
 
 MAX_SEED = 2**53 - 1
@@ -36,6 +36,7 @@ Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_LENGTH)]
 Id = Annotated[str, Meta(max_length=64, pattern=r"^[0-9A-Za-z_-]+$")]
 ONE_LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
 
+_USE_MESSAGES = "send a conversation as messages, to /v1/chat/completions, and any other text without it"
 _DEFAULTS = Settings(seed=0)
 _PLACE = re.compile(r" - at `\$\.(?P<path>(?P<name>\w{1,64})[^`]{0,100})`$")
 
@@ -116,6 +117,15 @@ class ResponseSessionRequest(SessionRequest, frozen=True, kw_only=True):
     """The sessions whose texts it holds. What any of them hid stays hidden."""
 
 
+class CompletionSessionRequest(SessionRequest, frozen=True, kw_only=True):
+    """What a request for a completion becomes. Some of its clients apply a chat template themselves."""
+
+    def refuse_if_templated(self, control_names: Sequence[str]) -> None:
+        """The models would get its markers spelt out as text, and write junk."""
+        if name := next(filter(self.open_text.startswith, control_names), None):
+            raise RequestError(f"prompt starts with the control token {name}; {_USE_MESSAGES}", "prompt")
+
+
 def parse_request(body: bytes) -> SessionRequest:
     """Check everything about a session body that needs no roster."""
     return convert(parse_object(body), SessionRequest)
@@ -194,6 +204,7 @@ def resolve_tidied(
     # A revision writes its clause out again, and may add as much.
     default = max(request.default_max_tokens, 2 * len(prompt) * is_revision(request.messages))
     widest = min(limits.k, roster.vocabulary.size)
+    space_in_prompt = for_models(request.open_text) != request.open_text
     return prompt, Settings(
         seed=seed_of(request),
         max_tokens=_capped("max_tokens", request.max_tokens, default, room),
@@ -207,8 +218,12 @@ def resolve_tidied(
         stop_at_clause_end=request.stop_at_clause_end,
         ignore_eos=request.ignore_eos,
         date=request.date,
-        rule=2 if request.frequency_penalty or request.presence_penalty else 1,
-        space_in_prompt=for_models(request.open_text) != request.open_text,
+        rule=SEAM_RULE
+        if space_in_prompt
+        else 2
+        if request.frequency_penalty or request.presence_penalty
+        else 1,
+        space_in_prompt=space_in_prompt,
     )
 
 
@@ -281,6 +296,8 @@ def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Enco
     opening = list(encode(""))
     body = prompt[len(opening) :] if prompt[: len(opening)] == opening else prompt
     control = {*vocabulary.ends, *vocabulary.banned}
+    if body and body[0] in control:
+        raise ValueError(f"prompt starts with the control token {body[0]}; {_USE_MESSAGES}")
     if not body or any(not 0 <= token < vocabulary.size or token in control for token in body):
         raise ValueError(f"prompt must hold token ids from 0 to {vocabulary.size - 1}, and no control tokens")
     return opening + body

@@ -5,8 +5,10 @@ import enum
 
 import msgspec
 
-RULES = (1, 2)
-"""The versions of the decoding rule in docs/decoding.md. The second adds the penalties."""
+SEAM_RULE = 3
+RULES = (1, 2, SEAM_RULE)
+"""The versions of the decoding rule in docs/decoding.md. The second adds the penalties, and the third a first
+token that starts with the prompt's last space."""
 
 
 class Reconstruction(enum.StrEnum):

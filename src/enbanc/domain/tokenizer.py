@@ -43,6 +43,8 @@ class Tokenizer(ABC):
     vocabulary: Vocabulary
     pieces: Sequence[bytes]
     """The bytes of each token. A control token has none."""
+    control_names: tuple[str, ...]
+    """How the control tokens are written in a chat template. In a text, that is only text."""
     leading_space: bool
     """Whether encoding puts a space before the text, which decoding must take away."""
     template: str = ""
@@ -140,6 +142,7 @@ class SentencePiece(Tokenizer):
             raise ValueError("this is not a SentencePiece model") from None
         self.opening = [model.bos_id()] if model.bos_id() >= 0 else []
         self.pieces = [self._piece(token) for token in range(model.vocab_size())]
+        self.control_names = tuple(model.id_to_piece(at) for at, piece in enumerate(self.pieces) if not piece)
         self.vocabulary = self._vocabulary([model.eos_id()])
         self.leading_space = self._spell(self._split(SAMPLE)).startswith(" ")
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.masks import Terms
 from enbanc.domain.request import (
+    CompletionSessionRequest,
     Limits,
     RequestError,
     ResponseSessionRequest,
@@ -118,6 +119,8 @@ class Drafts:
     def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
         request = tidied(request)
         tokenizer, clause_start = entry.tokenizer, request.clause_start
+        if isinstance(request, CompletionSessionRequest):
+            request.refuse_if_templated(tokenizer.control_names)
         prompt, settings = resolve_tidied(
             request, entry.roster, tokenizer.encode_whole, self._limits, chat=tokenizer.encode_messages
         )

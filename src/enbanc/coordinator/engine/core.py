@@ -25,6 +25,7 @@ from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
 from enbanc.decoding.rule import Rule
+from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.tuning import Tuning
@@ -61,9 +62,11 @@ class Engine:
         draft_tokens: int = 64,
         policy: str = "planner",
         tuning: Tuning | None = None,
+        pieces: Sequence[bytes] = (),
     ) -> None:
+        """Only sessions under rule 3 need the tokens' `pieces`."""
         self.counters = Counter(dict.fromkeys(COUNTERS, 0))
-        self._roster = roster
+        self._roster, self._pieces = roster, pieces
         self._editor = Editor(len(roster.members))
         self._answers = Answers(roster, self._editor, self.counters)
         self._verdicts = Verdicts(roster, self._editor, self._answers, self.counters)
@@ -299,7 +302,8 @@ class Engine:
             self.fairness.enter(entry.user)
 
     def _rebuild(self, entry: Entry) -> None:
-        settings, done = entry.settings, len(entry.tokens) - entry.prompt
+        done = len(entry.tokens) - entry.prompt
+        settings = entry.settings if done else redrawn(entry.settings, entry.redraws)
         rule, tokens = Rule.of(settings, self._roster.vocabulary.size), np.array(entry.tokens, np.int64)
         arrival = arrive(entry.session, tokens, done, settings.max_tokens, rule, audit=entry.audit)
         entry.arrival = with_proofs(arrival) if entry.needs_proofs else arrival
@@ -335,14 +339,26 @@ class Engine:
         if decided:
             self._drafts.learn(nodes)
             self._policy.learn(nodes, now)
-        slots, entries = self._editor.forest.slots, self.states.entries
-        for run in decided:
-            entry = entries[run.session]
-            entry.tokens += run.tokens
-            entry.moved_at = now
-            if not slots[entry.slot]["size"]:
-                self._move(entry, Event.CLOSED)
-        return decided
+        return [kept for run in decided if (kept := self._take(run, now))]
+
+    def _take(self, run: Decided, now: float) -> Decided | None:
+        """What belongs to the session. After a first token that was drawn again, its tree is of no use."""
+        entry, redrawing = self.states.entries[run.session], False
+        entry.moved_at = now
+        if has_seam(entry.settings, run.start):
+            first = first_token(run.tokens[0], entry.redraws, self._pieces)
+            if first is None:
+                entry.redraws += 1
+                self._move(entry, Event.GAVE_WAY)
+                return None
+            if redrawing := entry.redraws > 0:
+                run = run._replace(tokens=[first])
+        entry.tokens += run.tokens
+        if len(entry.tokens) - entry.prompt == entry.settings.max_tokens:
+            self._move(entry, Event.CLOSED)
+        elif redrawing:
+            self._move(entry, Event.GAVE_WAY)
+        return run
 
     def _verify(self, now: float) -> list[Decided]:
         self._unverified, self._policy.wanted = False, True

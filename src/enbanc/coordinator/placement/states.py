@@ -111,6 +111,8 @@ class Entry:
     """Until it is first seated: those that gave its last token under another owner, one of each firm."""
     moved_at: float = 0.0
     """When it was last seated, or had a token decided."""
+    redraws: int = 0
+    """How often its first token has been drawn again, under rule 3."""
     needs_proofs: bool = False
     """Whether its plain `k` has proved to be above a firm's cap."""
 

@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from enbanc.domain.request import (
     MAX_SEED,
+    CompletionSessionRequest,
     RequestError,
     ResponseSessionRequest,
     Sampling,
@@ -175,7 +176,8 @@ def _choices(request: Choices, prompts: list[Fields], max_tokens: int | None) ->
 
 def _session(request: Delivery, prompt: Fields, max_tokens: int | None) -> SessionRequest:
     sampling = {name: getattr(request, name) for name in Sampling.__struct_fields__}
-    return convert({**sampling, **prompt, "max_tokens": max_tokens}, SessionRequest)
+    kind = CompletionSessionRequest if isinstance(request, CompletionRequest) else SessionRequest
+    return convert({**sampling, **prompt, "max_tokens": max_tokens}, kind)
 
 
 def _without_neutral(fields: Fields) -> Fields:
