@@ -2,6 +2,7 @@
 
 Each line is `{"text": ..., "spans": [{"text": ..., "kind": ...}]}`, and is masked alone. Every occurrence of
 a span's text is a mention. It counts as hidden only if none of its words is readable, titles and "the" aside.
+If names also have a `party`, the passage is intact when all else arrives and each party has one number.
 """
 
 import asyncio
@@ -21,10 +22,13 @@ from enbanc.gateway.masking.words import HONORIFICS
 
 _WORD = re.compile(r"[^\W_]+")
 _SAYS_NOTHING = HONORIFICS | {"the"}
+_PLACEHOLDER = re.compile(r"(\[[^][]*\])")
+_Mentions = dict[tuple[int, int], dict[str, str]]
+"""Each one's span, by its start and end."""
 
 
 async def score(passages: list[dict[str, Any]], *, show: bool = False) -> dict[str, tuple[int, int]]:
-    """How many are hidden, and of how many: mentions of each kind, and the other words."""
+    """How many are hidden, and of how many: mentions of each kind, and other words. Also intact passages."""
     detector, hidden, total = Detector(), Counter[str](), Counter[str]()
     ordinary = await detector.ordinary()
     for passage in passages:
@@ -32,7 +36,14 @@ async def score(passages: list[dict[str, Any]], *, show: bool = False) -> dict[s
         found = with_short_forms((await detector.terms("", text)).items(), ordinary)
         [masked], masks, _ = hide([text], found, Terms(), (), ordinary)
         covers = _covers(masked, {mask.placeholder: mask.text for mask in masks})
-        for what, words, is_hidden in _counted(text, passage["spans"], covers):
+        mentions = _mentions(text, passage["spans"])
+        if any("party" in span for span in passage["spans"]):
+            intact = _is_intact(text, mentions, covers, masked)
+            total["intact"] += 1
+            hidden["intact"] += intact
+            if show and not intact:
+                print(f"{'changed':10} {text!r}\n{'to':10} {masked!r}")
+        for what, words, is_hidden in _counted(text, mentions, covers):
             total[what] += 1
             hidden[what] += is_hidden
             if show and what in ("name", "address", "identifier", "other") and is_hidden == (what == "other"):
@@ -42,28 +53,48 @@ async def score(passages: list[dict[str, Any]], *, show: bool = False) -> dict[s
 
 
 def _covers(masked: str, real: dict[str, str]) -> list[str]:
-    """For each character of the real text, the kind of placeholder that hides it, if any."""
-    parts = re.split(r"(\[[^][]*\])", masked)
-    return [kind_of(part) if part in real else "" for part in parts for _ in real.get(part, part)]
+    """For each character of the real text, the placeholder that hides it, if any."""
+    parts = _PLACEHOLDER.split(masked)
+    return [part if part in real else "" for part in parts for _ in real.get(part, part)]
 
 
-def _counted(text: str, spans: list[dict[str, str]], covers: list[str]) -> Iterator[tuple[str, str, bool]]:
-    mentions = {
-        found.span(): span["kind"]
+def _mentions(text: str, spans: list[dict[str, str]]) -> _Mentions:
+    every = {
+        found.span(): span
         for span in spans
         for found in re.finditer(rf"(?<![^\W_]){re.escape(span['text'])}(?![^\W_])", text)
     }
-    for (start, end), kind in mentions.items():
-        if not any(a <= start and end <= b and b - a > end - start for a, b in mentions):
-            words = [
-                word for word in _WORD.finditer(text, start, end) if word[0].lower() not in _SAYS_NOTHING
-            ]
-            gone = [all(covers[word.start() : word.end()]) for word in words]
-            yield kind, text[start:end], all(gone)
-            yield f"{kind}, at least in part", text[start:end], any(gone)
+    return {
+        (start, end): span
+        for (start, end), span in every.items()
+        if not any(a <= start and end <= b and b - a > end - start for a, b in every)
+    }
+
+
+def _is_intact(text: str, mentions: _Mentions, covers: list[str], masked: str) -> bool:
+    """Whether every character outside the mentions arrives, and parties and numbers match one to one."""
+    inside = {at for start, end in mentions for at in range(start, end)}
+    others = "".join(each for at, each in enumerate(text) if at not in inside and not each.isspace())
+    arrived = iter(_PLACEHOLDER.sub("", masked))
+    numbers = {
+        (span["party"], covers[at].strip("[]").partition("-")[0].title())
+        for (start, end), span in mentions.items()
+        for at in range(start, end)
+        if "party" in span and covers[at]
+    }
+    one_each = all(len({pair[side] for pair in numbers}) == len(numbers) for side in (0, 1))
+    return one_each and all(each in arrived for each in others)
+
+
+def _counted(text: str, mentions: _Mentions, covers: list[str]) -> Iterator[tuple[str, str, bool]]:
+    for (start, end), span in mentions.items():
+        words = [word for word in _WORD.finditer(text, start, end) if word[0].lower() not in _SAYS_NOTHING]
+        gone = [all(covers[word.start() : word.end()]) for word in words]
+        yield span["kind"], text[start:end], all(gone)
+        yield f"{span['kind']}, at least in part", text[start:end], any(gone)
     for word in _WORD.finditer(text):
         if not any(start < word.end() and word.start() < end for start, end in mentions):
-            kinds = set(covers[word.start() : word.end()]) - {""}
+            kinds = set(map(kind_of, filter(None, covers[word.start() : word.end()])))
             yield "other, with amounts", word[0], bool(kinds)
             if "Amount" not in kinds:  # Amounts are hidden on purpose, and have no label.
                 yield "other", word[0], bool(kinds)
@@ -73,4 +104,4 @@ if __name__ == "__main__":
     lines = Path(sys.argv[1]).read_text(encoding="utf-8").split("\n")
     scores = asyncio.run(score([json.loads(line) for line in lines if line], show="--show" in sys.argv))
     for counted, (part, whole) in scores.items():
-        print(f"{counted:30} {part:5} of {whole:5} hidden {part / whole:6.1%}")
+        print(f"{counted:30} {part:5} of {whole:5} {part / whole:6.1%}")
