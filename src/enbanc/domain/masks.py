@@ -89,9 +89,11 @@ class Choice(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """The request that made a release. It is undone alone, with its copies, if that request is refused."""
 
 
-class Mask(msgspec.Struct, frozen=True):
+class Mask(msgspec.Struct, frozen=True, omit_defaults=True):
     placeholder: str
     text: str
+    shares_stop: bool = False
+    """A full stop after the placeholder is the one that `text` ends in, as in Inc."""
 
 
 class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
@@ -109,12 +111,13 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
 
     def reveal(self, text: str, before: str = "", after: str = "") -> str:
         """`text`, between `before` and `after`. A placeholder that the models made up stays as it is."""
-
-        def real(found: re.Match[str]) -> str:
-            prose = found.end() > len(text) or (self.rule > 1 and _is_prose(found, before))
-            return found[0] if prose else self._real.get(found[0].strip("[]"), found[0])
-
-        return _PLACEHOLDER[self.rule].sub(real, text + after).removesuffix(after)
+        pieces, at = [], int(text[:1] == "." and before[before.rfind("[") :] in self._sharing)
+        for found in _PLACEHOLDER[self.rule].finditer(text + after):
+            if found.end() <= len(text) and not (self.rule > 1 and _is_prose(found, before)):
+                label = found[0].strip("[]")
+                pieces += [text[at : found.start()], self._real.get(label, found[0])]
+                at = found.end() + (text.startswith(".", found.end()) and f"[{label}]" in self._sharing)
+        return "".join([*pieces, text[at:]])
 
     def unfinished(self, text: str) -> str:
         """The end of `text` that cannot be revealed until more is known."""
@@ -146,6 +149,10 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
     def own_labels(self) -> set[str]:
         """The prompt's words that look like a bare placeholder."""
         return set(LABEL.findall(self.prompt)) - self._real.keys()
+
+    @functools.cached_property
+    def _sharing(self) -> set[str]:
+        return {mask.placeholder for mask in self.masks if mask.shares_stop}
 
     @functools.cached_property
     def _real(self) -> dict[str, str]:

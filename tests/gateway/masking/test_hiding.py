@@ -10,8 +10,10 @@ from enbanc.domain.masks import RULE, Mask, Masking, Terms
 from enbanc.domain.request import RequestError
 from enbanc.gateway.masking.hiding import hide
 from enbanc.gateway.masking.matching import Abandoned, Effort
+from enbanc.gateway.masking.parties import with_short_forms
 
 FOUND = {"Acme": "Party", "Acme Ltd": "Party", "Jo O'Roe": "Person", "Ltd Jo": "Party", "$5": "Amount"}
+FOUND["Zed Inc."] = "Party"
 WORDS = frozenset(("acme", "cook", "grant", "granted", "her", "on", "other", "one", "project", "street"))
 
 
@@ -27,7 +29,7 @@ def ordinary(word: str) -> bool:
             Terms(),
             "[PARTY 1] owes [Party 1]'s agent [Amount 1], not $50",
         ),
-        ("Acme Ltd or Acme\nLtd or Acme", Terms(), "[Party 1] or [Party 1-2] or [Party 2]"),
+        ("Acme Ltd or Acme\nLtd or Acme", Terms(), "[Party 1] or [Party 1-2] or [Party 1-3]"),
         ("the acme of Acmes, AcmeCloud", Terms(), "the acme of [Party 1]s, [Party 1]Cloud"),
         ("Jo O’Roe, but Acme Ltd Jo O'Roe", Terms(), "[Person 1], but [Party 1]"),
         ("[Party 1], Party 2 and Acme", Terms(), "[Party 1], Party 2 and [Party 3]"),
@@ -53,11 +55,11 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
         ),
         ("kqv", "kqvptyltd, kqvcoltd", "[Name 1]ptyltd, [Name 1]coltd"),
         ("kqv", "kqvptylimited, kqvgmbhcokg", "[Name 1]ptylimited, [Name 1]gmbhcokg"),
-        ("RIN", "rinse, rinab", "rinse, rinab"),
+        ("RIN", "rinse, rinab", "rinse, [Name 1]ab"),
         ("BP", "bpag, bpaps, bpse", "[Name 1]ag, [Name 1]aps, [Name 1]se"),
         ("ING", "ingnv, ingbv, ingcokg", "[Name 1]nv, [Name 1]bv, [Name 1]cokg"),
         ("SN", "snag, snaps", "snag, snaps"),
-        ("FT", "FTSE", "FTSE"),
+        ("SAP", "sapse, mysapbid, sapling", "[Name 1]se, my[Name 1]bid, sapling"),
         ("kqv", "kqvco, kqvltd, kqvgmbh", "[Name 1]co, [Name 1]ltd, [Name 1]gmbh"),
         ("AXA", "AXA, taxable", "[Name 1], taxable"),
         ("TUI", "TUI, gratuity", "[Name 1], gratuity"),
@@ -75,14 +77,32 @@ def test_short_terms_marks_and_umlauts(term: str, text: str, expected: str) -> N
     assert hide([text], {}, Terms((term,)), (), ordinary).texts == [expected]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of a word such as lapse")
-def test_a_short_term_is_hidden_before_a_legal_form_that_also_ends_words() -> None:
-    assert hide(["sapse"], {}, Terms(("SAP",)), (), ordinary).texts == ["[Name 1]se"]
-
-
-@given(
-    st.lists(st.sampled_from([*FOUND, "ACME", " ", "\n", "[", "]", "[Party 1]", "Party 2", "-", "1", "x"]))
+@pytest.mark.parametrize(
+    ("found", "expected"),
+    [
+        ("Kest, Kest Oil Ltd, Kest Oil, Kest Oil Limited, KOL", "1-2, 1, 1-3, 1-4, 1"),
+        ("Ida M. Roe, Ida Roe, Roe, Ida", "1, 1-2, 1-3, 1-4"),
+        ("Ida Roe, Tom Roe, Roe, Tom", "1, 2, 3, 2-2"),
+        ("Kest Oil Ltd, Kest Oil Inc, Kest Ltd, Kest Oil", "1, 2, 3, 4"),
+        ("Kest Oil Europe Ltd, Kest Oil Ltd, Kest Oil", "1, 2, 2-2"),
+    ],
 )
+def test_a_party_has_one_number_and_shares_it_with_no_other(found: str, expected: str) -> None:
+    [masked] = hide([found], dict.fromkeys(found.split(", "), "Party"), Terms(), (), ordinary).texts
+    assert re.sub(r"(?i)\[party |\]", "", masked) == expected
+
+
+def test_a_short_name_takes_the_number_that_a_parent_gave_its_party() -> None:
+    inherited = [Mask("[Party 1]", "Acme Ltd"), Mask("[Party 2]", "Kest Oil Ltd")]
+    assert hide(["Ask Kest"], {"Kest": "Person"}, Terms(), inherited, ordinary).texts == ["Ask [Party 2-2]"]
+
+
+def test_a_known_short_form_has_no_short_forms() -> None:
+    remembered = with_short_forms([("Kest Widgets Ltd", "Party")], ordinary)
+    assert with_short_forms(remembered.items(), ordinary) == remembered
+
+
+@given(st.lists(st.sampled_from([*FOUND, "ACME", " ", "\n", "[", "]", "[Party 1]", "Party 2", *"-1x.X"])))
 def test_revealing_gives_the_text_back(parts: list[str]) -> None:
     text = "".join(parts)
     [masked], masks, _ = hide([text], FOUND, Terms(), [Mask("[Party 2]", "Acme")], ordinary)
@@ -113,6 +133,7 @@ def test_revealing_gives_the_text_back(parts: list[str]) -> None:
         ("EUR 125,000", "EUR\xa0125\u202f000, EUR\n125.000¹", "#, #¹"),
         ("14 Harbour Street", "14\xa0Harbour\nStreet", "#"),
         ("Acme Inc.", "Acme Inc. or Acme, Inc", "# or #"),
+        ("Acme Inc.", "For Acme Inc. Be fair to Acme Inc.", "For #. Be fair to #."),
         ("C++", "C++ but not C", "# but not C"),
         ("Grant", "granted to Grant", "granted to #"),
         ("Heron", "serve her on the other one", "serve her on the other one"),
@@ -156,6 +177,22 @@ def test_a_found_name_needs_its_capital_only_if_it_is_an_ordinary_word() -> None
 def test_a_release_frees_the_whole_name_and_no_other(terms: Terms, expected: str) -> None:
     found = dict.fromkeys(("Ida Marlowe", "Ida", "Marlowe", "Tom Marlowe"), "Person")
     assert hide(["Ida Marlowe and Tom Marlowe"], found, terms, (), ordinary).texts == [expected]
+
+
+@pytest.mark.parametrize(
+    ("text", "released", "expected"),
+    [
+        ("Kest Oil Ltd pays. Give Kest Oil Ltd", "Give Kest Oil Ltd", "[Party 1] pays. Give [Party 1]"),
+        ("Give Kest Oil Ltd", "Give Kest Oil Ltd", "Give [Party 1]"),
+        ("Kest pays Kest Oil Ltd", "Kest Oil Ltd", "[Party 1] pays [Party 1] Oil Ltd"),
+        ("at 1 Kest Road", "1 Kest Road", "at 1 [Party 1] Road"),
+        ("$5 or $5,000", "$5,000", "[Amount 1] or $5,000"),
+    ],
+)
+def test_a_release_uncovers_no_other_name_inside_it(text: str, released: str, expected: str) -> None:
+    found = {"Give Kest Oil Ltd": "Party", "1 Kest Road": "Address", "$5": "Amount", "$5,000": "Amount"}
+    found |= with_short_forms([("Kest Oil Ltd", "Party")], ordinary)
+    assert hide([text], found, Terms(release=(released,)), (), ordinary).texts == [expected]
 
 
 def test_only_the_rest_of_a_term_that_starts_in_published_text_is_hidden() -> None:

@@ -30,10 +30,10 @@ async def preview(user: Client, prompt: str, **fields: Any) -> str:
 async def test_each_kind_is_found_and_the_words_of_the_trade_are_left(rig: Rig) -> None:
     for text, expected in {
         'Harrowgate Dynamics, Inc., a Delaware firm of 12 Elm Drive, Troy, NY 12180 ("Harrowgate")': (
-            '[Party 1], a Delaware firm of [Address 1] ("[Party 2]")'
+            '[Party 1], a Delaware firm of [Address 1] ("[Party 1-2]")'
         ),
         "Write to Priya Raghunathan at p.r@example.com or +44 20 7946 0958. Ms Raghunathan decides.": (
-            "Write to [Person 1] at [Email 1] or [Phone 1]. Ms [Person 2] decides."
+            "Write to [Person 1] at [Email 1] or [Phone 1]. Ms [Person 1-2] decides."
         ),
         "Pay US$1,250.50, 5 million euros or Two Hundred Dollars in 30 days.": (
             "Pay [Amount 1], [Amount 2] or [Amount 3] in 30 days."
@@ -201,7 +201,7 @@ async def test_a_precedent_that_ends_in_mid_line_unmasks_nothing(rig: Rig) -> No
 async def test_blanks_do_not_defeat_detection_and_neighbours_stay_apart(rig: Rig) -> None:
     for text, expected in {
         "EUR\xa0125,000 or EUR\n7,000 at 14\xa0Harbour\nStreet": "[Amount 1] or [Amount 2] at [Address 1]",
-        "Quillon Ltd has quillon_notes.txt for quillon": "[Party 1] has [Party 2]_notes.txt for [Party 2]",
+        "Quillon Ltd has quillon_notes for quillon": "[Party 1] has [Party 1-2]_notes for [Party 1-2]",
         "Pay Ida Marlowe US$900 now": "Pay [Person 1] [Amount 1] now",
     }.items():
         assert await preview(rig.user, text) == expected

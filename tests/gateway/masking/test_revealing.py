@@ -78,6 +78,19 @@ def test_only_what_may_begin_a_placeholder_is_held_back(tokenizer: Tokenizer) ->
     assert (said, stream.held) == (" pay Quarle and ", "Tenth")
 
 
+@pytest.mark.parametrize(
+    ("shares", "shown"), [(True, " Z Inc. Z Inc.. Z Inc. "), (False, " Z Inc.. Z Inc... Z Inc.. ")]
+)
+def test_a_name_shares_its_stop_with_the_sentence_unless_it_was_stored_without(
+    tokenizer: Tokenizer, shares: bool, shown: str
+) -> None:
+    masking = Masking("To", (), (Mask("[Party 1]", "Z Inc.", shares),), Terms(), rule=RULE)
+    tokens = [tokenizer.pieces.index(bytes([each])) for each in b" [Party 1]. [Party 1].. Party 1. "]
+    for cut in range(len(tokens)):
+        stream = RevealedStream(tokenizer, tokenizer.encode("To"), Settings(seed=0), masking)
+        assert stream.feed(tokens[:cut]).text + stream.feed(tokens[cut:]).text + stream.held == shown
+
+
 def test_a_draft_that_ends_by_itself_ends_in_a_whole_number(tokenizer: Tokenizer) -> None:
     assert read(tokenizer, "to Party 1", RULE, eos=True) == " to |Quarle"
     assert read(tokenizer, "to [Party 1] or", RULE, ("]",)) == " to |Quarle"

@@ -9,6 +9,8 @@ from enbanc.domain.masks import LABEL, LONGEST_MASK, MAX_MASKS, Mask, Terms
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import label_key, term_key
 from enbanc.gateway.masking.matching import Effort, Haystack, Term
+from enbanc.gateway.masking.parties import full_names, short_forms
+from enbanc.gateway.masking.sentences import ends_a_sentence
 from enbanc.gateway.masking.words import Ordinary
 
 OWN = "Name"
@@ -48,7 +50,7 @@ def hide(
     kinds = {**found, **{mask.text: kind_of(mask.placeholder) for mask in inherited}}
     haystack = Haystack(texts, ordinary, effort or Effort())
     starts = [*public, *[0] * (len(texts) - len(public))]
-    spans, matched = _spans(haystack, kinds, terms, starts)
+    spans, matched = _spans(haystack, kinds, terms, starts, ordinary)
     spellings = {text[a:b]: kind for text, own in zip(texts, spans, strict=True) for a, b, kind in own}
     _name(spellings, placeholders, taken)
     # The models may write any placeholder, and one that is not in this prompt must not become a name.
@@ -60,10 +62,12 @@ def hide(
     for text, own in zip(texts, spans, strict=True):
         parts, at = [], 0
         for start, end, _ in own:
-            parts += [text[at:start], placeholders[text[start:end]]]
+            stop = text[end - 1] == "." and (text.startswith(".", end) or ends_a_sentence(text, end))
+            parts += [text[at:start], placeholders[text[start:end]], "." * stop]
             at = end
         masked.append("".join([*parts, text[at:]]))
-    return Hidden(masked, tuple(Mask(label, text) for text, label in placeholders.items()), matched)
+    masks = tuple(Mask(label, text, text.endswith(".")) for text, label in placeholders.items())
+    return Hidden(masked, masks, matched)
 
 
 def kind_of(placeholder: str) -> str:
@@ -71,22 +75,39 @@ def kind_of(placeholder: str) -> str:
 
 
 def _spans(
-    haystack: Haystack, kinds: Mapping[str, str], terms: Terms, starts: Sequence[int]
+    haystack: Haystack, kinds: Mapping[str, str], terms: Terms, starts: Sequence[int], ordinary: Ordinary
 ) -> tuple[list[list[_Span]], set[str]]:
-    """What to hide in each text from its start on. A release frees the detected words inside it too."""
+    """What to hide in each text from its start on.
+
+    Inside a released term only amounts are freed, and those of its own short forms that are not masked alone.
+    """
     released = set(map(term_key, terms.release))
+    matched, detected = set(), {term: term_key(term) for term in kinds}
     freed = [bytearray(len(text)) for text in haystack.texts]
     for term in terms.release:
         for number, start, end in haystack.find(Term(term, own=True), whole=True):
             if term_key(haystack.texts[number][start:end]) in released:
                 freed[number][start:end] = b"\1" * (end - start)
+    own_forms = {
+        term_key(form)
+        for term, kind in kinds.items()
+        if detected[term] in released
+        for form in short_forms(term, kind, ordinary)
+    }
     spans: list[list[_Span]] = [[] for _ in starts]
-    matched, detected = set(), {term: term_key(term) for term in kinds}
+    inside: list[tuple[int, _Span, str]] = []
     for term, kind in kinds.items():
         if detected[term] not in released:
             for number, start, end in haystack.find(Term(term, own=False)):
                 if end > starts[number] and 0 in freed[number][start:end]:
                     spans[number].append((start, end, kind))
+                elif end > starts[number] and kind != "Amount":
+                    inside.append((number, (start, end, kind), detected[term]))
+    alone = {text[a:b] for text, own in zip(haystack.texts, spans, strict=True) for a, b, _ in _merged(own)}
+    own_forms -= set(map(term_key, alone))
+    for number, span, key in inside:
+        if key not in own_forms:
+            spans[number].append(span)
     kinds = {key: kinds[term] for term, key in detected.items()}
     for term in terms.hide:
         kind = kinds.get(term_key(term), OWN)
@@ -117,19 +138,24 @@ def _merged(spans: Iterable[_Span]) -> list[_Span]:
 
 
 def _name(spellings: Mapping[str, str], placeholders: dict[str, str], used: set[str]) -> None:
-    """Give each new spelling a placeholder. Acme is [Party 1], ACME [PARTY 1], and a third [Party 1-2]."""
+    """Give each new spelling a placeholder, with one number for each party.
+
+    Acme Ltd is [Party 1], ACME LTD [PARTY 1], and Acme [Party 1-2].
+    """
     taken = set(placeholders.values())
-    labels = {term_key(text): _label(placeholder) for text, placeholder in placeholders.items()}
+    kinds = {**spellings, **{text: kind_of(placeholder) for text, placeholder in placeholders.items()}}
+    full = full_names(kinds)
+    labels = {full[text]: _label(placeholder) for text, placeholder in reversed(placeholders.items())}
     used, counts = used | set(map(_label, taken)), Counter[str]()
-    keys = {text: term_key(text) for text in spellings}
-    for text, kind in spellings.items():
-        while keys[text] not in labels:
+    for text in spellings:
+        kind = kinds[full[text]]
+        while full[text] not in labels:
             counts[kind] += 1
             if (label := f"{kind} {counts[kind]}") not in used:
-                labels[keys[text]] = label
-    for text in sorted(spellings, key=str.isupper):
+                labels[full[text]] = label
+    for text in sorted(spellings, key=lambda text: (text.isupper(), term_key(text) != term_key(full[text]))):
         if text not in placeholders:
-            label = labels[keys[text]]
+            label = labels[full[text]]
             first = [label, label.upper()] if text.isupper() else [label]
             forms = itertools.chain(first, (f"{label}-{number}" for number in itertools.count(2)))
             placeholders[text] = next(f"[{form}]" for form in forms if f"[{form}]" not in taken)

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 
 from enbanc.domain.spelling import plain
 from enbanc.gateway.masking.patterns import CUT_LINK_START, LINK, LINK_PIECE
-from enbanc.gateway.masking.words import GENERIC, GRAMMAR, ROLES, Ordinary, is_among
+from enbanc.gateway.masking.words import GRAMMAR, Ordinary
 
 _START = re.compile(rf"(?P<whole>{LINK.pattern})|{CUT_LINK_START}")
 _NEXT_LINE = re.compile(
@@ -18,8 +18,6 @@ _NEXT_LINE = re.compile(
 _INNER_SIGN = re.compile(r"[/=&%_#?]|\.[a-z]{2,5}\Z")
 _NUMBERING = re.compile(r"\d{1,2}(?:\.\d{1,2})*|\(\w{1,4}")
 _ITEM = re.compile(r"\A\((?:[ivx]{1,4}|[a-z]|\d{1,2})\)")
-_UNFINISHED = re.compile("[-\u2010\u2011\xad_&=#%+~]")
-"""A line of a link that ends in one of these is hardly its last. One that ends in / often is."""
 _HAS_PATH = re.compile(r"[^/]/(?!/)(?<!:/)|[?#]")
 
 
@@ -41,9 +39,7 @@ def _goes_on(line: re.Match[str], has_path: bool, ordinary: Ordinary) -> bool:
     piece, last = line["piece"], line.string[line.end("edge") - 1]
     if LINK.match(piece) or _NUMBERING.fullmatch(piece) or piece.lower() in GRAMMAR:
         return False
-    is_cut = _UNFINISHED.fullmatch(line["edge"] or last)
-    is_prose = _is_grammar(piece) or (_opens_a_clause(piece) and not is_cut)
-    if is_prose and not _NEXT_LINE.match(line.string, line.end()):
+    if _is_grammar(piece) and not _NEXT_LINE.match(line.string, line.end()):
         return False
     if _INNER_SIGN.search(piece) or plain(last).text in "/-_&=#%+~":  # A soft hyphen becomes nothing.
         return True
@@ -54,11 +50,6 @@ def _goes_on(line: re.Match[str], has_path: bool, ordinary: Ordinary) -> bool:
 def _is_named(line: re.Match[str], named: Mapping[int, int]) -> bool:
     """Whether a term holds all of a line's first word. A name of one word may as well end the link."""
     return named.get(line.start("piece"), 0) >= line.end() + line["piece"].isalpha()
-
-
-def _opens_a_clause(piece: str) -> bool:
-    """Such as Payment or Attention. A word of any contract tells nothing even if a link does end in it."""
-    return piece.istitle() and (is_among(piece, GENERIC) or is_among(piece, ROLES))
 
 
 def _is_grammar(piece: str) -> bool:

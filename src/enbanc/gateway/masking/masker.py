@@ -24,9 +24,8 @@ from enbanc.gateway.masking.clock import Moment, StoreClock
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.hiding import OWN, Hidden, hide, kind_of
 from enbanc.gateway.masking.matching import Effort
-from enbanc.gateway.masking.names import short_forms
+from enbanc.gateway.masking.parties import with_short_forms
 from enbanc.gateway.masking.sources import Sources
-from enbanc.gateway.masking.words import Ordinary
 from enbanc.store import Store
 from enbanc.store.terms import Change, Remembered, matter_key
 
@@ -210,8 +209,3 @@ def _to_remember(masks: Iterable[Mask], detected: dict[str, str]) -> Iterator[tu
 
 def _texts(new: NewSession) -> list[str]:
     return [message.content for message in new.messages] or [new.prompt_text]
-
-
-def with_short_forms(found: Iterable[tuple[str, str]], ordinary: Ordinary) -> dict[str, str]:
-    kinds = dict(found)
-    return {form: kind for term, kind in kinds.items() for form in short_forms(term, kind, ordinary)} | kinds

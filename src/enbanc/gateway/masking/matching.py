@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs
-from enbanc.gateway.masking.runs import is_joined_form
+from enbanc.gateway.masking.dictionary import lemmas
+from enbanc.gateway.masking.runs import JOINED_FORMS
 from enbanc.gateway.masking.words import CALENDAR, GRAMMAR, Ordinary
 
 MOST_MATCHES = 200_000
@@ -101,7 +102,7 @@ class Haystack:
                     continue
                 if needle in bare and self._is_there_by_chance(start, end):
                     continue
-                if self._is_whole(start, end) or (inside and self._is_inside_odd_word(start, end, telling)):
+                if self._is_whole(start, end) or (inside and self._shows(start, end, telling, term.own)):
                     yield from self._located(*self._plain.original(*_with_edges(text, start, end, shown)))
 
     def _places(self, view: View, needle: str) -> Iterator[tuple[int, int]]:
@@ -133,11 +134,11 @@ class Haystack:
         plural = _PLURAL.match(self._plain.text, end)
         return self._is_edge(start) and (self._is_edge(end) or bool(plural and self._is_edge(plural.end())))
 
-    def _is_inside_odd_word(self, start: int, end: int, telling: bool) -> bool:
+    def _shows(self, start: int, end: int, telling: bool, own: bool) -> bool:
         """Heron shows in heronry and myheron. Grant does not in granted, nor Heron in "her onboarding".
 
-        A term that is not `telling` shows only beside a word or a legal form: BP does in bpbid and bpplc,
-        and not in subpoena.
+        A term that is not `telling` shows in no word of the dictionary: BP does in bpse, and not in subpoena.
+        If it was only detected, the rest must be a word or a legal form.
         """
         text = self._plain.text
         if " " in text[start:end] and end - start <= 2 * _TELLING:
@@ -147,10 +148,11 @@ class Haystack:
             first -= 1
         while last - end < _LONGEST_WORD and not self._is_edge(last):
             last += 1
-        rest = text[first:start] + text[end:last]
-        compound = (first == start or last == end) and len(rest) > 2 and self._ordinary(rest)
-        compound |= first == start and is_joined_form(text[start:end], rest)
-        return (telling or compound) and not all(map(self._ordinary, _WORD.findall(text[first:last])))
+        rest, words = text[first:start] + text[end:last], _WORD.findall(text[first:last])
+        if all(self._ordinary(word) or (not telling and lemmas(word)) for word in words):
+            return False
+        is_rest_known = (len(rest) > 2 and self._ordinary(rest)) or bool(JOINED_FORMS.fullmatch(rest))
+        return telling or own or ((first == start or last == end) and is_rest_known)
 
     def _located(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:
         number = bisect.bisect(self._starts, start) - 1

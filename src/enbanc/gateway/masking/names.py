@@ -4,18 +4,22 @@ Every run of capitalised words is a candidate. The model is one witness among se
 contract's defined terms for names, and stops short of a name's end.
 """
 
+import itertools
 import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from enbanc.domain.spelling import plain
-from enbanc.gateway.masking.reading import WORD, Found, Reading, Word, is_abstract, is_generic
+from enbanc.gateway.masking.dictionary import is_base_verb, is_inflected
+from enbanc.gateway.masking.reading import Found, Reading, Word, is_abstract, is_common, is_generic
 from enbanc.gateway.masking.runs import FORMS, PARTICLE, Run, runs
-from enbanc.gateway.masking.words import BODIES, CALENDAR, DETERMINERS, HONORIFICS, Ordinary, listed
+from enbanc.gateway.masking.sentences import ends_a_sentence, is_command, is_subject, opens_a_sentence
+from enbanc.gateway.masking.words import BODIES, CALENDAR, DETERMINERS, HONORIFICS, listed
 
 _LIKELY, _SURE, _CERTAIN = 0.2, 0.6, 0.98
 """The model's chance from which an unusual word counts as a name, an ordinary one does, and an ordinary
 one does in a clause that is all capitals."""
+_UNLIKELY = 0.05
+"""The chance under which no word counts as the start of a name."""
 _LEADING = re.compile(rf"\b(?:{PARTICLE} |(?:al|el|d)['-]){{1,2}}\Z")
 _TRAILING = re.compile(r",? (?:Jr|Sr|JR|SR|II|III|IV)\b|-[a-z]{2,5}\b")
 _UNCASED = re.compile(
@@ -25,8 +29,9 @@ _UNCASED = re.compile(
 _BUILDING = re.compile(
     r"(?i)(?:house|court|park|towers?|cent(?:re|er)|estate|buildings?|place|hall|farm|road|street)$"
 )
-_NO_FORM = re.compile(r"(?i) (?:liab|partner|warrant|to\b)")
+_NO_FORM = re.compile(r"(?i)(?<=limited) (?:liab|partner|warrant|to\b)")
 """What shows "Limited" to be an adjective."""
+_NEEDS_ITS_STOP = re.compile(r"(?i)(?:\b(?:inc|corp|co)|\.\w)\.\Z")
 _PERSON_BEFORE = re.compile(
     r"(?:/s/|\bI,|_{3}|(?i:\b(?:name|by|per|attn|attention|fao|witness|signed|signature|signatory|contact|to"
     r"|from|cc|present|director|secretary|tenant|lessor|lessee|landlord|guarantor|employee|buyer|seller|payee"
@@ -50,6 +55,7 @@ _PUBLIC_BODY = re.compile(
     r"|companies house|land registry|secretary of state|department of|ministry of)\b"
 )
 _BEFORE_A_NUMBER = re.compile(r"(?i)(?: (?:no|number|registration|ref|id|code))?\.?:? #?")
+_TERM_OF = re.compile(r"[A-Z][a-z]+ of \Z")
 _NUMBERS = ("Identifier", "Phone")
 _OF_A_PLACE = re.compile(r"(?i)\b(?:laws?|courts?|union|company|government)\b")
 """What a place's name may go with and name no party, as in New York Law."""
@@ -74,35 +80,41 @@ def names(reading: Reading) -> Iterator[Name]:
         yield from (Name((*found.span(), "Party"), sure=False) for found in _UNCASED.finditer(text))
     for run in runs(reading):
         form = FORMS.search(text, run[0].end, run[-1].end + 40)
-        if form and form.start() <= run[-1].end and not _NO_FORM.match(text, form.end()):
-            if _is_company(reading, [word for word in run if word.end <= form.start()]):
-                yield Name((run[0].start, max(form.end(), run[-1].end), "Party"), sure=True)
+        form = form if form and form.start() <= run[-1].end else None
+        own = [word for word in run if not form or word.end <= form.start()]
+        end = max(form.end() if form else 0, run[-1].end)
+        lead = _words_before_name(reading, own, end)
+        run, own = run[lead:], own[lead:]
+        if form and not _NO_FORM.match(text, end):
+            if text[end - 1] == "." and ends_a_sentence(reading.text, end):
+                end -= not _NEEDS_ITS_STOP.search(form[0])
+            if _is_company(reading, own):
+                yield Name((run[0].start, end, "Party"), sure=True)
         elif judged := _judged(reading, run := _trimmed(reading, run)):
             start, end, (kind, sure) = run[0].start, run[-1].end, judged
             if kind == "Person":
-                start = lead.start() if (lead := _LEADING.search(text, max(0, start - 12), start)) else start
+                start = van.start() if (van := _LEADING.search(text, max(0, start - 12), start)) else start
                 end = trail.end() if (trail := _TRAILING.match(text, end)) else end
             yield Name((start, reading.closed(start, end), kind), sure)
 
 
-def short_forms(name: str, kind: str, ordinary: Ordinary) -> list[str]:
-    """Acme Widgets Ltd is also Acme Widgets and Acme, and Jane Roe is also Jane and Roe."""
-    text = plain(name).text.replace("\n", " ")
-    form = FORMS.search(text)
-    words = list(WORD.finditer(text, 0, form.start() if form else len(text)))
-    named = [word[0] for word in words if len(word[0]) > 1 and word[0][0].isupper()]
-    telling = [word for word in named if not is_generic(word)]
-    # The model often takes a person who is a party to a contract for a firm.
-    may_be_person = not form and len(named) in (2, 3) and not any(word.lower() in BODIES for word in named)
-    if kind == "Person" or (kind == "Party" and may_be_person and telling == named):
-        parts = [word for word in named if word in telling or word == named[-1]]
-        return [word for word in parts if len(word) > 2 or not (ordinary(word) or word in ("Jr", "JR", "II"))]
-    if kind != "Party" or not telling:
-        return []
-    ends = {words[-1].end(), *(word.end() for word in words[1:2] if word[0] in named)}
-    first = words[0][0]
-    alone = first in telling and len(first) > 2 and (not ordinary(first) or (form and len(telling) == 1))
-    return [text[:end] for end in sorted(ends) if telling[0] in text[:end]] + [first] * bool(alone)
+def _words_before_name(reading: Reading, run: Run, end: int) -> int:
+    """How many of its first words have their capital as a sentence's opening, or as a defined term."""
+    first, rest = run[0], run[1:]
+    if not rest or rest[0].gap != " " or _PERSON_BEFORE.search(reading.before(first.start)):
+        return 0
+    if reading.previous(first) in DETERMINERS:
+        terms = itertools.takewhile(lambda word: is_generic(word.text) and word.guess.chance < _LIKELY, run)
+        count = len(list(terms))
+        adjoins = 0 < count < len(run) and run[count - 1].end + 1 == run[count].start
+        return count if adjoins and run[count].gap == " " and not is_common(run[count].text) else 0
+    is_name_left = len(rest) > 1 or not is_generic(rest[0].text)
+    if not (
+        is_name_left and first.text.istitle() and len(first.text) > 1 and opens_a_sentence(reading, first)
+    ):
+        return 0
+    doubted = first.guess.chance < (_SURE if is_base_verb(first.text) else _UNLIKELY) <= rest[0].guess.chance
+    return doubted or is_command(reading, first, len(rest), end)
 
 
 def _is_company(reading: Reading, run: Run) -> bool:
@@ -167,7 +179,16 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
         return kind, is_firm or sure
     if introduced and previous not in DETERMINERS:
         return kind, False
+    if not is_person and _may_be_defined(reading, run) and min(word.guess.chance for word in own) < _CERTAIN:
+        return None
     return (kind, sure) if any(_is_named(reading, word, run) for word in telling) else None
+
+
+def _may_be_defined(reading: Reading, run: Run) -> bool:
+    """Common words in the shape of a defined term: Casks, Grid Connection Costs, or Life in End of Life."""
+    last, before = run[-1].text, reading.before(run[0].start)
+    has_shape = is_generic(last) or is_inflected(last, "NOUN") or _TERM_OF.search(before)
+    return bool(has_shape) and all(is_common(word.text) for word in run) and not is_subject(reading, run[-1])
 
 
 def _is_named(reading: Reading, word: Word, run: Run) -> bool:

@@ -6,8 +6,9 @@ _DIGITS = r"\d(?:[\d,.']{0,20}\d)?(?: \d{3}\b){0,4}"
 _SCALE = r"(?: ?(?i:thousand|million|billion|bn|mm|[km])\b)"
 _FIGURE = f"{_DIGITS}{_SCALE}?"
 _NOT_MONEY = r"(?i: ?%| per ?cent|(?: business| working| calendar)?[ -](?:hour|day|week|month|year)s?\b)"
-_UP_TO = rf"(?:-(?>{_FIGURE})(?!\w|{_NOT_MONEY})|(?: - | to ){_DIGITS}{_SCALE})"
-"""The rest of a range, as in $10-15 million."""
+_JOIN = r"(?: ?- ?|,? (?i:to|and|or|through) )"
+_UP_TO = rf"(?:{_JOIN}(?>{_FIGURE})(?!\w|{_NOT_MONEY}|[ -][A-Z][a-z]))"
+"""The rest of a range. In doubt a figure is money, unless its unit or a name follows it."""
 _CURRENCY = (
     r"(?:(?:\b(?:U\.?S\.?D?|CAD?|Cdn|AU?|NZ|HK|[SR]) ?)?[$€£¥₹₪₩]"
     r"|\b(?:USD|EUR|GBP|CHF|CAD|AUD|JPY|RMB|CNY|HKD|SGD|INR|NIS|SEK|Rs\.?))"
@@ -36,8 +37,8 @@ CUT_LINK_START = rf"{LINK_START}|\b(?:(?i:https?:/?)|{_SITE})(?=[^\S\n]*{_WRAP}[
 DETAILS = {
     "Website": re.compile(rf"{LINK.pattern}|\b{_SITE}"),
     "Amount": re.compile(
-        rf"{_CURRENCY} ?{_FIGURE}{_UP_TO}?"
-        rf"|\b{_FIGURE}(?:-{_FIGURE})? ?(?:{_MONEY}|{_CURRENCY}(?! ?\d|\w))"
-        rf"|\b{_NUMBER}(?:[ -](?:and )?{_NUMBER}){{0,12}} (?:and \w\w/100 )?{_MONEY}"
+        rf"{_CURRENCY} ?{_FIGURE}{_UP_TO}{{0,4}}(?: {_MONEY})?"
+        rf"|\b{_FIGURE}(?:{_JOIN}{_FIGURE}){{0,4}} ?(?:{_MONEY}|{_CURRENCY}(?! ?\d|\w))"
+        rf"|\b{_NUMBER}(?:(?:[ -]|{_JOIN}){_NUMBER}){{0,24}} (?:and \w\w/100 )?{_MONEY}"
     ),
 }

@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from enbanc.gateway.masking.dictionary import lemmas
 from enbanc.gateway.masking.recogniser import Guess, Recogniser
 from enbanc.gateway.masking.words import GENERIC, GRAMMAR, HONORIFICS, PLACES, PUBLIC, ROLES, is_among
 
@@ -117,6 +118,11 @@ def is_wrap(text: str, at: int) -> bool:
 
 def is_generic(word: str) -> bool:
     return word.lower() in GRAMMAR or any(is_among(word, words) for words in (GENERIC, ROLES, PUBLIC))
+
+
+def is_common(word: str) -> bool:
+    """Whether a contract or the dictionary has it."""
+    return is_generic(word) or bool(lemmas(word))
 
 
 def is_abstract(word: str) -> bool:

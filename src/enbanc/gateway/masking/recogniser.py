@@ -24,7 +24,7 @@ _KINDS = ("MISC", "PER", "ORG", "LOC")
 _WINDOW, _OVERLAP = 128, 16
 """Tokens. The model learned from single sentences, and misses more in longer text."""
 _FETCH_S = 1800
-_EXTRA = ("ctranslate2", "phonenumbers", "stdnum")
+_EXTRA = ("ctranslate2", "lemminflect", "phonenumbers", "stdnum")
 
 
 class RecogniserError(Exception):

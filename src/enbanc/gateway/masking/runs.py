@@ -3,8 +3,8 @@
 import re
 from collections.abc import Iterator, Sequence
 
-from enbanc.gateway.masking.reading import Reading, Word, is_generic, is_wrap
-from enbanc.gateway.masking.words import BODIES, CALENDAR, GRAMMAR, HONORIFICS, ROLES, is_among
+from enbanc.gateway.masking.reading import Reading, Word, is_common, is_generic, is_wrap
+from enbanc.gateway.masking.words import BODIES, CALENDAR, DETERMINERS, GRAMMAR, HONORIFICS, ROLES, is_among
 
 Run = Sequence[Word]
 
@@ -15,9 +15,10 @@ _FORM_NAME = (
     r"|AB|SE|SAS|KG|KK|ASA|DAC|CIC|ULC|FZE|FZCO|PJSC|JSC|(?<=[a-z] )AS"
     r"|(?=[A-Z])(?i:limited|incorporated|corporation))"
 )
-_FORM = rf"{_FORM_NAME}(?![^\W_]| [A-Z]?\d)"
-_JOINED_FORMS = f"{_FORM_NAME}{{1,4}}"
-FORMS = re.compile(rf"(?:(?:,? (?:& )?|-)\(?{_FORM}(?:\.(?=[ ,;)]|$))?(?:\)(?= L))?){{1,4}}")
+_FORM = rf"{_FORM_NAME}(?![^\W_]|(?<=\b[A-Z]{{2}}) (?:[A-Z]\d|\d{{4}}))"
+JOINED_FORMS = re.compile(f"{_FORM_NAME}{{1,4}}", re.IGNORECASE)
+"""As in a domain's name: ptyltd."""
+FORMS = re.compile(rf"(?:(?:,? (?:& )?|-)\(?{_FORM}(?:\.(?![\w.]))?(?:\)(?= L))?){{1,4}}")
 """A company's legal form, or several, as in GmbH & Co. KG."""
 PARTICLE = (
     r"(?:d[aeiou]|d[aeo]s|del|della|de[nr]|l[ae]|van|von|te[nr]|zu|bin"
@@ -30,21 +31,11 @@ _FORM_AHEAD = re.compile(rf"(?: (?:of )?[A-Z]\w+){{0,2}},? {_FORM}")
 _SHORT_WORDS = re.compile(r"(?: [a-z]{1,4}){1,2} ")
 _YEAR = re.compile(r" (?:19|20)\d\d ")
 _DAY = re.compile(r"\d(?:st|nd|rd|th)?(?: day of| of)? \Z")
-_STARTS_NO_WORD = re.compile("(?i)[bcdfghjklmnpqrtvwxz][bcdfgjkmpqstvxz]")
-_ENDS_NO_WORD = re.compile(r"(?:[bn]v|k[gk]|kft|ulc|fze|fzco|jsc)\Z")
 _HAS_A_SEAT = ("bank", "university", "college", "institute", "society", "school", "church", "estate")
+_NAMED_AFTER = ("borough", "city", "county", "district", "house", "town")
+_BEFORE_A_TERM = DETERMINERS | {"all", "and", "or"}
 _LONGEST = 12
 """Words."""
-
-
-def is_joined_form(name: str, letters: str) -> bool:
-    """As in a domain's name: ptyltd.
-
-    SE and AB also end lapse and Arab, so a short form that needs its capitals counts only in what is no word.
-    """
-    is_no_word = letters.islower() and (_STARTS_NO_WORD.match(name) or _ENDS_NO_WORD.search(letters))
-    any_case = len(letters) > 4 or is_no_word
-    return bool(re.fullmatch(_JOINED_FORMS, letters.title(), re.IGNORECASE if any_case else 0))
 
 
 def runs(reading: Reading) -> Iterator[Run]:
@@ -115,12 +106,14 @@ def _is_linked(reading: Reading, run: Run, word: Word) -> bool:
     if gap.lower() == "'s ":
         return (
             (joiner.kind == "ORG" and joiner.chance > 0.6)
-            or not is_generic(word.text)
+            or not is_common(word.text)
             or (word.text.lower() in BODIES and not is_among(word.text, ROLES))
         )
     if _JOINER.fullmatch(gap):
         # The model tells "Roe and Sons" from "Roe and Doe".
         is_seat = last.text.lower() in _HAS_A_SEAT and "and" not in gap.lower()
+        if not is_seat and _is_defined_term(reading, run, word):
+            return False
         is_firm = "and" in gap.lower() and re.match(r"(?i)(?:sons?|co|company|partners|associates)\b", ahead)
         return is_seat or bool(is_firm) or (joiner.kind == "ORG" and joiner.chance > 0.6)
     if _YEAR.fullmatch(gap):
@@ -128,3 +121,15 @@ def _is_linked(reading: Reading, run: Run, word: Word) -> bool:
     if _SHORT_WORDS.fullmatch(gap) and joiner.chance > 0.6 and gap.strip() not in GRAMMAR - {"an"}:
         return True
     return bool(_LINK.fullmatch(gap) or _LINK.fullmatch(last.text[-1] + gap))
+
+
+def _is_defined_term(reading: Reading, run: Run, owner: Word) -> bool:
+    """Such as the Trade Secrets of Acme. The model takes all of that for one name."""
+    if run[-1].text.lower() in _NAMED_AFTER:
+        return False
+    text, is_term = reading.flat, all(is_generic(word.text) for word in run)
+    if reading.previous(run[0]) not in _BEFORE_A_TERM:
+        return is_term and not (is_common(owner.text) or reading.is_place(owner))
+    if _FORM_AHEAD.match(text, owner.end) and not (reading.is_place(owner) and FORMS.match(text, owner.end)):
+        return all(is_common(word.text) for word in run)
+    return is_term and not (is_generic(owner.text) or reading.is_place(owner))

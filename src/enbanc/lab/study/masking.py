@@ -10,14 +10,14 @@ import json
 import re
 import sys
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from enbanc.domain.masks import Terms
+from enbanc.domain.masks import Mask, Terms
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.hiding import hide, kind_of
-from enbanc.gateway.masking.masker import with_short_forms
+from enbanc.gateway.masking.parties import with_short_forms
 from enbanc.gateway.masking.words import HONORIFICS
 
 _WORD = re.compile(r"[^\W_]+")
@@ -35,7 +35,7 @@ async def score(passages: list[dict[str, Any]], *, show: bool = False) -> dict[s
         text = passage["text"]
         found = with_short_forms((await detector.terms("", text)).items(), ordinary)
         [masked], masks, _ = hide([text], found, Terms(), (), ordinary)
-        covers = _covers(masked, {mask.placeholder: mask.text for mask in masks})
+        covers = _covers(masked, masks)
         mentions = _mentions(text, passage["spans"])
         if any("party" in span for span in passage["spans"]):
             intact = _is_intact(text, mentions, covers, masked)
@@ -52,8 +52,11 @@ async def score(passages: list[dict[str, Any]], *, show: bool = False) -> dict[s
     return {what: (hidden[what], total[what]) for what in sorted(total)}
 
 
-def _covers(masked: str, real: dict[str, str]) -> list[str]:
+def _covers(masked: str, masks: Sequence[Mask]) -> list[str]:
     """For each character of the real text, the placeholder that hides it, if any."""
+    real = {mask.placeholder: mask.text for mask in masks}
+    for mask in masks:
+        masked = masked.replace(mask.placeholder + "." * mask.shares_stop, mask.placeholder)
     parts = _PLACEHOLDER.split(masked)
     return [part if part in real else "" for part in parts for _ in real.get(part, part)]
 
