@@ -75,6 +75,27 @@ async def reports(trio: Trio, node: int, wanted: Callable[[Status], bool]) -> No
             await asyncio.sleep(0.1)
 
 
+async def seal_on_trust(ask: outcomes.Ask, data: Path) -> None:
+    outcomes.trust(data)
+    assert await outcomes.compare(ask, data, []) == ""
+    outcomes.end_trust(data)
+
+
+def verified(data: Path) -> bool:
+    return bool((seal := outcomes.latest(data)) and not seal.doubt)
+
+
+def stand_in(now: dict[str, int], commits: Callable[..., tuple[Any, ...]] | None = None) -> outcomes.Ask:
+    """Answers for PostgreSQL. `commits` takes a span of the log, which by default has none."""
+
+    async def ask(sql: str, *span: int) -> Sequence[Any]:
+        if sql == outcomes._COMMITS:
+            return [commits(*span) if commits else (None, None, None)]
+        return [(7, 1) if sql == outcomes._HISTORY else (now.get(sql),)]
+
+    return ask
+
+
 def condemned_since(trio: Trio, since: list[int]) -> list[int]:
     return [node for node in range(3) if "the database is damaged" in trio.log(node)[since[node] :]]
 
@@ -93,7 +114,7 @@ async def test_any_changed_outcome_is_found_before_and_after_it_is_sealed(trio: 
 
     await admin.execute("CREATE TABLE public.ended (n int)")
     await checkpoint()
-    assert await check() == ""
+    await seal_on_trust(functools.partial(fetch, admin), tmp_path)
     xids = []
     for begin, end in ("BEGIN", "COMMIT"), ("BEGIN", "ROLLBACK"), ("BEGIN; SAVEPOINT inside", "COMMIT"):
         await admin.execute(begin)
@@ -224,7 +245,7 @@ async def test_a_copy_is_checked_though_its_source_has_sealed_again(trio: Trio, 
     await burn(trio, primary, xid + 16 * SECTOR)
     await admin.execute("CHECKPOINT")
     shutil.copytree(record, source / "pg_xact")
-    assert await outcomes.damage(ask, source) == ""
+    await seal_on_trust(ask, source)
     await burn(trio, primary, xid + 17 * SECTOR)
     shutil.copy(source / "enbanc_outcomes", copy)
     flip(copy, xid, 1)
@@ -236,11 +257,14 @@ async def test_a_copy_is_checked_though_its_source_has_sealed_again(trio: Trio, 
     await admin.execute("CHECKPOINT")
     shutil.copytree(record, copy / "pg_xact", dirs_exist_ok=True)  # as replay would leave it
     assert await outcomes.damage(ask, copy) == ""
+    assert verified(copy)
     admin.terminate()
 
 
 @pytest.mark.heavy
-async def test_a_standby_that_lacks_the_log_since_its_seal_is_sound(trio: Trio, tmp_path: Path) -> None:
+async def test_a_standby_that_lacks_the_log_since_its_seal_is_verified_by_anothers(
+    trio: Trio, tmp_path: Path
+) -> None:
     """A new copy with an older seal stands for one that was not checked, or whose replay lags."""
     primary, standby, _ = await trio.healthy()
     await until((seal := trio.folder(primary) / "postgres/enbanc_outcomes").exists)
@@ -253,7 +277,11 @@ async def test_a_standby_that_lacks_the_log_since_its_seal_is_sound(trio: Trio, 
     [(end,)] = await ask(outcomes._END)
     assert await outcomes._commits(ask, json.loads(earlier)["lsn"], end) is None
     assert await outcomes.damage(ask, tmp_path) == ""
-    assert (tmp_path / seal.name).read_bytes() != earlier
+    assert not verified(tmp_path)
+    theirs = outcomes.latest(trio.folder(standby) / "postgres")
+    assert theirs
+    assert await outcomes.compare(ask, tmp_path, [theirs]) == ""
+    assert verified(tmp_path)
     admin.terminate()
 
 
@@ -300,44 +328,6 @@ async def test_an_old_disk_does_not_win_over_what_a_damaged_standby_had_replayed
     async with await open_store(trio.address) as store:
         assert await store.registry.get("late")
     assert not list(trio.folder(victim).glob("followed-*"))
-
-
-_UNVOUCHED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing is left to compare it with"
-)
-
-
-@pytest.mark.parametrize(
-    "lost",
-    [
-        "the seal",
-        "the seal's content",
-        pytest.param("its spare too", marks=_UNVOUCHED),
-        pytest.param("a file of log", marks=_UNVOUCHED),
-    ],
-)
-async def test_a_record_that_nothing_vouches_for_is_not_trusted(tmp_path: Path, lost: str) -> None:
-    now = {outcomes._WRITTEN: 100, outcomes._END: 110, outcomes._OLDEST: 3}
-
-    async def ask(sql: str, *span: int) -> Sequence[Any]:
-        if span and span[0] < now[outcomes._END] - (1 << 24):
-            raise asyncpg.UndefinedFileError("requested WAL segment has already been removed")
-        return [(now[sql],) if sql in now else (None, None, None)]
-
-    (tmp_path / "pg_xact").mkdir()
-    (tmp_path / "pg_xact/0000").write_bytes(b"\0\1")
-    await outcomes.damage(ask, tmp_path)
-    if lost == "the seal":
-        (tmp_path / "enbanc_outcomes").unlink()
-    elif lost == "the seal's content":
-        (tmp_path / "enbanc_outcomes").write_bytes(bytes(512))
-    elif lost == "its spare too":
-        for name in "enbanc_outcomes", "enbanc_outcomes_spare":
-            (tmp_path / name).unlink(missing_ok=True)
-    else:
-        now |= {outcomes._WRITTEN: 2 << 24, outcomes._END: 2 << 24}
-    flip(tmp_path, 4, 1)
-    assert await outcomes.damage(ask, tmp_path)
 
 
 @pytest.mark.heavy
@@ -400,7 +390,7 @@ async def test_damage_that_hides_an_extension_does_not_end_the_check(
     inspection = pages._Inspection(admin, tmp_path, float)
     inspection._ask = ask  # type: ignore[method-assign]
     await inspection.run()  # as in a database that an earlier release made
-    assert await outcomes.damage(ask, tmp_path) == ""
+    await seal_on_trust(ask, tmp_path)
     flip(tmp_path, xid, 1)
     with pytest.raises(pages._Lost, match="pg_xact"):
         await inspection.run()
@@ -417,13 +407,12 @@ async def test_only_files_that_a_vacuum_removes_may_be_missing(
     xids = [(file << 20) + 4 for file in files]
     now = {outcomes._WRITTEN: 100, outcomes._END: 110, outcomes._OLDEST: xids[0]}
 
-    async def ask(sql: str, *span: int) -> Sequence[Any]:
-        if sql in now:
-            return [(now[sql],)]
-        return [(150, [150] * 3, list(map(str, xids))) if span[0] <= 150 < span[1] else (None, None, None)]
+    def commits(start: int, stop: int) -> tuple[Any, ...]:
+        return (150, [150] * 3, list(map(str, xids))) if start <= 150 < stop else (None, None, None)
 
+    ask = stand_in(now, commits)
     (tmp_path / "pg_xact").mkdir()
-    assert await outcomes.damage(ask, tmp_path) == ""
+    await seal_on_trust(ask, tmp_path)
     now[outcomes._END] = 210
     assert await outcomes.damage(ask, tmp_path) == ""  # no checkpoint has had to write them yet
     now[outcomes._WRITTEN] = 200
@@ -445,12 +434,9 @@ async def test_only_files_that_a_vacuum_removes_may_be_missing(
 async def test_a_standby_that_has_yet_to_replay_the_extension_need_not_have_it(tmp_path: Path) -> None:
     """A restarted standby can let clients in at an earlier place than it had reached."""
     now = {outcomes._WRITTEN: 100, outcomes._END: 150, outcomes._OLDEST: 3}
-
-    async def ask(sql: str, *_: int) -> Sequence[Any]:
-        return [(now[sql],) if sql in now else (None, None, None)]
-
+    ask = stand_in(now)
     assert not await outcomes.has_begun(ask, tmp_path)
-    await outcomes.damage(ask, tmp_path)
+    await seal_on_trust(ask, tmp_path)
     now[outcomes._END] = 120
     assert not await outcomes.has_begun(ask, tmp_path)
     now |= {outcomes._WRITTEN: 200, outcomes._END: 250}

@@ -45,7 +45,7 @@ async def test_a_finding_that_waits_for_replay_counts_its_crashes(
     monkeypatch: pytest.MonkeyPatch, found: str, counted: int
 ) -> None:
     member: Any = SimpleNamespace(damaged=False, inspected=False, unchecked=False, reign="", duty=str)
-    member.disk_takes_writes = True
+    member.disk_takes_writes, member.verification = True, MagicMock(due=False)
     replaying = SimpleNamespace(recovering=True)
     readings = iter([replaying, replaying, None, None] * 3)
 

@@ -1,4 +1,4 @@
-"""Nodes of 0.2.0 are replaced one at a time, under load."""
+"""Nodes of earlier releases are replaced under load."""
 
 from pathlib import Path
 
@@ -6,17 +6,19 @@ import pytest
 
 from tests.replica.load import loaded
 from tests.replica.test_rejoining import depose
+from tests.replica.test_unverified import sealed
 from tests.replica.trio import Trio
 from tests.upgrade.releases import unpack
 
 pytestmark = pytest.mark.heavy
 
 
+@pytest.mark.parametrize("release", ["4306bb9", "e57d2b1"])
 @pytest.mark.parametrize("order", ["standbys first", "all at once"])
-async def test_folders_of_the_last_release_open_whole(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, order: str
+async def test_folders_of_earlier_releases_open_whole(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, order: str, release: str
 ) -> None:
-    monkeypatch.setenv("PYTHONPATH", unpack("4306bb9")["PYTHONPATH"])
+    monkeypatch.setenv("PYTHONPATH", unpack(release)["PYTHONPATH"])
     with Trio(tmp_path) as trio:
         monkeypatch.undo()
         roles = await trio.healthy()
@@ -29,4 +31,5 @@ async def test_folders_of_the_last_release_open_whole(
                 trio.start(*indexes)
                 await trio.healthy()
                 await load.advance()
+        await sealed(trio)
         assert "is damaged" not in trio.logs()

@@ -4,6 +4,7 @@ import errno
 import functools
 import json
 import os
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 from types import SimpleNamespace
@@ -12,6 +13,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 import asyncpg
 import pytest
+from msgspec.structs import replace
 
 from enbanc.replica import outcomes, pages
 from enbanc.store.postgres.servers import fetch
@@ -20,6 +22,8 @@ from tests.replica.test_blank_outcomes import (
     condemned_since,
     flip,
     restartpoint,
+    seal_on_trust,
+    verified,
 )
 from tests.replica.test_rejoining import superuser
 from tests.replica.trio import Trio, until
@@ -40,7 +44,7 @@ class Database:
 
     async def ask(self, sql: str, *span: Any) -> Sequence[Any]:
         if sql != outcomes._COMMITS:
-            return [(self.now.get(sql),)]
+            return [(7, 1) if sql == outcomes._HISTORY else (self.now.get(sql),)]
         self.starts.append(span[0])
         if self.errors and (error := self.errors.pop(0)):
             raise error
@@ -57,7 +61,8 @@ async def database(tmp_path: Path) -> Database:
     (tmp_path / "pg_xact").mkdir()
     (tmp_path / "pg_xact/0000").write_bytes(b"\0\1")
     made = Database(tmp_path)
-    assert await made.damage() == ""
+    await seal_on_trust(made.ask, tmp_path)
+    made.starts.clear()
     made.now |= {outcomes._WRITTEN: SEALED + FILE, outcomes._END: SEALED + FILE}
     return made
 
@@ -91,6 +96,7 @@ async def test_each_error_of_the_reader_of_the_log_has_its_verdict(
         assert not code.startswith(pages._BAD_FILES)
     else:
         assert bool(await database.damage()) == (verdict == "damage")
+        assert verdict == "damage" or not verified(database.data)
 
 
 async def test_a_reading_that_replay_cancels_goes_on_where_it_was(database: Database) -> None:
@@ -163,22 +169,13 @@ async def test_a_node_whose_old_log_is_cut_short_is_condemned(trio: Trio, size: 
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize(
-    "sealed",
-    [
-        "earlier",
-        pytest.param(
-            "at that record",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="PostgreSQL cannot begin there"
-            ),
-        ),
-    ],
-)
-async def test_the_log_vouches_across_a_record_that_ends_in_a_later_timelines_file(
-    trio: Trio, sealed: str
+async def test_a_record_that_ends_in_a_later_timelines_file_hides_no_wrong_outcome(
+    trio: Trio, tmp_path: Path
 ) -> None:
-    """That timeline began in the second file, and has since ended in a third."""
+    """That timeline began in the second file, and has since ended in a third.
+
+    The log can be read across that record, but PostgreSQL cannot begin at it.
+    """
     primary, *_ = await trio.healthy()
     admin = await administrator(trio, primary)
     await admin.execute("SELECT txid_current(); SELECT pg_switch_wal()")
@@ -206,6 +203,15 @@ async def test_the_log_vouches_across_a_record_that_ends_in_a_later_timelines_fi
     admin = await administrator(trio, primary)
     ask = functools.partial(fetch, admin)
     [(end,)] = await ask(outcomes._END)
-    commits = await outcomes._commits(ask, start if sealed == "earlier" else crossing, end)
+    assert xid in (await outcomes._commits(ask, start, end) or ())
+    await admin.execute("CHECKPOINT")
+    data = trio.folder(primary) / "postgres"
+    shutil.copytree(data / "pg_xact", tmp_path / "pg_xact")
+    (tmp_path / "pg_wal").symlink_to(data / "pg_wal")
+    theirs = outcomes.latest(data)
+    assert theirs
+    outcomes._save(tmp_path, replace(theirs, lsn=crossing))
+    flip(tmp_path, xid, 1)
+    assert await outcomes.damage(ask, tmp_path) or not verified(tmp_path)
+    assert "pg_xact/0000" in await outcomes.compare(ask, tmp_path, [theirs])
     admin.terminate()
-    assert xid in (commits or ())

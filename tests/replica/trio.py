@@ -150,6 +150,12 @@ class Trio:
         async with Store(connect(self.address)) as store:
             await store.database.define(["DROP SCHEMA enbanc CASCADE"])
 
+    async def command(self, *arguments: str | Path) -> str:
+        """What `enbanc store` prints."""
+        line = sys.executable, "-m", "enbanc", "store", *arguments
+        process = await asyncio.create_subprocess_exec(*line, stdout=subprocess.PIPE)
+        return (await process.communicate())[0].decode()
+
     async def roles(self) -> list[str | None]:
         return [status and status.role for status in await survey(self.nodes, self.identity)]
 

@@ -15,6 +15,7 @@ from rich.progress import Progress, SpinnerColumn, TextColumn
 
 from enbanc import log
 from enbanc.cli.node import configured, serve
+from enbanc.replica import outcomes
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.fitness import problems
 from enbanc.replica.node import run
@@ -38,6 +39,21 @@ def node(config: StoreConfig) -> None:
     """Run one of the three nodes of the replicated store: PostgreSQL, Patroni and etcd."""
     log.configure(config.name)
     serve(lambda stop: run(config, stop))
+
+
+@app.command()
+@configured(StoreConfig)
+def trust(config: StoreConfig) -> None:
+    """Accept this node's record of transactions, which nothing could verify, so that it can take office."""
+    data = Path(config.data_dir) / "postgres"
+    try:
+        if (seal := outcomes.latest(data)) and not seal.doubt:
+            typer.echo(f"The record of {config.name} is verified already.")
+            return
+        outcomes.trust(data)
+    except OSError as error:
+        raise StoreError(f"cannot use the database in {data}: {error.strerror or error}") from None
+    typer.echo(f"{config.name} will accept its record, unless a verified one shows it to be wrong.")
 
 
 @app.command()

@@ -16,7 +16,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from enbanc.files import sync_folder, write_private
-from enbanc.replica import savepoints
+from enbanc.replica import outcomes, savepoints
 from enbanc.replica.election import EMPTY, Position
 from enbanc.replica.installed import postgres_for
 from enbanc.replica.programs import Process, ProgramFailed, Programs
@@ -275,6 +275,8 @@ class Disk:
             await self._postgres("initdb", "--no-sync", *options, folder)
             single = '"$0" --single -c exit_on_error=on -D "$1" postgres < "$2"'
             await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
+            outcomes.trust(folder)
+            self.programs.hand_over(folder)
             await self._postgres("initdb", "--sync-only", folder)
 
     async def copy(self, source: str, vet: _Vet, *, keep: bool, verify: bool = True) -> None:

@@ -59,6 +59,14 @@ def is_slow(node: int, statuses: Statuses) -> bool:
     return statuses[node].flush_s > max(_SLOW_FLUSH_S, _SLOWER * best_s)
 
 
+def unverified(node: int) -> str:
+    return (
+        f"Nothing has verified the record of transactions on {member_name(node)}, so it cannot take office: "
+        "start any store node that is down, and let them compare. If this lasts, run `enbanc store trust` "
+        "on its machine to accept that record, or empty its data_dir to give up what only it holds."
+    )
+
+
 def problems(statuses: Statuses) -> list[str]:
     """What the operator must know, causes first. Empty if all three nodes are in service and well."""
     if not statuses:
@@ -67,6 +75,8 @@ def problems(statuses: Statuses) -> list[str]:
     for node in range(NODES):
         if found := ailment(node, statuses):
             causes.append(found.sentence)
+        elif statuses[node].unverified:
+            causes.append(unverified(node))
         elif statuses[node].role not in ("primary", "standby"):
             effects.append(f"Not in service yet: {member_name(node)} is {statuses[node].role}.")
     if not {"primary", "standby"} <= {status.role for status in statuses.values()}:

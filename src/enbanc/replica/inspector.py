@@ -45,7 +45,8 @@ class Inspector:
             if self._config.check_pages:
                 await self._inspect(condemn)
         except pages.NoInspector:
-            log.error("damaged pages go unnoticed: install PostgreSQL's contrib modules")
+            member.verification.possible = False
+            log.error("this node cannot check its database, or lead: install PostgreSQL's contrib modules")
         while True:
             member.inspected, member.inspected_in = True, member.reign
             await asyncio.sleep(POLL_S)
@@ -59,11 +60,14 @@ class Inspector:
             self.cut_short += bool(self.undecided and before and not reading)
             if not reading or member.damaged or (self.undecided and reading.recovering):
                 continue
-            if self._rest() and (time.monotonic() < due or member.duty() == "slow standby"):
+            whole = not (self._rest() and (time.monotonic() < due or member.duty() == "slow standby"))
+            if not (whole or member.verification.due):
                 continue
             reign = member.reign
             try:
-                found = await pages.damage(self._config.node, self._disk, self._rest)
+                found = await pages.damage(self._config.node, self._disk, self._pace) if whole else ""
+                if not (found or reading.recovering):
+                    found = await member.verification.attempt()
             except LOST as error:
                 self.cut_short += _suggests_a_crash(error)
                 if excuse != (excuse := str(error)):
@@ -75,6 +79,8 @@ class Inspector:
                     log.info("the check will be repeated once the disk takes writes", found=found)
                 await asyncio.sleep(1)
                 continue
+            if not (whole or found):
+                continue
             self.undecided = bool(found) and reading.recovering
             if self.undecided:
                 log.info("the check will be repeated once the log has been replayed", found=found)
@@ -82,6 +88,10 @@ class Inspector:
                 condemn(found)
             member.inspected, member.inspected_in = not found, "" if found else reign
             self.cut_short, due = 0, time.monotonic() + _EVERY_S
+
+    def _pace(self) -> float:
+        """An election may be waiting for the comparison that follows the check."""
+        return 0.0 if self._member.verification.lacking else self._rest()
 
     def _rest(self) -> float:
         member = self._member

@@ -18,11 +18,13 @@ from enbanc.replica.probe import Probe, Reading
 from enbanc.replica.pulse import Pulse
 from enbanc.replica.settings import Duty
 from enbanc.replica.status import POLL_S, Peers, Role, Status
+from enbanc.replica.verification import Verification
 
 _PROMOTION_S = 30.0
 _ESTRANGED_S = 10.0
 _HURRY_S = 3.0
 _CATCHING_UP_S = 5.0
+_COMPARING_S = 10.0
 _MENDED_S = 60.0
 """How long a disk must have been well before its relay goes. Each change restarts the log's receiver."""
 
@@ -51,6 +53,7 @@ class Member:
         """Set by the inspector once the database's pages have been checked. Until then it does not vote."""
         self.inspected_in = ""
         """The reign, if any, in which the last such check began."""
+        self.verification = Verification(config, disk, peers)
         self.released_in: Term | None = None
         """Set by the keeper as it lets Patroni start, which will therefore never see an earlier term."""
         self._config = config
@@ -79,6 +82,8 @@ class Member:
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
             unchecked=self.unchecked,
+            seal=self.verification.seal,
+            unverified=bool(reading and self.inspected and self.verification.lacking),
             disk="damaged" if self.damaged or self.flawed else self._pulse.state,
             edition=self._disk.edition,
             bad_editions=tuple(self.bad_editions),
@@ -198,7 +203,7 @@ class Member:
                 self._relay,
             ):
                 tasks.create_task(job())
-            for job in self._examine, self._pulse.run, self._losses.run:
+            for job in self._examine, self._pulse.run, self._losses.run, self.verification.watch:
                 tasks.create_task(job())
 
     async def _observe(self) -> None:
@@ -253,7 +258,7 @@ class Member:
         if term is None or not record.agreed or taken or self._deposed(term):
             promised = [timelines.promise.number, *(peer.promised for peer in self._peers.current().values())]
             await self._etcd.call_recess(record, max(promised))
-        elif self._vote and self._config.index in winners and not self._yields_to(winners):
+        elif self._vote and self._config.index in winners and self._may_claim(winners):
             index, own = self._config.index, self._vote.position.timeline
             reign = Term(f"{term.id}+{index}", False, index, own, term.number)
             self._disk.skip_timelines(own, term.number)
@@ -365,6 +370,8 @@ class Member:
                 log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=self._proven)
         elif election.rival_databases(recess, self._ballots()):
             await self._implore(RIVALS)
+        elif self.verification.lacking and time.monotonic() - self._term_began_at > _COMPARING_S:
+            await self._implore(fitness.unverified(self._config.index))
 
     async def _implore(self, advice: str) -> None:
         """Says what only the operator can mend, and waits for 5 s or the next term."""
@@ -451,6 +458,9 @@ class Member:
         if complaint := seconded and self._complaint():
             log.warning("replacing the primary", cause=complaint)
         return bool(complaint)
+
+    def _may_claim(self, winners: set[int]) -> bool:
+        return not (self.verification.lacking or self._yields_to(winners))
 
     def _yields_to(self, rivals: Iterable[int]) -> bool:
         """Whether this node ails and one of the rivals does not. It holds only early in a recess.

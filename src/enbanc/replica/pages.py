@@ -112,6 +112,20 @@ async def wrong_outcomes(source: str, disk: Disk, copy: Path, written: int) -> s
         connection.terminate()
 
 
+async def compare_outcomes(node: str, disk: Disk, others: list[outcomes.Seal]) -> str | None:
+    """What other nodes' seals show to be wrong with this one's `pg_xact`. None if it cannot read its log."""
+    connection = await _connect(node, disk)
+    try:
+        ask = _Inspection(connection, disk.data, float)._ask
+        if not await ask("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_walinspect'"):
+            return None
+        return await outcomes.compare(ask, disk.data, others)
+    except outcomes.Unreadable as error:
+        return str(error)
+    finally:
+        connection.terminate()
+
+
 async def _connect(node: str, disk: Disk) -> Connection:
     host, port = address.split(node)
     login = {"user": "postgres", "password": "", "database": "enbanc", "direct_tls": False}

@@ -15,6 +15,7 @@ from cryptography import x509
 
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.election import EMPTY, Position, Vote
+from enbanc.replica.outcomes import Seal
 from enbanc.replica.pulse import DiskState
 from enbanc.store import StoreError
 from enbanc.store.postgres.servers import tls
@@ -42,6 +43,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The term in which it is a working primary."""
     unchecked: bool = False
     """Whether it has taken office and not yet checked its pages. Nobody copies it meanwhile."""
+    seal: Seal | None = None
+    """Of its record of transactions, so that a node that cannot check its own can compare."""
+    unverified: bool = False
+    """Whether nothing has verified that record, so that it does not take office."""
     suspects: str = ""
     """The term whose primary it wants replaced."""
     disk: DiskState = "sound"

@@ -67,8 +67,7 @@ class Timelines:
 
     def _ends(self, timeline: int) -> list[tuple[int, int]]:
         """Each earlier timeline in its history, and the number of the file in which that ends."""
-        forks = re.findall(r"^(\d+)\t(\w+)/(\w+)", self._history(timeline).read_text(), re.MULTILINE)
-        return [(int(parent), int(high, 16) << 8 | int(low, 16) >> 24) for parent, high, low in forks]
+        return [(parent, end >> 24) for parent, end in forks(self._log, timeline).items()]
 
     def _files(self) -> set[tuple[int, int]]:
         return {_parsed(path.name) for path in self._log.glob("[0-9A-F]" * 24)}
@@ -83,6 +82,12 @@ class Timelines:
 
     def _history(self, number: int) -> Path:
         return self._log / f"{number:08X}.history"
+
+
+def forks(log: Path, timeline: int) -> dict[int, int]:
+    """Where each earlier timeline in this one's history ends."""
+    text = (log / f"{timeline:08X}.history").read_text() if timeline > 1 else ""
+    return {int(parent): parse_lsn(end) for parent, end in re.findall(r"^(\d+)\t(\S+)", text, re.MULTILINE)}
 
 
 def file_name(timeline: int, lsn: int) -> str:
