@@ -7,52 +7,12 @@ from enbanc.documents.document import Remark
 from tests.documents.test_unseen import MARKER, ink, new_box
 from tests.documents.word_files import paragraph, row, run, word_file
 
-GRADIENT = "linear-gradient(navy, red)"
 W14 = "xmlns:e='http://schemas.microsoft.com/office/word/2010/wordml'"
 DARK = "<w:clrSchemeMapping w:bg1='dark1' w:t1='light1'/>"
 
 
 def expected(remark):
     return "90" if remark in ("", "FAINT") else "", [Remark[remark].value] if remark else []
-
-
-@pytest.mark.parametrize(
-    ("outer", "own", "remark"),
-    [
-        *(
-            ("background: navy", f"color: {clear}", "HIDDEN")
-            for clear in ("Transparent", "rgba(0,0,0,0)", "rgb(9 9 9 / 0%)", "hsla(9, 9%, 9%, .0)", "#f000")
-        ),
-        *(
-            ("", f"color: {white}", "WHITE")
-            for white in ("rgb(255 255 255)", "rgb(100%,100%,100%)", "hsl(0deg 0% 100%)", "#ffffff80")
-        ),
-        ("color: transparent", "color: currentColor", "HIDDEN"),
-        ("color: transparent", "color: red", ""),
-        ("-webkit-text-fill-color: transparent", "color: red", "HIDDEN"),
-        ("-webkit-text-fill-color: red", "color: white", ""),
-        ("", "color: white; background: #0000", "WHITE"),
-        ("", "color: rgba(0, 0, 0, .87); background: rgba(0, 0, 0, .05)", ""),
-        ("", "color: var(--paper)", "FAINT"),
-        ("text-shadow: 0 0 2px black", "color: white", "FAINT"),
-        ("text-shadow: 0 0 2px black", "color: white; text-shadow: none", "WHITE"),
-        ("text-shadow: 0 0 2px black", "", ""),
-        ("", "color: white; -webkit-text-stroke: 1px black", "FAINT"),
-        ("", "color: white; -webkit-text-stroke-width: 0px", "WHITE"),
-        (f"background: {GRADIENT}; background-color: white", "color: white", "FAINT"),
-        ("background-image: url(a.png); background: white", "color: white", "WHITE"),
-        (f"background: {GRADIENT}", "color: transparent", "HIDDEN"),
-        (f"background: {GRADIENT}; -webkit-background-clip: text", "color: transparent", "FAINT"),
-    ],
-)
-def test_css_colours(tmp_path, outer, own, remark):
-    (tmp_path / "a.md").write_text(f"<div style='{outer}'><b style='{own}'>90</b></div>")
-    assert read_document(tmp_path / "a.md") == expected(remark)
-
-
-def test_white_text_on_a_pages_picture_is_read(tmp_path):
-    (tmp_path / "a.md").write_text("<body background='a.png' text='white'>\n\n90\n\n</body>")
-    assert read_document(tmp_path / "a.md") == expected("FAINT")
 
 
 def effect(name, content="", attributes=""):
@@ -119,18 +79,3 @@ BOX = new_box("<a:solidFill><a:schemeClr val='bg1'/></a:solidFill>")
 )
 def test_a_document_may_swap_its_themes_light_and_dark(tmp_path, body, seen):
     assert read_document(word_file(tmp_path / "a.docx", body, settings=DARK)).text == seen
-
-
-@pytest.mark.parametrize(
-    ("style", "remark"),
-    [
-        ("position: absolute; left: -9999px", "DISPLACED"),
-        ("max-height: 0; overflow: hidden", "DISPLACED"),
-        ("clip-path: inset(50%)", "DISPLACED"),
-        ("transform: scale(0)", "DISPLACED"),
-        ("text-indent: -36.0pt; height: 0.5em; transform: scale(0.9); clip: auto", ""),
-    ],
-)
-def test_text_that_may_lie_out_of_sight_is_remarked_on(tmp_path, style, remark):
-    (tmp_path / "a.md").write_text(f"<style>div {{{style}}}</style>\n\n<div>90</div>")
-    assert read_document(tmp_path / "a.md") == ("90", [Remark[remark].value] if remark else [])

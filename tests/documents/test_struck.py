@@ -7,7 +7,7 @@ import re
 import pytest
 
 from enbanc.documents import read_document
-from tests.documents.test_left_out import markdown
+from tests.documents.test_left_out import markdown, said
 from tests.documents.word_files import paragraph, run, word_file
 
 STRUCK = "<w:strike/>"
@@ -40,6 +40,9 @@ def in_both(tmp_path, cases):
         ("in 20|23| or |20|24", "in 2024"),
         ("$1,|000 or $2,|500", "$1,500"),
         ("$1|,000 or $2|,500", "$1,500"),
+        ("£5| (five)|,000", "£5,000"),
+        ("£5,| (five) |000", "£5,000"),
+        ("5| or 6|.2%", "5.2%"),
         ("$12|,|000", "$12000"),
         ("Fee¹| on demand|²", "Fee¹ ²"),
     ],
@@ -47,6 +50,13 @@ def in_both(tmp_path, cases):
 def test_struck_words_keep_figures_apart(tmp_path, pieces, seen):
     before, *struck, after = pieces.split("|")
     assert in_both(tmp_path, [([before], struck, [after])]) == (seen, seen)
+
+
+def test_struck_words_between_digits_are_remarked_on(tmp_path):
+    file = word_file(tmp_path / "a.docx", paragraph(run("£5"), run(" (five)", STRUCK), run(",000")))
+    assert (
+        read_document(file) == markdown(tmp_path, "£5<s> (five)</s>,000") == ("£5,000", said("FIGURE STRUCK"))
+    )
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -67,7 +77,7 @@ def test_no_split_into_runs_changes_the_text_and_no_whole_figure_is_joined(tmp_p
     def seen(before, struck, after):
         cuts_both = {len(before), len(before + struck)} <= inside_figures(before + struck + after)
         apart = " " in struck and len(before) in inside_figures(before + after) and not cuts_both
-        return before + " " * apart + after
+        return before + " " * (apart and after[0].isdigit()) + after
 
     cases = [
         ("a" + letters("123.,a", 3), letters("456.,  a(", 6), letters("789.,a", 3) + "z") for _ in range(400)

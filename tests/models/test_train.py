@@ -110,6 +110,14 @@ def test_an_unreadable_file_is_named_and_nothing_is_written(source, name, conten
     assert list(source.parent.iterdir()) == [source]
 
 
+def test_refused_markdown_is_skipped_and_listed(source):
+    (source / "b.md").write_text("Fees\n\n<font color=white>90</font>")
+    result = train(source)
+    assert result.exit_code == 0
+    assert f"Skipped {source / 'b.md'}, line 3: the tag <font> is not supported" in result.stderr
+    assert "documents: 1;" in result.stdout
+
+
 def test_a_folder_without_text_is_refused(source):
     (source / "leases/a.TXT").write_text(" \n")
     assert "no .txt, .md or .docx file with text" in train(source).stderr

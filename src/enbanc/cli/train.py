@@ -31,6 +31,8 @@ def train(
         messages.print(f"Skipped {path}: it is empty, or is not .txt, .md or .docx")
     if len(trained.skipped) > _NAMES_SHOWN:
         messages.print(f"Skipped {len(trained.skipped) - _NAMES_SHOWN:,} more such files")
+    for refusal in trained.refused:
+        messages.print(f"Skipped {refusal}")
     for remark, (first, *others) in trained.remarks.items():
         messages.print(f"{first}{f' and {len(others):,} more' if others else ''}: {remark}")
     read = f"documents: {trained.documents:,}; tokens: {trained.tokens:,}"

@@ -4,11 +4,11 @@ import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from enbanc.documents.document import Document, DocumentError, finished, unwrap
+from enbanc.documents.document import Document, DocumentError, Refused, finished, unwrap
 from enbanc.documents.markdown import read_markdown
 from enbanc.documents.word import read_word
 
-__all__ = ["Document", "DocumentError", "files_under", "is_document", "read_document"]
+__all__ = ["Document", "DocumentError", "Refused", "files_under", "is_document", "read_document"]
 
 _HYPHENATED = re.compile("\xad[ \t]*\n[ \t]*(?=\\w)")
 """A line that was wrapped at a soft hyphen, in the middle of a word."""
@@ -41,6 +41,8 @@ def read_document(path: Path, *, may_be_masked: bool = False) -> Document:
         raise DocumentError(f"{path} is not a .txt, .md or .docx file: save it again as one")
     try:
         text, remarks = _READERS[path.suffix.lower()](path)
+    except Refused as error:
+        raise Refused(error.line, error.reason, path) from None
     except OSError as error:
         raise DocumentError(f"cannot read {path}: {error.strerror}") from None
     return Document(text if may_be_masked else unwrap(text), remarks)

@@ -24,22 +24,26 @@ class DocumentError(Explained):
     """A file cannot be read. The message says how to save it so that it can."""
 
 
+class Refused(DocumentError):
+    """Markdown that is outside the subset which is read."""
+
+    def __init__(self, line: int, reason: str, file: object = "") -> None:
+        super().__init__(f"{file}, line {line}: {reason}")
+        self.line, self.reason = line, reason
+
+
 class Remark(Enum):
     """Those that are likeliest to change a clause's meaning come first."""
 
     UNENDED_FIELD = "A field is damaged, and all the text after it is left out."
-    UNENDED_TAG = "A tag or comment is never closed, so text after it may be left out."
     SYMBOL = f"Symbols of an unknown font are replaced by {UNKNOWN}."
     FIELD = f"Fields whose value is not saved in the file are replaced by {UNKNOWN}."
     NUMERALS = "Numbers in an unsupported style are given as 1, 2, 3."
     INSERTED_FILE = "Text that is inserted from another file is left out."
-    STYLE_SHEET = (
-        "Part of a style sheet is ignored, so text that is hidden, blacked out or struck out may be read."
-    )
+    FIGURE = "Struck-out words stand between digits, so check that those read as one figure or two."
     FAINT = (
         "Text is read that may be invisible: that depends on a shadow, outline, picture or unusual colour."
     )
-    DISPLACED = "Text is read that its style may clip or move off the page."
     RESTART = "A numbering value is set for several levels at once, so check the clause numbers after it."
     FRONT_MATTER = "The block between the first two rules is taken for settings, and left out."
     DEFINITION = "Lines such as `[Name]: word` are taken for the addresses of links, and left out."

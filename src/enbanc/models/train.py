@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I32
-from enbanc.documents import files_under, is_document, read_document
+from enbanc.documents import Refused, files_under, is_document, read_document
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.card import ModelError, backend_of, load_tokenizer
 from enbanc.models.ngram.estimate import witten_bell
@@ -28,6 +28,7 @@ class Trained(NamedTuple):
     skipped: list[Path]
     """Files of other kinds, and documents without text."""
     remarks: Remarks
+    refused: list[Refused]
 
 
 def require_new(out: Path) -> None:
@@ -47,32 +48,46 @@ def new_folder(out: Path) -> Iterator[Path]:
 
 def read_tokens(
     source: Path, tokenizer: Tokenizer, progress: Progress
-) -> tuple[list[I32], list[Path], Remarks]:
-    """The tokens of each document in the folder `source`, the files that were skipped, and remarks."""
+) -> tuple[list[I32], list[Path], Remarks, list[Refused]]:
+    """The tokens of each document in the folder `source`, the skipped files, remarks and refusals."""
 
-    def tokens_of(path: Path) -> tuple[I32, list[str]]:
-        text, said = read_document(path) if is_document(path) else ("", [])
+    def tokens_of(path: Path) -> tuple[I32, list[str]] | Refused:
+        try:
+            text, said = read_document(path) if is_document(path) else ("", [])
+        except Refused as refusal:
+            return refusal
         return np.array(tokenizer.encode(text)[len(tokenizer.opening) :], np.int32), said
 
-    files, documents, skipped = list(files_under(source)), [], []
+    files, documents, skipped, refused = list(files_under(source)), [], [], []
     remarks: Remarks = {}
     with ThreadPoolExecutor(8) as pool:
-        for done, (path, (tokens, said)) in enumerate(zip(files, pool.map(tokens_of, files), strict=True), 1):
+        for done, (path, read) in enumerate(zip(files, pool.map(tokens_of, files), strict=True), 1):
+            progress("Reading documents", done, len(files))
+            if isinstance(read, Refused):
+                refused.append(read)
+                continue
+            tokens, said = read
             for remark in said:
                 remarks.setdefault(remark, []).append(path)
             if len(tokens):
                 documents.append(tokens)
             else:
                 skipped.append(path)
-            progress("Reading documents", done, len(files))
     if not documents:
-        raise ModelError(f"{source} has no .txt, .md or .docx file with text in it")
-    return documents, skipped, remarks
+        raise (
+            refused[0] if refused else ModelError(f"{source} has no .txt, .md or .docx file with text in it")
+        )
+    return documents, skipped, remarks, refused
 
 
 def public_text(source: Path | None, tokenizer: Tokenizer, progress: Progress) -> list[I32]:
     """The tokens of the public documents in the folder `source`, or else of the stand-ins' public text."""
-    return read_tokens(source, tokenizer, progress)[0] if source else public_documents(tokenizer, progress)
+    if not source:
+        return public_documents(tokenizer, progress)
+    documents, _, _, refused = read_tokens(source, tokenizer, progress)
+    if refused:
+        raise refused[0]
+    return documents
 
 
 def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Trained:
@@ -83,8 +98,8 @@ def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Tra
         raise ModelError(f"the base {base} must be an n-gram model, such as a stand-in or an earlier result")
     read_model(base)  # a damaged base must not get a fresh checksum
     tokenizer = load_tokenizer(base)
-    documents, skipped, remarks = read_tokens(source, tokenizer, progress)
+    documents, skipped, remarks, refused = read_tokens(source, tokenizer, progress)
     with new_folder(out) as partial:
         write_adapted(partial, base, tokenizer.vocabulary, witten_bell(documents, tokenizer.vocabulary))
     _, _, fingerprint = read_model(out)
-    return Trained(fingerprint, len(documents), sum(map(len, documents)), skipped, remarks)
+    return Trained(fingerprint, len(documents), sum(map(len, documents)), skipped, remarks, refused)

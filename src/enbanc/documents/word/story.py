@@ -163,7 +163,7 @@ class Story:
         return _cased(label, look) + gap
 
     def _end_paragraph(self) -> None:
-        stretches = closed_up([(self._label, ""), *self._line])
+        stretches = closed_up([(self._label, ""), *self._line], self._remarks)
         text = "".join(_SCRIPTS.get(script, str)(text) for text, script in stretches)[len(self._label) :]
         self._paragraphs += [self._label + re.sub(r"\A\n+", "", text), *self._boxes]
         self._line, self._label, self._boxes = [], "", []
