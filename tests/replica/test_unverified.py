@@ -150,7 +150,7 @@ async def test_a_lone_survivor_with_no_seal_waits_for_the_operator(trio: Trio) -
     assert f"on store-{survivor}, so it cannot take office" in await trio.command(
         "status", "--store", trio.address
     )
-    await trio.command("trust", "--config", trio.root / f"{survivor}.toml")
+    assert "will accept" in await trio.command("trust", "--config", trio.root / f"{survivor}.toml")
     await sealed(trio)
     async with await open_store(trio.address) as store:
         assert (await store.registry.get("note")) == b"kept"

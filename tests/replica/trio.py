@@ -151,7 +151,7 @@ class Trio:
             await store.database.define(["DROP SCHEMA enbanc CASCADE"])
 
     async def command(self, *arguments: str | Path) -> str:
-        """What `enbanc store` prints."""
+        """What `enbanc store` prints, whether or not it finds a problem."""
         line = sys.executable, "-m", "enbanc", "store", *arguments
         process = await asyncio.create_subprocess_exec(*line, stdout=subprocess.PIPE)
         return (await process.communicate())[0].decode()

@@ -41,7 +41,7 @@ def node(config: StoreConfig) -> None:
     serve(lambda stop: run(config, stop))
 
 
-@app.command()
+@app.command("trust")
 @configured(StoreConfig)
 def trust(config: StoreConfig) -> None:
     """Accept this node's record of transactions, which nothing could verify, so that it can take office."""
