@@ -30,6 +30,10 @@ class EtcdError(Exception):
     """etcd did not answer, or refused."""
 
 
+class OtherNodes(Exception):
+    """The other store nodes were started with another list of nodes."""
+
+
 class Record(NamedTuple):
     term: Term | None
     revision: int
@@ -45,12 +49,28 @@ class Etcd:
 
     async def take_seat(self, through: int) -> None:
         """Replaces this node's old member with a new one. It needs both other members."""
-        url = f"https://{endpoint(self._config.node, Port.ETCD_PEERS)}"
+        url = _seat(self._config.node)
         await self._call("kv/range", {"key": _encode(_TERM)}, through)
-        for member in (await self._call("cluster/member/list", {}, through))["members"]:
-            if url in member["peerURLs"]:
-                await self._call("cluster/member/remove", {"ID": member["ID"]}, through)
+        seats = await self._seats(through)
+        if self._strays(seats):
+            raise OtherNodes
+        if url in seats:
+            await self._call("cluster/member/remove", {"ID": seats[url]}, through)
         await self._call("cluster/member/add", {"peerURLs": [url]}, through)
+
+    async def strays(self) -> list[str]:
+        """Members that are none of the three nodes. With one, the loss of a node leaves no majority."""
+        return self._strays(await self._seats())
+
+    async def unseat(self, member: str) -> None:
+        await self._call("cluster/member/remove", {"ID": member})
+
+    async def _seats(self, through: int | None = None) -> dict[str, str]:
+        members = (await self._call("cluster/member/list", {}, through))["members"]
+        return {member["peerURLs"][0]: member["ID"] for member in members}
+
+    def _strays(self, seats: dict[str, str]) -> list[str]:
+        return [member for url, member in seats.items() if url not in map(_seat, self._config.nodes)]
 
     def start(self, programs: Programs, disk: Disk, founders: Sequence[str]) -> Process:
         shutil.rmtree(disk.etcd, ignore_errors=True)
@@ -61,10 +81,8 @@ class Etcd:
             "listen_client_urls": f"https://{endpoint(node, Port.ETCD, self._bind)}",
             "advertise_client_urls": f"https://{endpoint(node, Port.ETCD)}",
             "listen_peer_urls": f"https://{endpoint(node, Port.ETCD_PEERS, self._bind)}",
-            "initial_advertise_peer_urls": f"https://{endpoint(node, Port.ETCD_PEERS)}",
-            "initial_cluster": ",".join(
-                f"{member_name(index)}=https://{endpoint(each, Port.ETCD_PEERS)}" for index, each in nodes
-            ),
+            "initial_advertise_peer_urls": _seat(node),
+            "initial_cluster": ",".join(f"{member_name(index)}={_seat(each)}" for index, each in nodes),
             "initial_cluster_state": "new" if founders else "existing",
             "initial_cluster_token": hashlib.sha256("".join(founders).encode()).hexdigest(),
             "heartbeat_interval": str(round(self._config.failover_after_s * 1000 / 30)),
@@ -147,6 +165,10 @@ class Etcd:
                 return await reply.json()
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdError(str(error) or "no answer") from None
+
+
+def _seat(node: str) -> str:
+    return f"https://{endpoint(node, Port.ETCD_PEERS)}"
 
 
 def _text(term: Term) -> str:

@@ -16,6 +16,15 @@ _SLOW_FLUSH_S = 0.03
 _SLOWER = 4
 """A disk is slow if a flush takes `_SLOW_FLUSH_S`, and this many times as long as on the best one."""
 
+OTHER_NODES = (
+    "The store nodes were not all started with the same `nodes`: "
+    "stop all three, make that list the same on each, and start them."
+)
+_STRAY_SEAT = (
+    "etcd has a member that is none of the three nodes, so the loss of one would stop the store: "
+    "stop the node that has another list of `nodes`. If this lasts, stop all three and start them."
+)
+
 Statuses = Mapping[int, Status]
 """The nodes that answer, by index."""
 
@@ -71,7 +80,9 @@ def problems(statuses: Statuses) -> list[str]:
     """What the operator must know, causes first. Empty if all three nodes are in service and well."""
     if not statuses:
         return ["No store node answers."]
-    causes, effects = [], []
+    causes = [OTHER_NODES] * (len({status.nodes for status in statuses.values()} - {()}) > 1)
+    causes += [_STRAY_SEAT] * any(status.stray_seats for status in statuses.values())
+    effects = []
     for node in range(NODES):
         if found := ailment(node, statuses):
             causes.append(found.sentence)

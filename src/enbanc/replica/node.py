@@ -13,10 +13,10 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from enbanc.replica import buffers, revocations
+from enbanc.replica import buffers, fitness, revocations
 from enbanc.replica.config import NODES, Port, StoreConfig
 from enbanc.replica.disk import Disk
-from enbanc.replica.etcd import Etcd, EtcdError
+from enbanc.replica.etcd import Etcd, EtcdError, OtherNodes
 from enbanc.replica.keeper import Keeper, recover
 from enbanc.replica.member import Estranged, Member
 from enbanc.replica.programs import Process, ProgramFailed
@@ -26,6 +26,8 @@ from enbanc.store import StoreError
 from enbanc.wire import address
 from enbanc.wire.certificates import Identity
 from enbanc.wire.credentials import Credentials, Role
+
+_SEATS_S = 2.0
 
 log = structlog.get_logger()
 
@@ -74,12 +76,14 @@ class Node:
         self._etcd = etcd
         self._peers = peers
         self._seat = Status(name=config.name)
+        self._stray_seats = 0
         self._serving: Callable[[], Status] | None = None
 
     def status(self, shown: Identity) -> Status:
         status = self._serving() if self._serving else self._seat
         promised = self._disk.timelines.promise.number
         status = replace(status, expires_at=shown.expires_at, grant=(shown.name, f"{shown.grant:x}"))
+        status = replace(status, nodes=tuple(self._config.nodes), stray_seats=self._stray_seats)
         return replace(status, founders=self._seat.founders, promised=promised)
 
     async def run(self, credentials: Credentials, stop: asyncio.Event) -> None:
@@ -124,13 +128,21 @@ class Node:
         """Takes a seat in the running etcd cluster or, if all three nodes are waiting, founds a new one."""
         log.info("waiting for both other store nodes")
         self._seat = Status(name=self._config.name, role="waiting", ticket=secrets.token_hex(8))
-        while (founders := await self._find_seat()) is None:  # noqa: ASYNC110
-            await asyncio.sleep(POLL_S / 2)
+        founders = None
+        while founders is None:
+            try:
+                if (founders := await self._find_seat()) is None:
+                    await asyncio.sleep(POLL_S / 2)
+            except OtherNodes:
+                log.error(f"not joining. {fitness.OTHER_NODES}", nodes=",".join(self._config.nodes))
+                await asyncio.sleep(_SEATS_S)
         self._seat = Status(name=self._config.name, founders=founders)
         return self._etcd.start(self._disk.programs, self._disk, founders)
 
     async def _find_seat(self) -> tuple[str, ...] | None:
         peers = self._peers.current()
+        if any(peer.nodes not in ((), tuple(self._config.nodes)) for peer in peers.values()):
+            raise OtherNodes
         for peer in peers.values():
             if self._seat.ticket in peer.founders:
                 return peer.founders
@@ -143,6 +155,19 @@ class Node:
                 return ()
         return None
 
+    async def _guard_seats(self) -> None:
+        """A node of an earlier release takes a seat whatever its list of nodes."""
+        try:
+            while True:
+                await asyncio.sleep(_SEATS_S)
+                with contextlib.suppress(EtcdError):
+                    self._stray_seats = len(strays := await self._etcd.strays())
+                    for stray in strays:
+                        log.warning("removing a member of etcd that is none of the three nodes", member=stray)
+                        await self._etcd.unseat(stray)
+        finally:
+            self._stray_seats = 0
+
     async def _serve(self, etcd: Process, recovery: Awaitable[Process] | None) -> None:
         member = Member(self._config, self._disk, self._etcd, self._peers)
         keeper = Keeper(self._config, self._bind, self._disk, member, etcd)
@@ -151,6 +176,7 @@ class Node:
         )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
+            tasks.create_task(self._guard_seats())
             tasks.create_task(keeper.run(recovery))
             tasks.create_task(keeper.inspect())
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))

@@ -39,6 +39,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """New each time the node starts to wait for a place in etcd."""
     founders: tuple[str, ...] = ()
     """All three tickets, if the node has helped to found an etcd cluster with this one."""
+    nodes: tuple[str, ...] = ()
+    """The list that it was started with."""
+    stray_seats: int = 0
+    """How many members of its etcd cluster are not in that list."""
     leads: str = ""
     """The term in which it is a working primary."""
     unchecked: bool = False
