@@ -2,15 +2,32 @@
 
 import contextlib
 from pathlib import Path
+from unittest.mock import AsyncMock, MagicMock
 
 import asyncpg
 import pytest
 
+from enbanc.replica.savepoints import shut_out
 from enbanc.store.postgres.servers import dial
 from tests.replica.load import loaded
 from tests.replica.test_blank_outcomes import administrator, condemned_since, restartpoint
 from tests.replica.test_rejoining import superuser
 from tests.replica.trio import Trio
+
+
+@pytest.mark.parametrize(("listed", "shut"), [("; subxid overflowed", True), ("", False)])
+async def test_the_start_of_a_checkpoint_is_no_list_of_transactions(
+    tmp_path: Path, listed: str, shut: bool
+) -> None:
+    """PostgreSQL 17 and later log it."""
+    records = (
+        "CHECKPOINT_REDO wal_level replica",
+        f"RUNNING_XACTS nextXid 9{listed}",
+        "CHECKPOINT_ONLINE redo 0/1;",
+    )
+    dump = "".join(f"rmgr: XLOG lsn: 0/1, prev 0/0, desc: {record}\n" for record in records)
+    programs = MagicMock(run=AsyncMock(return_value=dump))
+    assert await shut_out(programs, tmp_path, "REDO location: 0/1\ncheckpoint's TimeLineID: 1") == shut
 
 
 @pytest.mark.heavy

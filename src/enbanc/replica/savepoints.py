@@ -12,7 +12,8 @@ from enbanc.replica.programs import ProgramFailed, Programs
 from enbanc.replica.timelines import Timelines, file_name, parse_lsn
 
 _LAST = re.compile(r"REDO location:\s+(\S+).*?checkpoint's TimeLineID:\s+(\d+)", re.DOTALL)
-_RECORD = re.compile(r"lsn: (\S+), prev \S+ desc: (RUNNING_XACTS|CHECKPOINT_\w+) (.*)")
+_RECORD = re.compile(r"lsn: (\S+), prev \S+ desc: (RUNNING_XACTS|CHECKPOINT_ONLINE|CHECKPOINT_SHUTDOWN) (.*)")
+"""The first is a list of running transactions, and the last says that there are none."""
 _CHECKPOINT = re.compile(r"redo (\S+); tli (\d+);")
 _INCOMPLETE = "; subxid ov"
 """PostgreSQL 15 goes on with "f", and later ones with "erflowed"."""
