@@ -243,6 +243,87 @@ async def test_a_completion_that_its_client_has_templated_is_pointed_to_messages
     assert (await rig.user.get(f"/v1/sessions/{await rig.user.create('<s>Old')}"))["prompt"] == "<s>Old"
 
 
+NOTHING = {
+    "repetition_penalty": 1.0,
+    "length_penalty": 1.0,
+    "top_k": -1,
+    "min_p": 0.0,
+    "min_tokens": 0,
+    "n": 1,
+    "use_beam_search": False,
+    "include_stop_str_in_output": False,
+    "skip_special_tokens": True,
+    "stop_token_ids": [],
+    "bad_words": [],
+    "stop": "",
+    "priority": 0,
+    "request_id": "a-1",
+    "best_of": 1,
+    "spaces_between_special_tokens": True,
+    "chat_template_kwargs": {},
+    "return_token_ids": False,
+    "reasoning": {"effort": None, "summary": None},
+    "reasoning_effort": "none",
+    "verbosity": "medium",
+    "text": {"format": {"type": "text"}, "verbosity": None},
+    "prompt_cache_retention": "in_memory",
+    "add_generation_prompt": True,
+    "continue_final_message": False,
+    "prompt_logprobs": None,
+}
+SOMETHING = {
+    "repetition_penalty": 1.1,
+    "top_k": 1,
+    "min_p": 0.05,
+    "min_tokens": 1,
+    "stop_token_ids": [5],
+    "skip_special_tokens": False,
+    "priority": True,
+    "chat_template_kwargs": {"enable_thinking": False},
+    "reasoning": {"effort": "high"},
+    "text": {"format": {"type": "json_object"}},
+    "prompt_logprobs": 0,
+    "continue_final_message": True,
+    "web_search_options": {},
+    "cache_salt": "a",
+    "request_id": 1,
+}
+
+
+@pytest.mark.parametrize(
+    ("route", "body"),
+    [
+        ("completions", COMPLETION | {"add_special_tokens": True}),
+        ("chat/completions", CHAT | {"add_special_tokens": False}),
+        ("responses", {"model": "enbanc", "input": "The"}),
+    ],
+)
+async def test_values_that_ask_for_nothing_change_nothing(rig: Rig, route: str, body: dict) -> None:
+    for name, value in SOMETHING.items():
+        error = (await rig.user.call("POST", f"/v1/{route}", 400, json=body | {name: value}))["error"]
+        assert (error["param"], error["code"], name in error["message"]) == (
+            name,
+            "unsupported_parameter",
+            True,
+        )
+    sessions = []
+    for extra in ({}, NOTHING):
+        async with rig.user.request(
+            "POST", f"/v1/{route}", json=body | extra | {"stream": True, "seed": 1}
+        ) as reply:
+            assert reply.status == 200, await reply.text()
+            sessions.append(await rig.store.sessions.get(await rig.puppet.next_session()))
+    assert (sessions[0].prompt, sessions[0].settings) == (sessions[1].prompt, sessions[1].settings)
+
+
+async def test_an_assistants_last_message_is_continued_or_the_request_is_refused(rig: Rig) -> None:
+    body = CHAT | {"messages": [{"role": "assistant", "content": "The"}], "stream": True}
+    await rig.user.call("POST", "/v1/chat/completions", 400, json=body | {"continue_final_message": False})
+    body |= {"continue_final_message": True, "add_generation_prompt": False}
+    async with rig.user.request("POST", "/v1/chat/completions", json=body) as reply:
+        assert reply.status == 200
+
+
 async def test_what_stock_clients_send_by_default_is_accepted(rig: Rig, client: openai.AsyncOpenAI) -> None:
     stream = await client.chat.completions.create(**CHAT, seed=-1, top_p=0, tool_choice="auto", stream=True)
     settings = (await rig.store.sessions.get(await rig.puppet.next_session())).settings

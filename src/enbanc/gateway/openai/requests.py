@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import TypeVar
 
-import msgspec
 from msgspec.structs import asdict, replace
 
 from enbanc.domain.request import (
@@ -17,6 +16,7 @@ from enbanc.domain.request import (
     convert,
 )
 from enbanc.gateway.openai.messages import as_prompt, as_turns, kept_apart, stored_length
+from enbanc.gateway.openai.neutral import without_neutral
 from enbanc.gateway.openai.shapes import (
     MAX_CHOICES,
     MODEL,
@@ -32,28 +32,6 @@ from enbanc.gateway.replies import ApiError
 Fields = dict[str, object]
 _Request = TypeVar("_Request", bound=Delivery)
 
-_NEUTRAL: dict[str, tuple[object, ...]] = {
-    "best_of": (1,),
-    "echo": (False,),
-    "function_call": ("none", "auto"),
-    "functions": ([],),
-    "include": ([],),
-    "logit_bias": ({},),
-    "logprobs": (False,),
-    "metadata": ({},),
-    "modalities": (["text"],),
-    "parallel_tool_calls": (False, True),
-    "response_format": ({"type": "text"},),
-    "service_tier": ("auto", "default"),
-    "store": (True,),
-    "suffix": ("",),
-    "text": ({"format": {"type": "text"}}, {}),
-    "tool_choice": ("none", "auto"),
-    "tools": ([],),
-    "top_logprobs": (0,),
-    "truncation": ("disabled",),
-}
-"""Parameters that we honour only at the values that ask for nothing."""
 _TOO_LONG = "the prompt is too long and exceeds the context window: "
 """LiteLLM and LangChain recognise this fault by these phrases."""
 
@@ -132,7 +110,9 @@ def require_model(name: str) -> None:
 
 
 def _parse(fields: Fields, kind: type[_Request]) -> _Request:
-    fields = _without_neutral(fields)
+    fields = without_neutral(fields, kind.__struct_fields__)
+    if fields.get("stop") == "":
+        del fields["stop"]
     if fields.get("seed") == -1:  # llama.cpp's clients ask for a random seed in this way.
         del fields["seed"]
     if fields.get("top_p") == 0 and fields["top_p"] is not False:  # To OpenAI this is greedy decoding.
@@ -178,18 +158,6 @@ def _session(request: Delivery, prompt: Fields, max_tokens: int | None) -> Sessi
     sampling = {name: getattr(request, name) for name in Sampling.__struct_fields__}
     kind = CompletionSessionRequest if isinstance(request, CompletionRequest) else SessionRequest
     return convert({**sampling, **prompt, "max_tokens": max_tokens}, kind)
-
-
-def _without_neutral(fields: Fields) -> Fields:
-    for name in sorted(_NEUTRAL.keys() & fields.keys()):
-        value, allowed = fields[name], _NEUTRAL[name]
-        # To Python 0 is False, but `logprobs: 0` asks for the chosen token's.
-        if not any(value == one and isinstance(value, bool) == isinstance(one, bool) for one in allowed):
-            neutral = msgspec.json.encode(allowed[0]).decode()
-            raise RequestError(
-                f"{name} is not supported; leave it out or send {neutral}", name, "unsupported_parameter"
-            )
-    return {name: value for name, value in fields.items() if name not in _NEUTRAL}
 
 
 def _without_blanks(message: object) -> object:
