@@ -216,7 +216,7 @@ def test_a_setting_that_only_rare_text_reaches_is_in_the_fingerprint(tmp_path):
         save_tiny(tmp_path / str(clip), "olmo", clip_qkv=clip)
     one, other = (load_model(folder) for folder in tmp_path.iterdir())
     assert one.fingerprint != other.fingerprint
-    assert one.former.fingerprint == other.former.fingerprint
+    assert one.formers[0].fingerprint == other.formers[0].fingerprint
 
 
 def test_writing_over_loaded_weights_changes_no_score(tmp_path):

@@ -1,6 +1,5 @@
 import asyncio
 import concurrent.futures
-import copy
 import sys
 import weakref
 
@@ -81,15 +80,21 @@ async def test_a_model_is_dropped_only_on_a_coordinators_word(court, monkeypatch
     await running
 
 
-async def test_an_older_roster_is_served_under_the_former_fingerprint_by_one_model_only(court):
-    def offers(present):
-        model = flat(present)
-        model.former = copy.copy(model)
-        model.former.fingerprint = "model-a"
-        holdings = Holdings({"folder": model}, 1)
-        assert holdings.models["model-a"] is model.former
-        return holdings.offers
+def offers(present, *others):
+    model = flat(present)
+    model.formers = [flat(name) for name in ("model-a", *others)]
+    holdings = Holdings({"folder": model}, 1)
+    assert holdings.models["model-a"] is model.formers[0]
+    return holdings.offers
 
+
+async def test_a_former_fingerprint_may_have_been_noted_with_another_name_of_the_model(court):
+    for server, names in enumerate([["reversed"], ["sorted", "reversed"]]):
+        link = await court.join(replace(HELLO, server=server, offers=offers(*names)))
+        assert await link.got.get() == Serve(1, "model-a")
+
+
+async def test_an_older_roster_is_served_under_the_former_fingerprint_by_one_model_only(court):
     first = await court.join(replace(HELLO, offers=offers("clipped")))
     assert await first.got.get() == Serve(1, "model-a")
     twin = await court.join(replace(HELLO, server=1, offers=offers("unclipped")))

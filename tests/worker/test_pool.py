@@ -39,8 +39,8 @@ def test_a_coordinator_that_sends_too_much_gets_the_right_text_from_a_model_with
 
 def test_fingerprints_and_bans_share_one_budget():
     model = Fixed(0, 500)
-    model.former = copy.copy(model)
-    model.former.fingerprint = "former"
+    model.formers = [copy.copy(model)]
+    model.formers[0].fingerprint = "former"
     models = Holdings({"folder": model}, 1).models
     for handle, each in enumerate([*models.values(), with_bans(models["former"], (5,))]):
         each.read(handle, np.ones(200, np.int32))

@@ -376,8 +376,9 @@ class Downlink(Channel[FromWorker]):
 
     async def _pin(self, firm: str, server: int, model: str, probe: str, successor: str) -> None:
         claim = firm, server, model, probe, successor
+        aliases = [x.model for x in self.hello.offers if x.successor == successor] if self.hello else []
         try:
-            self._links.probes[claim] = await self._links.notary.pin(*claim)
+            self._links.probes[claim] = await self._links.notary.pin(*claim, aliases)
         except Exception as error:  # or the server would never be looked at again
             _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
             await asyncio.sleep(1.0)

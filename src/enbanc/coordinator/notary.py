@@ -1,6 +1,7 @@
 """The questions of trust that only the store can settle, so that all coordinators settle them alike."""
 
 import time
+from collections.abc import Collection
 
 import structlog
 
@@ -30,15 +31,26 @@ class Notary:
         self._unlisted: set[tuple[str, int]] = set()
         self._listed_as: Identity | None = None
 
-    async def pin(self, firm: str, server: int, model: str, probe: str, successor: str = "") -> bool:
+    async def pin(
+        self,
+        firm: str,
+        server: int,
+        model: str,
+        probe: str,
+        successor: str = "",
+        aliases: Collection[str] = (),
+    ) -> bool:
         """Whether these are what was first seen for a firm's model, by any coordinator at any time.
 
         A former fingerprint does not cover the whole model, so it is held to one successor.
+        That may have been noted under one of its `aliases`, by a release that named it so.
         A server that matches is registered.
         """
-        for kind, seen in (("probe", probe.encode()), ("successor", successor.encode())):
-            if seen and await self._store.registry.put_once(f"{kind}/{firm}/{model}", seen) != seen:
-                return False
+        for kind, seen, same in (("probe", probe, ()), ("successor", successor, aliases)):
+            if seen:
+                first = await self._store.registry.put_once(f"{kind}/{firm}/{model}", seen.encode())
+                if first not in [each.encode() for each in (seen, *same)]:
+                    return False
         await self._store.registry.put(server_document(firm, server, model), b"")
         return True
 

@@ -36,12 +36,12 @@ class Model(ABC):
 
     Coordinators open only the sessions that fit, so within it the model must not drop a cache by itself.
     """
-    former: "Model | None" = None
-    """The same model under the fingerprint that rosters from before 0.3.0 have, if that is another."""
+    formers: Sequence["Model"] = ()
+    """The same model under each other fingerprint that an earlier release gave it, and a roster may have."""
 
     def by_fingerprint(self) -> dict[str, "Model"]:
         """This model under each fingerprint that a roster can know it by, the present one first."""
-        return {each.fingerprint: each for each in (self, self.former) if each is not None}
+        return {each.fingerprint: each for each in (self, *self.formers)}
 
     @abstractmethod
     def probabilities(self, handle: int, prefix: I32) -> F32:

@@ -12,8 +12,7 @@ def offers_of(model: Model, coordinators: int) -> list[Offer]:
     """Raises ValueError for an offer on which a coordinator would hang up, with the server's other models."""
     share = None if model.open_tokens is None else model.open_tokens // coordinators
     offers = [offer := Offer(model.fingerprint, model.vocabulary, model.context, probe(model), share)]
-    if model.former:
-        offers.append(replace(offer, model=model.former.fingerprint, successor=offer.model))
+    offers += [replace(offer, model=former.fingerprint, successor=offer.model) for former in model.formers]
     try:
         msgspec.msgpack.decode(msgspec.msgpack.encode(offers), type=list[Offer])
     except (TypeError, OverflowError, msgspec.ValidationError) as error:

@@ -59,7 +59,9 @@ class Holdings:
 
     @property
     def offers(self) -> list[Offer]:
-        return list(dict.fromkeys(offer for held in self._held.values() for offer in held.offers))
+        """Former fingerprints come last, since a link ends if it is sent more than it allows."""
+        offers = dict.fromkeys(offer for held in self._held.values() for offer in held.offers)
+        return sorted(offers, key=lambda offer: bool(offer.successor))[: 2 * MAX_MODELS]
 
     def pool(self, fingerprint: str) -> Pool | None:
         """The budget of the model that serves under a fingerprint, if it has one."""

@@ -58,7 +58,7 @@ class Pooled(Model):
         self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
         self.read_tokens, self.state_bytes = model.read_tokens, model.state_bytes
         self.open_tokens = pool.tokens
-        self.former = Pooled(model.former, pool) if model.former else None
+        self.formers = [Pooled(former, pool) for former in model.formers]
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         self._pool.hold({handle: len(prefix)})

@@ -57,8 +57,8 @@ class TransformersModel(Model):
         vocabulary = format_1_tokenizer(folder).vocabulary
         identity = (ARITHMETIC, vocabulary, self.context, network.digest, self._profile())
         self.fingerprint = _fingerprint((*identity, network.graph.digest()))
-        self.former = copy.copy(self)
-        self.former.fingerprint = _fingerprint(identity)
+        earlier = [identity, (*identity, network.reversed_graph)] if network.reversed_graph else [identity]
+        self.formers = [self._named(name) for name in map(_fingerprint, earlier) if name != self.fingerprint]
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         return self._answer([(self._rooted(handle, prefix), [len(prefix) - 1])])[0]
@@ -104,6 +104,11 @@ class TransformersModel(Model):
             part = Batch(batch.tokens, batch.asks[start : start + ROWS])
             parts += self._lister.draw(list(itertools.islice(rows, len(part.asks))), part, banned)
         return joined(parts)
+
+    def _named(self, fingerprint: str) -> Model:
+        twin = copy.copy(self)
+        twin.fingerprint = fingerprint
+        return twin
 
     def _rooted(self, handle: int, trunk: I32) -> Cache:
         cache = self._caches.pop(handle) if handle in self._caches else Cache(self._shape)

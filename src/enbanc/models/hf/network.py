@@ -14,6 +14,7 @@ from enbanc.models.card import ModelError
 from enbanc.models.hf.graph import OUTPUT, POSITION, TOKEN, Graph, Place, Step, Unsupported
 from enbanc.models.hf.loading import pretrained
 from enbanc.models.hf.operations import Recorder, attention
+from enbanc.models.hf.ordering import ordered_sets
 from enbanc.models.hf.trace import TOKENS, Trace
 
 _ATTENTION = "enbanc"
@@ -24,6 +25,8 @@ class Network(NamedTuple):
     context: int
     digest: bytes
     """Of every weight, and of the tables that loading computed."""
+    reversed_graph: bytes | None
+    """The digest of its graph with sets in the other order, which 0.3.0 took under half of all hash seeds."""
 
 
 class _RoundedPowers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -53,15 +56,19 @@ def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
             "resize its embeddings, merge any adapter, and save it again"
         )
     try:
-        return Network(_graph(network, size), _context(config, folder), _digest(network))
+        with ordered_sets(network) as looped:
+            graph = _graph(network, size, trace := Trace())
+        with ordered_sets(network, reverse=True):
+            other = _graph(network, size, Trace(sharing=trace)).digest() if looped else None
+        return Network(graph, _context(config, folder), _digest(network), other)
     except Unsupported as error:
         raise ModelError(f"the model in {folder} uses {error}, which has no repeatable form here") from None
     except (AttributeError, RuntimeError, TypeError) as error:
         raise ModelError(f"this back end cannot run the architecture in {folder}: {error}") from error
 
 
-def _graph(network: Any, size: int) -> Graph:
-    trace, second = Trace(), np.arange(TOKENS) > 0
+def _graph(network: Any, size: int, trace: Trace) -> Graph:
+    second = np.arange(TOKENS) > 0
     with torch.inference_mode():
         tokens, positions = (
             trace.standing_for(value, torch.zeros((1, TOKENS), dtype=torch.int64), second)

@@ -23,11 +23,12 @@ _SECOND = 1 << 32
 
 
 class Trace:
-    def __init__(self) -> None:
+    def __init__(self, sharing: "Trace | None" = None) -> None:
+        """`sharing` is an earlier trace of the same network, whose weights need not be packed again."""
         self.graph = Graph()
         self._twins: dict[int, tuple[Tensor, Tensor]] = {}  # by id, which the dummy keeps in use
         self._constants: dict[bytes, int] = {}
-        self._panels: dict[tuple[object, ...], tuple[Tensor, Panels]] = {}
+        self._panels: dict[tuple[object, ...], tuple[Tensor, Panels]] = sharing._panels if sharing else {}
 
     def twin(self, item: object) -> Tensor | None:
         """None unless `item` is a tensor that depends on the tokens."""
