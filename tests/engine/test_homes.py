@@ -151,18 +151,8 @@ def test_a_server_that_is_leaving_is_emptied_without_a_pause():
     rig.assert_ends_right(links=range(1, 6))
 
 
-BOUNCES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain moves every session")
-
-
-@pytest.mark.parametrize(
-    ("audit", "caps"),
-    [
-        pytest.param(False, (1,), marks=BOUNCES),
-        pytest.param(False, (1, 1000), marks=BOUNCES),
-        pytest.param(True, (1,), marks=BOUNCES),
-        (True, (1, 1000)),
-    ],
-)
+@pytest.mark.parametrize("caps", [(1,), (1, 1000)])
+@pytest.mark.parametrize("audit", [False, True])
 def test_a_server_that_is_leaving_hands_no_session_to_a_twin_that_has_declined_it(audit, caps):
     rig, links = Rig((1, 1), servers=1 + len(caps), tuning=NO_COPIES), range(2 + 2 * len(caps))
     for link, cap in enumerate(caps, 1):
@@ -183,6 +173,7 @@ def test_a_server_that_is_leaving_hands_no_session_to_a_twin_that_has_declined_i
             assert rig.scorers[0].homes == rig.scorers[1].sessions == 20  # which keeps their texts read
     assert not rig.halted
     assert rig.scorers[0].sessions == (20 if len(caps) == 1 else 0)
+    assert rig.engine.may_leave(0)
     assert all(tokens == rig.expected(PROMPT, request)[: len(tokens)] for tokens in rig.written.values())
 
 

@@ -10,19 +10,19 @@ READING, PAUSED = 1000, 50
 
 
 def lasts_s(state) -> int:
-    """`state` gives the homes, the sessions and the positions scored at each second."""
-    drain = Drain(0, 200, 200, 0)
+    """`state` gives the lanes that have not let it go, the sessions and the positions scored each second."""
+    drain = Drain(0, 200, 0)
     return next(second for second in range(1, 1000) if drain.is_over(second, *state(second)))
 
 
-def test_a_drain_lasts_while_the_server_stands_in_for_homes_that_are_still_reading():
-    assert lasts_s(lambda second: (0, 200 * (second < 40), second)) == 40
+def test_a_drain_lasts_until_every_lane_has_let_the_server_go():
+    assert lasts_s(lambda second: ([True] * (second < 10) + [True] * (second < 40), 200, second)) == 40
 
 
-def test_a_drain_ends_when_nothing_moves_or_the_firm_has_no_other_server():
-    assert lasts_s(lambda second: (0, 200, min(second, 10))) == 16
-    assert lasts_s(lambda second: (200, 200, second)) == 2
-    assert lasts_s(lambda second: (50, 50 + second % 2, second)) == 8
+def test_a_drain_ends_when_nothing_moves_or_no_coordinator_says():
+    assert lasts_s(lambda second: ([True], 200, min(second, 10))) == 16
+    assert lasts_s(lambda second: ([False], 200, second)) == 6
+    assert lasts_s(lambda second: ([True], 200, second)) == 121
 
 
 def reads(recovery, *sessions):

@@ -36,6 +36,7 @@ from enbanc.wire.link import (
     Enrol,
     FromWorker,
     Hello,
+    MayLeave,
     Needed,
     Notice,
     Offer,
@@ -181,9 +182,11 @@ class Downlink(Channel[FromWorker]):
             case Report() if self.hello:
                 self._report = message
                 self.send(Echo(message.sent_at))
-                for panel, seat in self._lanes.values():
+                for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)
                     panel.engine.overhear(seat, message.load)
+                    if Capability.LEAVE in self.capabilities and panel.engine.may_leave(seat):
+                        self.send(MayLeave(lane))
                 self._sample()
                 self._renew()
             case Lease(lane) if self.hello:

@@ -15,6 +15,8 @@ RELEASE = metadata.version("enbanc")
 class Capability(enum.StrEnum):
     DISCOVERY = "discovery"
     """Coordinators name each other, so the server needs the address of only one."""
+    LEAVE = "leave"
+    """A coordinator says when a server that is stopping may go."""
 
 
 def known(names: Iterable[str]) -> frozenset[Capability]:

@@ -116,6 +116,12 @@ class Release(msgspec.Struct, tag=4):
     lane: _Lane
 
 
+class MayLeave(msgspec.Struct, tag=51):
+    """To a server that is leaving: its twins have read all of this lane's sessions, or it has no twin."""
+
+    lane: _Lane
+
+
 class Notice(msgspec.Struct, tag=5):
     """Why a server is not being used, for the firm's own log."""
 
@@ -179,6 +185,7 @@ ToWorker = (
     | Welcome
     | Serve
     | Release
+    | MayLeave
     | Needed
     | Notice
     | Certificate

@@ -34,6 +34,7 @@ from enbanc.wire.link import (
     Certificate,
     Echo,
     Hello,
+    MayLeave,
     Needed,
     Notice,
     Offers,
@@ -95,6 +96,8 @@ class Worker:
         """Where each of the scorer's feeds leads: a connection, a lane and the model that serves it."""
         self.claims: dict[int, Claim] = {}
         """By feed."""
+        self.relieved: set[int] = set()
+        """The feeds whose coordinators have let this server leave."""
         self.notices: dict[str, str] = {}
         self.accusations = Accusations(credentials.folder)
         self.asked = asyncio.Event()
@@ -133,9 +136,14 @@ class Worker:
     async def _drain(self) -> None:
         """Go on answering for as long as sessions are leaving for the firm's other servers."""
         scorer, report = self.scorer, self._report
-        scorer.leaving, drain = True, Drain(time.monotonic(), scorer.homes, scorer.sessions, report.scored)
+        scorer.leaving, drain = True, Drain(time.monotonic(), scorer.sessions, report.scored)
         _log.info("draining", sessions=scorer.sessions)
-        while not drain.is_over(time.monotonic(), scorer.homes, scorer.sessions, report.scored):  # noqa: ASYNC110
+        self._send_reports()
+        while True:
+            waiting = [self.routes[feed][0] for feed in scorer.in_use - self.relieved]
+            will_say = [Capability.LEAVE in uplink.capabilities for uplink in waiting]
+            if drain.is_over(time.monotonic(), will_say, scorer.sessions, report.scored):
+                return
             await asyncio.sleep(0.05)
 
     async def _follow_settings(self) -> NoReturn:
@@ -233,10 +241,13 @@ class Worker:
             if self.caches.has_chores:
                 self.asked.set()
             await asyncio.sleep(_REPORT_S)
-            self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
-            self._report.load = self.scorer.load
-            for uplink in self._uplinks():
-                uplink.report(self._report, self._pacer.shortest_s)
+            self._send_reports()
+
+    def _send_reports(self) -> None:
+        self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
+        self._report.load = self.scorer.load
+        for uplink in self._uplinks():
+            uplink.report(self._report, self._pacer.shortest_s)
 
 
 class Uplink(Channel[ToWorker]):
@@ -295,6 +306,8 @@ class Uplink(Channel[ToWorker]):
                 self.capabilities = known(capabilities) & all_but(worker.config.without)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
+            case MayLeave(lane) if lane in self._feeds:
+                worker.relieved.add(self._feeds[lane])
             case Claim(lane) if lane in self._feeds:
                 worker.claims[self._feeds[lane]] = message
             case Needed(models):

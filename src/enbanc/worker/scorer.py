@@ -49,6 +49,11 @@ class Scorer:
         return sum(int(np.count_nonzero(mirror.forest.slots["size"])) for mirror in self._mirrors.values())
 
     @property
+    def in_use(self) -> set[int]:
+        """The feeds that have a session here."""
+        return {feed for feed, mirror in self._mirrors.items() if mirror.forest.slots["size"].any()}
+
+    @property
     def homes(self) -> int:
         """How many of those sessions have their home here."""
         return sum(mirror.homes for mirror in self._mirrors.values())

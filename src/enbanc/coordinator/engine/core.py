@@ -202,6 +202,10 @@ class Engine:
         """Note the load that a server reports."""
         self._dispatch.overhear(link, load)
 
+    def may_leave(self, link: int) -> bool:
+        """Whether a server that is leaving is of no more use to its twins."""
+        return self._dispatch.may_leave(link)
+
     def limit(self, link: int, open_tokens: int | None) -> None:
         """Note how many tokens of open sessions a server can hold, if there is a limit."""
         self._dispatch.limit(link, math.inf if open_tokens is None else open_tokens)

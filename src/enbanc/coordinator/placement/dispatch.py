@@ -8,6 +8,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.coordinator.placement.health import TRANSITIONS, Health, Sign
 from enbanc.coordinator.placement.homes import Homes
 from enbanc.coordinator.placement.loads import SERVER, fit_span
 from enbanc.coordinator.placement.mirrors import Contents, Order, Updates
@@ -49,12 +50,17 @@ class _Link:
     """None until its snapshot has been sent."""
     head: Head = field(default_factory=lambda: Head(0, 0, b"", 0, warm=False))
     """Of its last answer, but with the load that it has last told."""
-    overdue: bool = False
-    hung: bool = False
+    health: Health = Health.PROMPT
     silent_since: float = math.inf
     """A firm's only server is never overdue. This keeps a debt that has lasted as long, until it answers."""
-    late: bool = False
-    """`source.late`, as the table has it."""
+
+    @property
+    def overdue(self) -> bool:
+        return self.health >= Health.OVERDUE
+
+    @property
+    def hung(self) -> bool:
+        return self.health is Health.HUNG
 
 
 class Dispatch:
@@ -115,9 +121,15 @@ class Dispatch:
 
     def overhear(self, link: int, load: Load) -> None:
         """The answers of a server that holds our sessions are fresher, and do not count those."""
-        if (held := self._links.get(link)) and not held.holds:
-            held.head = held.head._replace(elsewhere=load.homes, token_s=load.token_s, leaving=load.leaving)
+        if (held := self._links.get(link)) and (load.leaving or not held.holds):
+            told = held.head if held.holds else held.head._replace(elsewhere=load.homes, token_s=load.token_s)
+            held.head = told._replace(leaving=load.leaving)
             self._enter(held)
+
+    def may_leave(self, link: int) -> bool:
+        held = self._links[link]
+        server = held.server
+        return held.head.leaving and self._homes.may_leave(server.firm, server.server, self._servers)
 
     def keep_to(self, span: Span) -> None:
         self._homes.span = span
@@ -213,8 +225,7 @@ class Dispatch:
         """The work for every server that has any. The farthest set the pace, so they go first."""
         editor, self._debts = self._editor, None
         for held in self._links.values():
-            if held.late != held.source.late:
-                self._enter(held)
+            self._note(held, Sign.FELL_BEHIND if held.source.late else Sign.CAUGHT_UP)
         roles = self._homes.review(self._servers)
         updates, holding = (
             Updates(editor, worth, self._tags, self._retagged),
@@ -285,15 +296,20 @@ class Dispatch:
             due_at += self._recovery_s(held)
         if now < due_at:
             self.overdue_at = min(self.overdue_at, due_at)
-        if held.overdue != (now >= due_at):
-            held.overdue = not held.overdue
-            self.pressing |= held.overdue
-            self._enter(held)
-        if held.hung != (now >= due_at + _HUNG_S):
-            held.hung = not held.hung
+        self._note(held, Sign.DEADLINE if now >= due_at else Sign.NOT_DUE)
+        if now >= due_at + _HUNG_S:
+            self._note(held, Sign.LAST_DEADLINE)
+
+    def _note(self, held: _Link, sign: Sign) -> None:
+        if (health := TRANSITIONS[held.health].get(sign)) is None:
+            return
+        was_hung, held.health = held.hung, health
+        self._enter(held)
+        self.pressing |= held.overdue
+        if was_hung or held.hung:
             self._regroup(held.server.firm)
-            if held.hung:
-                self._ask_lesser_twins(held.server)
+        if held.hung:
+            self._ask_lesser_twins(held.server)
 
     def _ask_lesser_twins(self, lost: Server) -> None:
         """A twin that discloses less could not answer for the firm until now, so it is asked again."""
@@ -319,10 +335,9 @@ class Dispatch:
         )
 
     def _enter(self, held: _Link) -> None:
-        server, head, held.late = held.server, held.head, held.source.late
-        fit = head.warm and not (held.late or held.overdue)
-        row = True, head.warm, fit, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
-        self._servers[server.firm, server.server] = *row, head.token_s, server.caps, held.overdue, held.budget
+        server, head = held.server, held.head
+        row = True, head.warm, held.health, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
+        self._servers[server.firm, server.server] = *row, head.token_s, server.caps, held.budget
 
     def _retire(self, held: _Link) -> None:
         self._servers[held.server.firm, held.server.server] = 0

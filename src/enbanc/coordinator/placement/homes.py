@@ -11,7 +11,8 @@ import itertools
 
 import numpy as np
 
-from enbanc.coordinator.placement.loads import Loads, costs, other_than
+from enbanc.coordinator.placement.health import Health
+from enbanc.coordinator.placement.loads import Loads, costs, is_overdue, other_than
 from enbanc.coordinator.placement.losses import replace_absent, take_back
 from enbanc.coordinator.placement.room import Room, is_limited, spare_room, trim_copies
 from enbanc.coordinator.trees import Editor, Trees
@@ -52,6 +53,7 @@ _PLACE = np.dtype(
         ("owed_size", np.int64),  # its size when the firm first owed it a root after that loss, or 0
         ("omissions", np.int64),  # how many homes said that they were done, but left out one root
         ("omitted_size", np.int64),  # its size at that root
+        ("least_cap", np.int64),  # a server that discloses less has declined it
         ("checked", np.bool_),
         ("cold", np.bool_),  # its former home has restarted
         ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
@@ -76,20 +78,20 @@ def _review(
                 continue
             home, copy = row[place["home"]], place["copy"]
             has_read = home["warm"] and home["serial"] >= place["since"]
-            reliable = has_read and home["fit"]
+            reliable = has_read and home["health"] == Health.PROMPT
             if reliable:
                 place["proven"] = place["since"] + 1
-            if copy != NONE and has_read and row[copy]["leaving"] and not home["overdue"]:
+            if copy != NONE and has_read and row[copy]["leaving"] and not is_overdue(home):
                 place["copy"] = copy = NONE
             if place["worthwhile"] and copy != NONE:
                 place["worthwhile"] = prices[firm] < _KEEP_COPY
             else:  # A text that was lost is read once first. Servers that have restarted seem to be free.
                 place["worthwhile"] = prices[firm] < 1 and place["former"] == NONE
-            if home["overdue"] or place["checked"] or place["worthwhile"]:
-                if copy == NONE or (home["overdue"] and row[copy]["overdue"]):
+            if is_overdue(home) or home["leaving"] or place["checked"] or place["worthwhile"]:
+                if copy == NONE or (is_overdue(home) and is_overdue(row[copy])):
                     salt = place["home"] if place["checked"] else session["salt"]
                     other = other_than(row, place["home"], salt)
-                    if other != NONE and (home["overdue"] or not row[other]["leaving"]):
+                    if other != NONE and (is_overdue(home) or not row[other]["leaving"]):
                         place["copy"] = other
             elif place["proven"] > place["since"]:
                 place["copy"] = NONE
@@ -117,7 +119,7 @@ def _debts(trees: Trees, places: Records, servers: Records) -> tuple[F64, I64]:
             home = servers[firm, place["home"]]
             done = asked_at < home["done_at"] and place["since"] <= home["done_serial"]
             # The stand-in for such a home is the server that left this root out.
-            stranded = home["overdue"] and place["omitted_size"] == trees.slots[slot]["size"]
+            stranded = is_overdue(home) and place["omitted_size"] == trees.slots[slot]["size"]
             if home["present"] and (done or stranded):
                 omitted[count, 0], omitted[count, 1], count = slot, firm, count + 1
     return oldest, omitted[:count]
@@ -174,7 +176,7 @@ class Homes:
         self._places, self._sessions = grown(self._places, len(slots)), grown(self._sessions, len(slots))
         size, key = int(slots[slot]["size"]), int(slots[slot]["handle"] if tag is None else tag)
         position, loyalty = Affinity.of(key, 0 if tag is None else size, self._tuning)
-        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, False, False, False
+        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, 0, False, False, False
         sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
         roams = tag is not None and sessions <= _ROAMING_SESSIONS
         self._places["home"][slot] = room.choose(size, position, loyalty, roams=roams)
@@ -231,14 +233,16 @@ class Homes:
     def rebalance(self, servers: Records) -> None:
         """Move sessions off servers that are leaving or neglect them, and one at each lopsided firm."""
         self._rescue_starved(servers)
-        if is_limited(servers) and servers["overdue"].any():
+        if is_limited(servers) and (servers["health"] >= Health.OVERDUE).any():
             self.review(servers)  # It drops the copies that do not fit.
             self._leave_overdue(servers)
         slots, each = self._editor.forest.slots, costs(servers)
         sizes, sessions = slots["size"][: len(self._places)], _count(slots, self._places, servers)
         for firm, number in np.argwhere(servers["leaving"] & (each == np.inf)).tolist():
             for slot in np.flatnonzero((sizes > 0) & (self._places["home"][:, firm] == number)).tolist():
-                self._move(slot, firm, other_than(servers[firm], number, self._sessions[slot]["salt"]))
+                heirs = self._heirs(slot, firm, servers)
+                if len(heirs := heirs[each[firm, heirs] < np.inf]):
+                    self._move(slot, firm, int(heirs[self._sessions[slot]["salt"] % len(heirs)]))
         loads = np.where(each < np.inf, (sessions + 1) * each, np.nan)
         most, least = np.fmax.reduce(loads, axis=1), np.fmin.reduce(loads, axis=1)
         self._lopsided_for = (self._lopsided_for + 1) * (most > _LOPSIDED * least + _SPARE_SESSIONS)
@@ -253,10 +257,23 @@ class Homes:
                 if allowed and room.takers(sizes[slot])[firm, empty]:
                     self._move(slot, firm, empty)
 
+    def may_leave(self, firm: int, number: int, servers: Records) -> bool:
+        """Whether the twins that stay have read all of a leaving server's sessions, and have all they can."""
+        row, places = servers[firm], self._places[:, firm]
+        stays, live = row["present"] & ~row["leaving"], self._editor.forest.slots["size"][: len(places)] > 0
+        if stays[places["home"][live & (places["copy"] == number)]].any():
+            return False
+        return not any(
+            len(self._heirs(slot, firm, servers)) or (copy != NONE and stays[copy] and not row[copy]["warm"])
+            for slot, copy in enumerate(places["copy"].tolist())
+            if live[slot] and places[slot]["home"] == number
+        )
+
     def refer(self, slot: int, firm: int, at_hand: list[Server]) -> None:
         """Move a session to the one of these servers that discloses most, unless it is at such a one."""
         audit = self._editor.forest.slots[slot]["audit"]
         most = max(each.caps[audit] for each in at_hand)
+        self._places[slot, firm]["least_cap"] = most
         self.confine(slot, firm, sorted(each.server for each in at_hand if each.caps[audit] == most))
 
     def confine(self, slot: int, firm: int, allowed: list[int]) -> bool:
@@ -284,7 +301,8 @@ class Homes:
         now = trees.cursor[0]["now"]
         if ((starved := _starved(trees, self._places, now - _STARVED_S)) == NONE).all():
             return
-        prompt = servers["fit"] & (self.debts(servers)[0] > now - self._tuning.overdue_server_s)
+        fit = servers["warm"] & (servers["health"] == Health.PROMPT)
+        prompt = fit & (self.debts(servers)[0] > now - self._tuning.overdue_server_s)
         room = self.room(servers)
         for firm in np.flatnonzero(starved != NONE).tolist():
             slot, row = starved[firm], servers[firm]
@@ -293,19 +311,28 @@ class Homes:
             free = np.flatnonzero(able & prompt[firm] & room.takers(trees.slots[slot]["size"])[firm])
             if copy == NONE and len(free):
                 self._move(slot, firm, int(free[self._sessions[slot]["salt"] % len(free)]))
-            elif copy != NONE and row[home]["fit"] and able[copy] and not row[copy]["overdue"]:
+            elif copy != NONE and fit[firm, home] and able[copy] and row[copy]["health"] < Health.OVERDUE:
                 self._move(slot, firm, copy)
 
     def _leave_overdue(self, servers: Records) -> None:
         """Where room is limited a copy may not fit, so the home itself moves, and admission makes room."""
         places = self._places
         sizes = self._editor.forest.slots["size"][: len(places)]
-        for firm, number in np.argwhere(servers["overdue"] & (costs(servers) == np.inf)).tolist():
+        for firm, number in np.argwhere(
+            (servers["health"] >= Health.OVERDUE) & (costs(servers) == np.inf)
+        ).tolist():
             alone = (sizes > 0) & (places["home"][:, firm] == number) & (places["copy"][:, firm] == NONE)
             for slot in np.flatnonzero(alone).tolist():
                 self._move(slot, firm, other_than(servers[firm], number, self._sessions[slot]["salt"]))
                 place = places[slot, firm]
                 place["former"], place["owed_size"], place["cold"] = number, 0, False
+
+    def _heirs(self, slot: int, firm: int, servers: Records) -> I64:
+        """The servers that stay, and would not decline a session that its home answers."""
+        row, place = servers[firm], self._places[slot, firm]
+        caps = row["caps"][:, self._editor.forest.slots[slot]["audit"]]
+        able = caps >= min(place["least_cap"], caps[place["home"]])
+        return np.flatnonzero(row["present"] & ~row["leaving"] & able)
 
     def _move(self, slot: int, firm: int, to: int) -> None:
         """The former home stands in until the new one has read the text."""

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from enbanc.coordinator.placement.health import Health
 from enbanc.decoding.arrays import F64, I64, Flags, Records
 from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.forest import NONE
@@ -13,7 +14,7 @@ SERVER = np.dtype(
     [
         ("present", np.bool_),
         ("warm", np.bool_),  # it has read all its sessions that are under way
-        ("fit", np.bool_),  # it is warm, and neither late nor overdue
+        ("health", np.int64),
         ("leaving", np.bool_),  # it has asked to be drained
         ("serial", np.int64),  # of the last work that it has answered
         ("done_serial", np.int64),  # as `Lag.done`
@@ -21,7 +22,6 @@ SERVER = np.dtype(
         ("elsewhere", np.float64),  # how many of other coordinators' sessions have their home there
         ("token_s", np.float64),  # its time for one more token, or 0 if that is not known
         ("caps", np.int64, 2),  # as `Server.caps`
-        ("overdue", np.bool_),  # it has owed an answer for so long that it may be frozen
         ("budget", np.float64),  # the tokens of open sessions that it can hold for us; infinite if unlimited
     ]
 )
@@ -35,6 +35,11 @@ _UNEVEN, _SPARE_SESSIONS = 1.2, 2
 _SLIVER = 0.08
 """A span leaves out a position if it has only this share of it, and most of itself elsewhere. Even one
 session there would make us write to those servers, and hear from them, in every batch."""
+
+
+@lean_kernel
+def is_overdue(server: np.void) -> bool:
+    return bool(server["health"] >= Health.OVERDUE)
 
 
 @lean_kernel
@@ -55,7 +60,7 @@ def other_than(row: Records, home: int, salt: int) -> int:
 
 @lean_kernel
 def _doubt(server: np.void) -> int:
-    return 3 if not server["present"] else 2 if server["overdue"] else int(server["leaving"])
+    return 3 if not server["present"] else 2 if is_overdue(server) else int(server["leaving"])
 
 
 @kernel

@@ -7,7 +7,7 @@ no caches, so it takes back only as many as share the reading evenly.
 
 import numpy as np
 
-from enbanc.coordinator.placement.loads import costs
+from enbanc.coordinator.placement.loads import costs, is_overdue
 from enbanc.coordinator.placement.room import DRAFTS
 from enbanc.coordinator.trees import Trees
 from enbanc.coordinator.verify.states import LISTED
@@ -41,7 +41,7 @@ def replace_absent(trees: Trees, places: Records, sessions: Records, servers: Re
 
 @lean_kernel
 def _lacks_reader(place: np.void, row: Records) -> bool:
-    return bool(place["home"] == NONE or (place["copy"] == NONE and row[place["home"]]["overdue"]))
+    return bool(place["home"] == NONE or (place["copy"] == NONE and is_overdue(row[place["home"]])))
 
 
 @kernel
@@ -114,4 +114,4 @@ def _is_read(trees: Trees, slot: int, firm: int, place: np.void) -> bool:
 @lean_kernel
 def _is_back(server: np.void) -> bool:
     """It must have answered, since a server that only connects may be half dead."""
-    return bool(server["present"] and server["serial"] > 0 and not (server["overdue"] or server["leaving"]))
+    return bool(server["present"] and server["serial"] > 0 and not (is_overdue(server) or server["leaving"]))
