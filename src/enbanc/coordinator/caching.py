@@ -16,8 +16,6 @@ from enbanc.wire import varint
 from enbanc.wire.channel import encode
 from enbanc.wire.reuse import IDLE_S, Erased, Published, handle_of
 
-_TOKENS_A_REVIEW = 32_768
-"""Of published text to one server, so that a long list never holds up the sessions on its link."""
 _CLOCK_SLACK_S = 60.0
 """A tombstone has the time of the gateway that wrote it."""
 _MOST_ERASED = 20_000
@@ -85,11 +83,10 @@ class Caching:
             sent = self._sent[catalogue][link] = known.get(link, set())
             news = [encode(Published(seat.lane, name)) for name in sent - catalogue.texts.keys()]
             sent.intersection_update(catalogue.texts)
-            allowance = _TOKENS_A_REVIEW
             for name, tokens in catalogue.texts.items() if len(sent) < len(catalogue.texts) else ():
-                if name not in sent and allowance > 0:
+                if name not in sent and seat.line.window.room:
                     news.append(encode(Published(seat.lane, name, varint.pack(tokens.astype(np.int64)))))
                     sent.add(name)
-                    allowance -= len(tokens)
+                    seat.line.window.spend(len(news[-1]))
             if news:
                 seat.line.write(b"".join(news))

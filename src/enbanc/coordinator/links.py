@@ -14,6 +14,7 @@ import structlog
 from enbanc.coordinator.delays import with_sample
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
+from enbanc.coordinator.placement.carrier import Carrier, link_window
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Roster
 from enbanc.store import StoreError
@@ -47,6 +48,7 @@ from enbanc.wire.link import (
     Welcome,
 )
 from enbanc.wire.reuse import Reused
+from enbanc.wire.texts import Found
 from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
@@ -166,7 +168,10 @@ class Downlink(Channel[FromWorker]):
         self.capabilities: frozenset[Capability] = frozenset()
         """Those that both ends have named."""
         self.needed: frozenset[str] | None = None
+        self.window = link_window()
+        """For the bulk that it is sent. Pings are the marks."""
         self._links = links
+        self._carriers: dict[int, Carrier] = {}
         self._report = Report()
         self._delays = Delays()
         self._answered: tuple[Panel, int] | None = None
@@ -194,6 +199,10 @@ class Downlink(Channel[FromWorker]):
                     panel, seat = self._lanes[lane]
                     panel.lease(seat, message)
                     self._links.on_work()
+            case Found(lane) if self.hello:
+                if lane in self._lanes:
+                    self._carriers[lane].hear(message)
+                    self._carry()
             case Reused() if self.hello:
                 self._links.on_reuse(self.hello.firm, message)
             case Evaluated() if self.hello:
@@ -224,6 +233,19 @@ class Downlink(Channel[FromWorker]):
                 self._links.on_work()
             if panel.engine.disputes:
                 self._links.hear_disputes(panel)
+
+    def write(self, frames: bytes) -> None:
+        super().write(frames)
+        if self.window.wants_mark:
+            self.ping()
+
+    def ping(self) -> None:
+        self.window.mark(time.monotonic())
+        super().ping()
+
+    def on_pong(self) -> None:
+        self.window.acknowledge(self.heard_at)
+        self._carry()
 
     def wants_echo(self) -> bool:
         """Any one link that works vouches for its firm, but one that owes an answer must vouch for itself."""
@@ -257,7 +279,7 @@ class Downlink(Channel[FromWorker]):
         disputed = name in links.disputed
         for lane, (panel, seat) in list(self._lanes.items()):
             if disputed or panel not in links.panels.values() or isinstance(panel.match(hello), str):
-                del self._lanes[lane]
+                del self._lanes[lane], self._carriers[lane]
                 panel.unseat(seat)
                 self.send(Release(lane))
         seated, objections = {panel for panel, _ in self._lanes.values()}, []
@@ -321,6 +343,12 @@ class Downlink(Channel[FromWorker]):
             lacks=sorted(all_but(self.capabilities)),
         )
 
+    def _carry(self) -> None:
+        for lane, (panel, _) in self._lanes.items():
+            if self._carriers[lane].carry():
+                panel.engine.want_batch()
+                self._links.on_work()
+
     def _sample(self) -> None:
         answered, self._answered = self._answered, None
         if answered and answered in self._lanes.values() and self._report.quickest_s is not None:
@@ -345,6 +373,7 @@ class Downlink(Channel[FromWorker]):
         if self.capabilities:
             self.send(Welcome(self.capabilities))
         self._links.servers[hello.firm, hello.server] = self
+        self.ping()  # to time the link while it is empty
         self._links.on_accused(hello.firm, hello.accused)
         self._renew()
         self.review()
@@ -356,7 +385,9 @@ class Downlink(Channel[FromWorker]):
         self.frames.max_payload = link.MAX_ANSWER
         banned = panel.roster.vocabulary.banned
         self.send(Serve(lane, offer.model, None if banned == offer.vocabulary.banned else banned))
-        panel.seat(seat, self, lane, hello, offer.open_tokens)
+        tell = self.send if Capability.PARTS in self.capabilities else None
+        carrier = self._carriers[lane] = Carrier(self.window, lane, tell)
+        panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
 
     def _object(self, objection: str, hello: Hello) -> None:
         if objection and objection != self._objection:

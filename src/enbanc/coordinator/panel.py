@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.placement.carrier import Carrier
 from enbanc.coordinator.placement.tenancy import Place
 from enbanc.coordinator.verify.servers import caps_of
 from enbanc.coordinator.waits import Waits
@@ -18,6 +19,7 @@ from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import Hello, Offer
+from enbanc.wire.window import Window
 
 _IDLE_S = 0.5
 """The oldest that the echo of a server that owes nothing can be: too old to vouch for it, but not overdue."""
@@ -31,6 +33,7 @@ class Line(Protocol):
     heard_at: float
     payload_at: float
     ponged_at: float
+    window: Window
 
     def write(self, frames: bytes) -> None: ...
 
@@ -83,10 +86,20 @@ class Panel:
             return f"model {wanted} has a shorter context than roster {self.id}"
         return offer
 
-    def seat(self, link: int, line: Line, lane: int, hello: Hello, open_tokens: int | None = None) -> None:
+    def seat(
+        self,
+        link: int,
+        line: Line,
+        lane: int,
+        hello: Hello,
+        open_tokens: int | None = None,
+        carrier: Carrier | None = None,
+    ) -> None:
         firm = self.firms.index(hello.firm)
         self.seats[link] = Seat(line, lane, firm, hello.server, f"{hello.firm}/{hello.server}")
-        self.engine.attach(link, firm, hello.server, max_entries=hello.max_entries, audits=hello.audits)
+        self.engine.attach(
+            link, firm, hello.server, max_entries=hello.max_entries, audits=hello.audits, carrier=carrier
+        )
         self.engine.limit(link, open_tokens)
         if open_tokens is not None:
             self.seats[link].leased = place = firm, hello.server

@@ -17,6 +17,8 @@ class Capability(enum.StrEnum):
     """Coordinators name each other, so the server needs the address of only one."""
     LEAVE = "leave"
     """A coordinator says when a server that is stopping may go."""
+    PARTS = "parts"
+    """Long texts travel in parts, and not at all if the server has them."""
 
 
 def known(names: Iterable[str]) -> frozenset[Capability]:

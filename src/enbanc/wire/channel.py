@@ -91,6 +91,12 @@ class Channel(asyncio.Protocol, Generic[_Message]):
     def on_close(self, reason: str) -> None:
         pass
 
+    def ping(self) -> None:
+        self.write(frame(CONTROL, PING))
+
+    def on_pong(self) -> None:
+        """The peer has read all that was written before the oldest ping that it had not answered."""
+
     def wants_echo(self) -> bool:
         """Whether to ping the peer at this beat."""
         return False
@@ -183,6 +189,7 @@ class Channel(asyncio.Protocol, Generic[_Message]):
                     self.write(frame(CONTROL, PONG))
                 elif body == PONG:
                     self.ponged_at = self.heard_at
+                    self.on_pong()
                 elif body:
                     self.on_message(self._decode(body))
         except ProtocolError as error:
@@ -220,7 +227,7 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self.quiet_s += BEAT_S
         self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
         if self.wants_echo():
-            self.write(frame(CONTROL, PING))
+            self.ping()
         elif self._silent_s >= (2 * BEAT_S if self.timeout_s >= _PATIENT_S else BEAT_S):
             self.write(HEARTBEAT)
         self._silent_s += BEAT_S

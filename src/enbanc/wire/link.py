@@ -12,6 +12,7 @@ from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import LANES
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
+from enbanc.wire.texts import Found, Part, Sought
 
 MAX_MESSAGE = 1 << 20
 MAX_REQUEST = 1 << 30
@@ -179,13 +180,15 @@ class Recorded(msgspec.Struct, tag=43):
     accused: Accused
 
 
-FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused
+FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused | Found
 ToWorker = (
     Description
     | Welcome
     | Serve
     | Release
     | MayLeave
+    | Sought
+    | Part
     | Needed
     | Notice
     | Certificate

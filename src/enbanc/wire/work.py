@@ -78,6 +78,8 @@ class Open(msgspec.Struct, frozen=True, array_like=True):
     prefix: bytes
     new: bool = False
     """Whether the session has just come to the engine. Otherwise it is under way, and has moved here."""
+    carried: Count = 0
+    """How many bytes of the text have gone ahead, as `wire/texts.py` describes. `prefix` is the rest."""
 
     @classmethod
     def of(cls, slot: int, root: int, terms: Terms, prefix: I64, *, new: bool = False) -> "Open":

@@ -47,6 +47,7 @@ from enbanc.wire.link import (
     Welcome,
 )
 from enbanc.wire.reuse import Erased, Published, Reused
+from enbanc.wire.texts import Part, Sought
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.drain import Drain
@@ -238,6 +239,7 @@ class Worker:
     async def _reports(self) -> NoReturn:
         while True:
             self.caches.tick(time.monotonic())
+            self.scorer.texts.tick(time.monotonic())
             if self.caches.has_chores:
                 self.asked.set()
             await asyncio.sleep(_REPORT_S)
@@ -308,11 +310,16 @@ class Uplink(Channel[ToWorker]):
                 self._release(lane)
             case MayLeave(lane) if lane in self._feeds:
                 worker.relieved.add(self._feeds[lane])
+            case Sought(lane) if lane in self._feeds:
+                self.send(worker.scorer.texts.seek(self._feeds[lane], message))
+            case Part(lane) if lane in self._feeds:
+                worker.scorer.texts.add(self._feeds[lane], message)
             case Claim(lane) if lane in self._feeds:
                 worker.claims[self._feeds[lane]] = message
             case Needed(models):
                 self.needed = models
-            case Erased():
+            case Erased(handles):
+                worker.scorer.texts.erase(handles, worker.routes.keys() - self._feeds.values())
                 worker.caches.hear(message)
                 worker.asked.set()
             case Published(lane) if lane in self._feeds:

@@ -1,6 +1,9 @@
 """Merges what every coordinator wants into passes. It has no clock and no socket."""
 
+from collections.abc import Iterator
+
 import numpy as np
+from msgspec.structs import replace
 
 from enbanc.decoding.arrays import I64
 from enbanc.decoding.blend import UNIFORM
@@ -21,6 +24,7 @@ from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
 from enbanc.worker.recovery import Recovery
+from enbanc.worker.texts import Texts
 
 _LEAST_TOKEN_S = 1e-9
 """So that a backlog shows before any pass has been timed."""
@@ -35,6 +39,7 @@ class Scorer:
         self._models: dict[int, Model] = {}
         self._mirrors: dict[int, Mirror] = {}
         self.caches = caches or Caches()
+        self.texts = Texts(self._texts_of)
         self._budget = Budget(self._tuning)
         self._recovery = Recovery(self._tuning)
         self._gathering = Gathering()
@@ -84,6 +89,8 @@ class Scorer:
             self._mirrors[feed] = Mirror(self._models[feed], work.mirror, work.serial)
         if (mirror := self._mirrors.get(feed)) is None:
             raise ProtocolError("edits came before a snapshot")
+        if work.opens:
+            work = replace(work, opens=[self.texts.complete(feed, opening) for opening in work.opens])
         for tagged in work.tags:
             self.caches.hear(tagged)
         try:
@@ -169,6 +176,13 @@ class Scorer:
         self._gathering.leave(feed)
         if mirror := self._mirrors.pop(feed, None):
             self.caches.orphan(mirror)
+            for slot in np.flatnonzero(mirror.forest.slots["size"]).tolist():
+                self.texts.keep(None, (opening := mirror.forest.opening(slot)).terms.handle, opening.prefix)
+
+    def _texts_of(self, handle: int) -> Iterator[bytes]:
+        for forest in (mirror.forest for mirror in self._mirrors.values()):
+            for slot in np.flatnonzero((forest.slots["handle"] == handle) & (forest.slots["size"] > 0)):
+                yield forest.opening(int(slot)).prefix
 
 
 def warm() -> None:

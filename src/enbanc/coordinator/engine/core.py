@@ -8,6 +8,7 @@ import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.placement.admission import Admission
+from enbanc.coordinator.placement.carrier import Carrier
 from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.placement.lag import Lag
 from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
@@ -175,8 +176,22 @@ class Engine:
         if entry := self.states.entries.get(session):
             self._move(entry, event)
 
-    def attach(self, link: int, firm: int, server: int, *, max_entries: int, audits: bool) -> None:
-        self._dispatch.attach(link, Server(firm, server, caps_of(max_entries, audits=audits)))
+    def attach(
+        self,
+        link: int,
+        firm: int,
+        server: int,
+        *,
+        max_entries: int,
+        audits: bool,
+        carrier: Carrier | None = None,
+    ) -> None:
+        """With no `carrier`, every text goes with its session's opening."""
+        self._dispatch.attach(link, Server(firm, server, caps_of(max_entries, audits=audits)), carrier)
+
+    def want_batch(self) -> None:
+        """A carrier has a session that could open."""
+        self._policy.wanted = True
 
     def count_on(self, servers: Sequence[tuple[int, Caps]]) -> None:
         """The firm and caps of each server there is. No session fails for a cap while a higher is away."""

@@ -8,10 +8,11 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.coordinator.placement.carrier import Carrier
 from enbanc.coordinator.placement.health import TRANSITIONS, Health, Sign
 from enbanc.coordinator.placement.homes import Homes
 from enbanc.coordinator.placement.loads import SERVER, fit_span
-from enbanc.coordinator.placement.mirrors import Contents, Order, Updates
+from enbanc.coordinator.placement.mirrors import Contents, Order, Update, Updates
 from enbanc.coordinator.placement.room import Room, is_limited
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
@@ -22,7 +23,7 @@ from enbanc.tuning import Tuning
 from enbanc.wire.link import Load
 from enbanc.wire.scores import Head
 from enbanc.wire.spans import Span
-from enbanc.wire.work import STAND_IN, Tagged
+from enbanc.wire.work import ABSENT, STAND_IN, Tagged
 
 _INSPECT_S = 0.2
 _OVERDUE_ANSWERS = 3
@@ -35,6 +36,7 @@ _HUNG_S = 3.0
 class _Link:
     server: Server
     source: Source
+    carrier: Carrier | None
     budget: float
     twins: list[Server] = field(default_factory=list)
     """All the servers of its firm."""
@@ -83,12 +85,12 @@ class Dispatch:
         """Whether an answer has come since `overdue_at` was worked out."""
         self._now = self._inspected_at = -math.inf
 
-    def attach(self, link: int, server: Server, budget: float = math.inf) -> None:
+    def attach(self, link: int, server: Server, carrier: Carrier | None, budget: float = math.inf) -> None:
         if (lacking := server.server + 1 - self._servers.shape[1]) > 0:
             self._servers = np.hstack((self._servers, np.zeros((len(self._servers), lacking), SERVER)))
         if former := self._links.get(link):
             self._retire(former)
-        self._links[link] = held = _Link(server, Source(server.firm), budget)
+        self._links[link] = held = _Link(server, Source(server.firm), carrier, budget)
         self.sources.append(held.source)
         self._enter(held)
         self._regroup(server.firm)
@@ -235,9 +237,8 @@ class Dispatch:
         for link, held in self._links.items():
             firm, number = held.server.firm, held.server.server
             if (holds := holding[firm][number] > 0) or held.holds or held.heard_at is None:
-                order = Order(roles[firm, number].tobytes(), held.source.price)
-                update = updates.of(held.contents, order)
-                changed = changed or held.roles != order.roles or not update.is_empty
+                update = self._update(held, updates, roles[firm, number])
+                changed = changed or held.roles != update.work.roles or not update.is_empty
                 due.append((-(held.source.quickest_s or 0), link, held, update, holds))
         if not changed:
             return []
@@ -260,6 +261,21 @@ class Dispatch:
         self._retagged.clear()
         editor.flush()
         return sends
+
+    def _update(self, held: _Link, updates: Updates, roles: U8) -> Update:
+        """A session whose text is still on its way is left out."""
+        update = updates.of(held.contents, order := Order(roles.tobytes(), held.source.price))
+        opens, carrier = update.work.opens, held.carrier
+        if carrier is None or not (opens or carrier.is_busy):
+            return update
+        if (ready := carrier.sift(opens, order.roles)) == opens:
+            return update
+        if unsent := list({each.slot for each in opens} - {each.slot for each in ready}):
+            self._homes.await_texts(unsent, held.server.firm, held.server.server)
+            roles = roles.copy()
+            roles[unsent] = ABSENT
+            update = updates.of(held.contents, order._replace(roles=roles.tobytes()))
+        return update._replace(work=replace(update.work, opens=ready))
 
     def _apportion(self, roles: U8) -> None:
         """Say which servers are in use, and for what share of the sessions."""
@@ -315,7 +331,7 @@ class Dispatch:
         """A twin that discloses less could not answer for the firm until now, so it is asked again."""
         for link, twin in list(self._links.items()):
             if any(twin.server.outranked([lost])):
-                self.attach(link, twin.server.afresh(), twin.budget)
+                self.attach(link, twin.server.afresh(), twin.carrier, twin.budget)
 
     def _due_at(self, held: _Link, since: float) -> float:
         if len(held.twins) == 1:

@@ -54,6 +54,8 @@ _PLACE = np.dtype(
         ("omissions", np.int64),  # how many homes said that they were done, but left out one root
         ("omitted_size", np.int64),  # its size at that root
         ("least_cap", np.int64),  # a server that discloses less has declined it
+        ("unsent_home", np.int64),  # the home, if the last work left it without the text; else NONE
+        ("unsent_copy", np.int64),
         ("checked", np.bool_),
         ("cold", np.bool_),  # its former home has restarted
         ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
@@ -74,6 +76,7 @@ def _review(
     for slot in range(len(places)):
         for firm in range(len(servers) if slots[slot]["size"] else 0):
             place, row, session = places[slot, firm], servers[firm], sessions[slot]
+            place["unsent_home"] = place["unsent_copy"] = NONE
             if place["home"] == NONE:
                 continue
             home, copy = row[place["home"]], place["copy"]
@@ -114,7 +117,7 @@ def _debts(trees: Trees, places: Records, servers: Records) -> tuple[F64, I64]:
             if trees.cells[root, firm]["state"] >= LISTED or place["home"] == NONE:
                 continue
             for number in (place["home"], place["copy"]):
-                if number != NONE:
+                if number not in (NONE, place["unsent_home"], place["unsent_copy"]):
                     oldest[firm, number] = min(oldest[firm, number], asked_at)
             home = servers[firm, place["home"]]
             done = asked_at < home["done_at"] and place["since"] <= home["done_serial"]
@@ -176,7 +179,7 @@ class Homes:
         self._places, self._sessions = grown(self._places, len(slots)), grown(self._sessions, len(slots))
         size, key = int(slots[slot]["size"]), int(slots[slot]["handle"] if tag is None else tag)
         position, loyalty = Affinity.of(key, 0 if tag is None else size, self._tuning)
-        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, 0, False, False, False
+        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, 0, NONE, NONE, False, False, False
         sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
         roams = tag is not None and sessions <= _ROAMING_SESSIONS
         self._places["home"][slot] = room.choose(size, position, loyalty, roams=roams)
@@ -221,6 +224,15 @@ class Homes:
         if copies is not None:
             trim_copies(slots, self._places, copies, servers, roles)
         return roles
+
+    def await_texts(self, slots: list[int], firm: int, server: int) -> None:
+        """After `review`: the work leaves these slots out at a server, which so owes nothing for them."""
+        for slot in slots:
+            place = self._places[slot, firm]
+            if place["home"] == server:
+                place["unsent_home"], place["since"] = server, self._editor.serial + 1
+            else:
+                place["unsent_copy"] = server
 
     def debts(self, servers: Records) -> tuple[F64, I64]:
         """For each server, when the oldest root that it owes was asked, or infinity.

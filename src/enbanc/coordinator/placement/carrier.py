@@ -1,0 +1,97 @@
+"""Gets sessions' texts to one server, without holding up the heartbeats and drafts on its link.
+
+A text that fits in the link's window goes with its session's opening. Otherwise the session opens there only
+once its text has gone ahead: in parts, less whatever the server already has, or else whole and in its turn.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from enbanc.wire.texts import Found, Part, Sought, digest_of
+from enbanc.wire.window import Window
+from enbanc.wire.work import HOME, Open
+
+_PART = 8192
+_MOST_SOUGHT = 4096
+"""In one message."""
+
+
+def link_window() -> Window:
+    """In bytes. At its least, 24 connections together queue a tenth of a second on a link of 4 Mbit/s."""
+    return Window(least=2048, first=32 << 10, most=4 << 20, target_s=0.05)
+
+
+@dataclass(slots=True)
+class _Text:
+    opening: Open
+    """As it was first asked for."""
+    at_home: bool = False
+    sent: int | None = None
+    """None until the server has said what it has."""
+
+    @property
+    def left(self) -> int:
+        return len(self.opening.prefix) - (self.sent or 0)
+
+
+class Carrier:
+    def __init__(self, window: Window, lane: int, tell: Callable[[msgspec.Struct], None] | None) -> None:
+        """`tell` sends a message to the server. It is None if that takes no parts."""
+        self._window, self._lane, self._tell = window, lane, tell
+        self._texts: dict[int, _Text] = {}
+        """By handle, in order of arrival."""
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._texts)
+
+    def sift(self, opens: Sequence[Open], roles: bytes) -> list[Open]:
+        """Of all the openings that the server lacks, those that go now, less the text that has gone ahead."""
+        wanted, window = {opening.terms.handle: opening for opening in opens}, self._window
+        self._texts = {handle: text for handle, text in self._texts.items() if handle in wanted}
+        ready, sought, queued = [], [], bool(self._texts)
+        for handle, opening in wanted.items():
+            if handle in self._texts or queued or len(opening.prefix) > window.room:
+                if handle not in self._texts:
+                    self._texts[handle] = _Text(opening)
+                    sought.append((handle, len(opening.prefix)))
+                self._texts[handle].at_home = roles[opening.slot] == HOME
+            else:
+                window.spend(len(opening.prefix))
+                ready.append(opening)
+        for start in range(0, len(sought), _MOST_SOUGHT) if self._tell else ():
+            assert self._tell
+            self._tell(Sought(self._lane, dict(sought[start : start + _MOST_SOUGHT])))
+        for text in self._in_turn():
+            if not text.left or (window.room and not self._tell):
+                opening, sent = wanted[text.opening.terms.handle], text.sent or 0
+                del self._texts[opening.terms.handle]
+                window.spend(len(rest := opening.prefix[sent:]))
+                ready.append(replace(opening, prefix=rest, new=text.opening.new, carried=sent))
+        return ready
+
+    def hear(self, found: Found) -> None:
+        for handle, (size, digest) in found.starts.items():
+            if (text := self._texts.get(handle)) and text.sent is None:
+                text.sent = (
+                    size if size <= text.left and digest == digest_of(text.opening.prefix[:size]) else 0
+                )
+
+    def carry(self) -> bool:
+        """Send the parts that there is room for. Returns whether a session could now open."""
+        if not self._tell:
+            return bool(self._texts and self._window.room)
+        for text in self._in_turn():
+            while text.sent is not None and (size := min(text.left, self._window.room, _PART)):
+                data = text.opening.prefix[text.sent : text.sent + size]
+                self._window.spend(size)
+                self._tell(Part(self._lane, text.opening.terms.handle, text.sent, data))
+                text.sent += size
+        return any(not text.left for text in self._texts.values())
+
+    def _in_turn(self) -> list[_Text]:
+        """Those that one part ends go first, and then homes before copies."""
+        return sorted(self._texts.values(), key=lambda text: (text.left > _PART, not text.at_home))

@@ -1,0 +1,39 @@
+"""The messages by which a text goes ahead of its session's opening, in parts.
+
+A text is its packed tokens, so it only grows at its end, and places in it are counted in bytes.
+"""
+
+import hashlib
+
+import msgspec
+
+from enbanc.wire.work import Count, Int64
+
+
+def digest_of(text: bytes) -> bytes:
+    return hashlib.blake2b(text, digest_size=16).digest()
+
+
+class Sought(msgspec.Struct, tag=52):
+    """How much does the server have of these sessions' texts, from any connection?"""
+
+    lane: Count
+    sizes: dict[Int64, Count]
+    """By handle."""
+
+
+class Found(msgspec.Struct, tag=53):
+    """The answer. The server keeps each of these starts for the lane."""
+
+    lane: Count
+    starts: dict[Int64, tuple[Count, bytes]]
+    """For each handle, the start's size and digest."""
+
+
+class Part(msgspec.Struct, tag=54):
+    """It replaces whatever the server keeps of this text from `start` on."""
+
+    lane: Count
+    handle: Int64
+    start: Count
+    data: bytes

@@ -1,0 +1,84 @@
+"""The texts that go ahead of their sessions' openings, and those of connections that were lost.
+
+So a text crosses the firm's link to this server once, however often the link fails or the session's
+coordinator changes. It has no clock: `tick` tells it the time.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Set
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.link import MAX_REQUEST
+from enbanc.wire.texts import Found, Part, Sought, digest_of
+from enbanc.wire.work import Open
+from enbanc.worker.cache.caches import ORPHAN_S
+
+
+@dataclass(slots=True)
+class _Text:
+    data: bytearray
+    touched_at: float
+
+
+class Texts:
+    def __init__(self, in_mirrors: Callable[[int], Iterator[bytes]]) -> None:
+        """`in_mirrors` gives the texts of the open sessions that have a handle."""
+        self._in_mirrors = in_mirrors
+        self._texts: dict[int, dict[int | None, _Text]] = {}
+        """By handle and feed. What a lost connection has left is under None."""
+        self._now, self._bytes = 0.0, 0
+
+    def seek(self, feed: int, sought: Sought) -> Found:
+        starts = {}
+        for handle, size in sought.sizes.items():
+            kept = (bytes(text.data) for text in self._texts.get(handle, {}).values())
+            if start := max((*kept, *self._in_mirrors(handle)), key=len, default=b"")[:size]:
+                self.keep(feed, handle, start)
+            starts[handle] = len(start), digest_of(start)
+        return Found(sought.lane, starts)
+
+    def add(self, feed: int, part: Part) -> None:
+        data = self._take(feed, part.handle, part.start)
+        data += part.data
+        self.keep(feed, part.handle, data)
+        if self._bytes > MAX_REQUEST:
+            raise ProtocolError("too many texts wait for their sessions")
+
+    def complete(self, feed: int, opening: Open) -> Open:
+        """The opening with its whole text."""
+        if not opening.carried:
+            return opening
+        start = self._take(feed, opening.terms.handle, opening.carried)
+        return replace(opening, prefix=bytes(start) + opening.prefix, carried=0)
+
+    def keep(self, feed: int | None, handle: int, data: bytes | bytearray) -> None:
+        self._take(feed, handle, 0)
+        text = _Text(data if isinstance(data, bytearray) else bytearray(data), self._now)
+        self._texts.setdefault(handle, {})[feed] = text
+        self._bytes += len(data)
+
+    def erase(self, handles: Iterable[int], spared: Set[int]) -> None:
+        """The `spared` feeds' coordinators may still be sending them, and will say this themselves."""
+        for handle in handles:
+            for feed in self._texts.get(handle, {}).keys() - spared:
+                self._take(feed, handle, 0)
+
+    def tick(self, now: float) -> None:
+        self._now = now
+        for handle, texts in list(self._texts.items()):
+            for feed in [feed for feed, text in texts.items() if now - text.touched_at >= ORPHAN_S]:
+                self._take(feed, handle, 0)
+
+    def _take(self, feed: int | None, handle: int, size: int) -> bytearray:
+        """Remove a text, and return its start."""
+        texts = self._texts.get(handle, {})
+        data = texts.pop(feed).data if feed in texts else bytearray()
+        self._bytes -= len(data)
+        if not texts:
+            self._texts.pop(handle, None)
+        if len(data) < size:
+            raise ProtocolError("the start of a text is missing")
+        del data[size:]
+        return data
