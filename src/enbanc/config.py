@@ -82,7 +82,10 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
     name: Annotated[str | None, _help("A name of its own; by default, its certificate's.")] = None
     listen: Annotated[str, _help("The host:port that workers dial.", extra=_ADDRESS)] = "127.0.0.1:8401"
     feed: Annotated[str, _help("The host:port to serve gateways on.", extra=_ADDRESS)] = "127.0.0.1:0"
-    advertise: Annotated[str | None, _help("The host by which gateways reach the feed.")] = None
+    advertise: Annotated[str | None, _help("The host by which others reach this machine.")] = None
+    address: Annotated[
+        str | None, _help("The host:port that workers are told, if not that of listen.", extra=_ADDRESS)
+    ] = None
     drafter: Annotated[str | None, _help("The drafter's folder.", extra=_PATH)] = None
     draft_tokens: Annotated[int, _help("The most guesses of the drafter in a row, 0 to 64.", ge=0, le=64)] = (
         64
@@ -103,7 +106,8 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
         list[str], _help("A list of 1 to 16 model folders.", min_length=1, max_length=16, extra=_PATH)
     ]
     coordinators: Annotated[
-        list[str], _help("A list with every coordinator's host:port.", min_length=1, extra=_ADDRESS)
+        list[str],
+        _help("A list with the host:port of a front, or of coordinators.", min_length=1, extra=_ADDRESS),
     ]
     proxy: Annotated[
         str | None, _help('An HTTP proxy\'s URL, or "direct". By default HTTPS_PROXY decides.', extra=_PROXY)

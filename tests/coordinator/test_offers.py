@@ -2,16 +2,15 @@
 
 from pathlib import Path
 
-import pytest
 from msgspec.structs import replace
 
+from enbanc.config import WorkerConfig
 from enbanc.domain.outline import Outline
-from enbanc.errors import ConfigError
 from enbanc.models.card import load_tokenizer
 from enbanc.models.check import compare
 from enbanc.wire.credentials import Role
 from enbanc.wire.link import Notice, Offers, Release, Serve
-from enbanc.worker.consortium import consortium_tokenizer
+from enbanc.worker.consortium import survey
 from tests.coordinator.court import HELLO, OFFER, TOKENIZER, Court
 from tests.models.tiny import TEMPLATE, add_conventions, byte_level_tokenizer, save_tokenizer
 
@@ -36,12 +35,12 @@ async def test_a_server_sits_for_what_it_offers_now(court: Court) -> None:
 
 async def test_only_a_firm_is_told_the_current_tokenizer(court: Court) -> None:
     firm = court.issue(Role.FIRM, "a")
-    assert await consortium_tokenizer([court.address], firm) is None
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
+    assert (await survey(config, firm))[1:] == (True, None)
     court.links.current = court.panel.id
-    assert await consortium_tokenizer([court.address], firm) == Outline.of(TOKENIZER)
+    assert (await survey(config, firm)).tokenizer == Outline.of(TOKENIZER)
     assert not court.links.servers
-    with pytest.raises(ConfigError, match="no coordinator answered"):
-        await consortium_tokenizer([court.address], court.issue(Role.GATEWAY, "gateway"))
+    assert not (await survey(config, court.issue(Role.GATEWAY, "gateway"))).answered
 
 
 def test_a_comparison_says_what_differs(tmp_path: Path) -> None:

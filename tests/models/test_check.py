@@ -120,24 +120,14 @@ def test_join_fails_if_the_model_does_not_fit_the_consortium(tmp_path, monkeypat
     kit = Authority.create(tmp_path / "ca").invite("a", ["127.0.0.1:1"])
     (tmp_path / "kit").write_bytes(msgspec.json.encode(kit))
     monkeypatch.setattr(worker, "enrol", enrolled)
-    monkeypatch.setattr(worker, "_consortium", lambda _: None)
+    monkeypatch.setattr(worker, "_survey", lambda _: worker.Survey([], True, None))
     monkeypatch.setattr(worker, "compare", lambda *_: [Finding("tokenizer", False, "it differs")])
     flags = "--model", build_standins(3).firms[0], "--dir", tmp_path / "firm", "--no-start"
     result = CliRunner().invoke(worker.app, list(map(str, ["join", tmp_path / "kit", *flags])))
     assert (result.exit_code, "FAIL" in result.output, "serve with" in result.output) == (1, True, False)
 
 
-@pytest.mark.parametrize(
-    "spelling",
-    [
-        "127.0.0.1:1",
-        pytest.param(
-            "localhost:1",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="addresses are compared"),
-        ),
-    ],
-)
-def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monkeypatch, spelling):
+def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monkeypatch):
     from unittest.mock import AsyncMock
 
     import msgspec
@@ -150,9 +140,9 @@ def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monk
 
     kit = Authority.create(tmp_path / "ca").invite("a", ["127.0.0.1:1"])
     (tmp_path / "kit").write_bytes(msgspec.json.encode(kit))
-    (file := tmp_path / "worker.toml").write_text(f'coordinators = ["{spelling}", "127.0.0.1:2"]')
+    (file := tmp_path / "worker.toml").write_text('coordinators = ["127.0.0.1:1", "127.0.0.1:2"]')
     monkeypatch.setattr(worker, "enrol", AsyncMock())
-    monkeypatch.setattr(worker, "_consortium", lambda _: None)
+    monkeypatch.setattr(worker, "_survey", lambda _: worker.Survey([], True, None))
     flags = "--model", build_standins(3).firms[0], "--dir", tmp_path, "--no-start"
     assert CliRunner().invoke(worker.app, list(map(str, ["join", tmp_path / "kit", *flags]))).exit_code == 0
     assert config.load(config.WorkerConfig, file).coordinators == ["127.0.0.1:1", "127.0.0.1:2"]

@@ -47,7 +47,7 @@ def issue(
 @app.command()
 def invite(
     firm: str,
-    coordinator: Annotated[list[str], typer.Option(help="A host:port for the firm to dial. Name them all.")],
+    coordinator: Annotated[list[str], typer.Option(help="The host:port of the front, or of a coordinator.")],
     out: Annotated[Path, typer.Option(help="The kit file to write.")],
     folder: Folder,
 ) -> None:

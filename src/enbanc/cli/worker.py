@@ -14,18 +14,20 @@ import uvloop
 from enbanc import config, log
 from enbanc.cli.node import reconfigurable, serve
 from enbanc.config import WorkerConfig
-from enbanc.domain.outline import Outline
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.models.check import Finding, compare
 from enbanc.models.check import check as check_model
+from enbanc.wire import address
 from enbanc.wire.credentials import Credentials, Role
-from enbanc.worker.consortium import consortium_tokenizer
+from enbanc.wire.proxies import usual_proxy
+from enbanc.worker.consortium import Survey, survey
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.join import enrol, read_kit
 from enbanc.worker.node import Worker
 
 app = typer.Typer()
+_PATH = "The path to the coordinators"
 
 
 @app.callback(invoke_without_command=True)
@@ -45,6 +47,7 @@ def join(
     server: Annotated[int | None, typer.Option(help="This server's number within the firm.")] = None,
     max_entries: Annotated[int | None, typer.Option(help="The most tokens to disclose a position.")] = None,
     audits: Annotated[bool | None, typer.Option(help="Whether to answer audits.")] = None,
+    proxy: Annotated[str | None, typer.Option(help="An HTTP proxy's URL, if not HTTPS_PROXY's.")] = None,
     start: Annotated[bool, typer.Option(help="Whether to begin serving at once.")] = True,
 ) -> None:
     """Make this firm's key, have it certified, write worker.toml, and serve."""
@@ -52,30 +55,30 @@ def join(
     file = folder / "worker.toml"
     paths = [str(path.resolve()) for path in model]
     chosen = {"firm": kit.firm, "identity": str(folder / "identity"), "models": paths}
-    limits = {"server": server, "max_entries": max_entries, "audits": audits}
+    limits = {"server": server, "max_entries": max_entries, "audits": audits, "proxy": proxy}
     # What an earlier join or the firm has put in the file stays, its limits above all.
     earlier, record = (file, None) if file.exists() else (None, str(folder / "disclosed.jsonl"))
     listed = earlier and "coordinators" in config.read_toml(earlier)
     flags = {**chosen, **limits, "record": record, "coordinators": None if listed else kit.coordinators}
     settings = config.load(WorkerConfig, earlier, flags)
     coordinators = list(dict.fromkeys([*kit.coordinators, *settings.coordinators]))
-    settings = msgspec.structs.replace(settings, coordinators=coordinators)
+    proxy = settings.proxy or usual_proxy(
+        address.split(coordinators[0])[0]
+    )  # A service would lack HTTPS_PROXY.
+    settings = msgspec.structs.replace(settings, coordinators=coordinators, proxy=proxy)
     holdings, failures = _load(settings)
     if failures:
         raise ConfigError(f"models: {failures[0]}")
-    uvloop.run(enrol(kit, folder / "identity"))
+    uvloop.run(enrol(kit, folder / "identity", proxy))
     write_private(file, settings.toml().encode())
     models = [offer.model for offer in holdings.offers if not offer.successor]
     typer.echo(f"Joined as {kit.firm}, with model {', '.join(models)}.")
-    try:
-        consortium = _consortium(settings)
-    except ConfigError as error:
-        typer.echo(f"Not compared with the consortium: {error}")
-    else:
-        if [path for path in model if not _report(path, compare(path, consortium))]:
-            raise ConfigError(
-                "the firm has joined, but its model does not fit; run this again with one that does"
-            )
+    found = _survey(settings)
+    _report(_PATH, found.findings)
+    if found.answered and [path for path in model if not _report(path, compare(path, found.tokenizer))]:
+        raise ConfigError(
+            "the firm has joined, but its model does not fit; run this again with one that does"
+        )
     typer.echo(f"From now on, serve with: enbanc worker --config {file}")
     if start:
         _serve(settings, holdings, lambda: config.load(WorkerConfig, file))
@@ -83,28 +86,29 @@ def join(
 
 @app.command()
 def check(
-    folders: Annotated[list[Path], typer.Argument(help="Model folders.")],
+    folders: Annotated[list[Path] | None, typer.Argument(help="Model folders.")] = None,
     file: Annotated[
-        Path | None, typer.Option("--config", help="Your worker.toml, to compare with the consortium.")
+        Path | None, typer.Option("--config", help="Your worker.toml, to test the path to the consortium.")
     ] = None,
 ) -> None:
-    """Show a model's loss on built-in text, and test that its scores do not depend on their batch."""
-    consortium = _consortium(config.load(WorkerConfig, file)) if file else None
-    passed = True
-    for folder in folders:
-        passed &= _report(
-            folder, itertools.chain(check_model(folder), compare(folder, consortium) if file else ())
-        )
+    """Show a model's loss, test that its scores do not depend on their batch, and test the network path."""
+    if not (folders or file):
+        raise ConfigError("give model folders, or --config to test the path to the coordinators, or both")
+    found = _survey(config.load(WorkerConfig, file)) if file else None
+    passed = _report(_PATH, found.findings) if found else True
+    for folder in folders or ():
+        compared = compare(folder, found.tokenizer) if found and found.answered else ()
+        passed &= _report(folder, itertools.chain(check_model(folder), compared))
     raise typer.Exit(0 if passed else 1)
 
 
-def _consortium(settings: WorkerConfig) -> Outline | None:
-    return uvloop.run(consortium_tokenizer(settings.coordinators, Credentials(settings.identity, Role.FIRM)))
+def _survey(settings: WorkerConfig) -> Survey:
+    return uvloop.run(survey(settings, Credentials(settings.identity, Role.FIRM)))
 
 
-def _report(folder: Path, findings: Iterable[Finding]) -> bool:
+def _report(subject: Path | str, findings: Iterable[Finding]) -> bool:
     """Print them as they come, and return whether all passed."""
-    typer.echo(str(folder))
+    typer.echo(str(subject))
     passed = True
     for finding in findings:
         verdict = "note" if finding.note else "ok" if finding.passed else "FAIL"

@@ -12,6 +12,7 @@ import msgspec
 import structlog
 
 from enbanc.coordinator.delays import with_sample
+from enbanc.coordinator.directory import Directory
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.coordinator.placement.carrier import Carrier, link_window
@@ -87,6 +88,7 @@ class Links:
         self.probes: dict[tuple[str, int, str, str, str], bool] = {}
         """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
+        self.directory = Directory()
         self.ids = itertools.count()
         self._past: Counter[str] = Counter()
 
@@ -216,7 +218,8 @@ class Downlink(Channel[FromWorker]):
                 self.review()
             case Describe() if not self.hello and self.identity.role == Role.FIRM:
                 current = self._links.panels.get(self._links.current)
-                self.send(Description(Outline.of(current.tokenizer) if current else None))
+                outline = Outline.of(current.tokenizer) if current else None
+                self.send(Description(outline, self._links.directory.listing))
                 self.close("described", flush=True)
             case Enrol(public_key) if not self._errand and self.identity.role == Role.INVITED:
                 self._run(self._enrol(public_key))
@@ -362,16 +365,22 @@ class Downlink(Channel[FromWorker]):
         if hello.firm != self.identity.name:
             self.refuse(f"this certificate is {self.identity.name}'s, so it cannot answer for {hello.firm}")
             return
-        if rival := self._links.servers.get((hello.firm, hello.server)):
+        self.capabilities = known(hello.capabilities)
+        if self.capabilities:
+            self.send(Welcome(self.capabilities))
+        rival = self._links.servers.get((hello.firm, hello.server))
+        if self._links.directory.greet(
+            self, hello, rival if rival and rival.quiet_s < _REPLACEABLE_S else None
+        ):
+            self.close("it is spare", flush=True)
+            return
+        if rival:
             if rival.quiet_s < _REPLACEABLE_S:
                 self.refuse(f"{name} is already connected; give each server its own number")
                 return
             rival.close("it has connected again")
         _log.info("server joined", server=name)
         self.hello, self.ponged_at = hello, self.heard_at
-        self.capabilities = known(hello.capabilities)
-        if self.capabilities:
-            self.send(Welcome(self.capabilities))
         self._links.servers[hello.firm, hello.server] = self
         self.ping()  # to time the link while it is empty
         self._links.on_accused(hello.firm, hello.accused)

@@ -79,10 +79,9 @@ class Coordinator:
             await self._notary.review_revocations()
         firms = await _listen("listen", config.listen, lambda: Downlink(self._links), credentials.for_firms)
         feed = await _listen("feed", config.feed, lambda: Follower(self._audience), credentials.for_gateways)
-        host, port = feed.sockets[0].getsockname()[:2]
-        host = config.advertise or (socket.getfqdn() if host in ("0.0.0.0", "::") else host)
-        advertised = address.join(host, port)
-        _log.info("listening", workers=config.listen, gateways=advertised)
+        for_gateways = _published(feed, config.advertise)
+        for_firms = config.address or _published(firms, config.advertise)
+        _log.info("listening", workers=for_firms, gateways=for_gateways)
         gc.freeze()
         gc.set_threshold(20_000, 20, 100)  # nearly all garbage here is freed by reference counts
         async with self._group:
@@ -97,7 +96,7 @@ class Coordinator:
             self._start(repeat(_REVIEW_S, self._review))
             self._start(repeat(_REVIEW_S, self._caching.review_deletions))
             self._start(repeat(_REVIEW_S, self._caching.review_precedents, self._caching.hurry))
-            self._start(self._membership.run(advertised))
+            self._start(self._membership.run(for_gateways, for_firms))
             await stop.wait()
             await self._drain()
             firms.close()
@@ -257,6 +256,11 @@ class Coordinator:
             other_versions=self._links.other_versions.recent | self._audience.other_versions.recent,
             expires_at=self._credentials.identity.expires_at,
         )
+
+
+def _published(server: asyncio.Server, advertise: str | None) -> str:
+    host, port = server.sockets[0].getsockname()[:2]
+    return address.join(advertise or (socket.getfqdn() if host in ("0.0.0.0", "::") else host), port)
 
 
 async def _listen(

@@ -23,6 +23,7 @@ from enbanc.replica.installed import require_programs
 from enbanc.store.address import is_postgres
 from enbanc.store.postgres.servers import postgres_address
 from enbanc.wire.authority import Authority
+from enbanc.wire.capabilities import Capability
 from enbanc.wire.credentials import Role
 from enbanc.wire.proxies import DIRECT
 
@@ -154,6 +155,7 @@ class Layout:
             models=[str(folder) for folder in sorted(self._home.firm(index).glob("model*/"))],
             coordinators=[str(target) for target in targets],
             proxy=DIRECT,
+            without=[Capability.DISCOVERY] if self._links else [],  # or it might find a way past the emulator
             max_entries=self._max_entries,
             record=str(self._home.node(name) / "disclosed.jsonl"),
             cache_tokens=self._conditions.cache_tokens,

@@ -81,8 +81,8 @@ async def _greet(
 class Backoff:
     """When to dial one route again. It waits a tenth of the outage so far, so it adds no more to one."""
 
-    def __init__(self) -> None:
-        self.due_at = 0.0
+    def __init__(self, due_at: float = 0.0) -> None:
+        self.due_at = due_at
         self.failures = 0
         self._since = math.inf
         self._reason = ""

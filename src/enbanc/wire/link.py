@@ -67,12 +67,26 @@ class Hello(msgspec.Struct, tag=1):
     release: _Name = "0.3.0"
     """Of enbanc. That is the only release of this protocol that does not say."""
     capabilities: _Capabilities = frozenset()
+    process: _Count = 0
+    """Chosen at random when it starts, so that its own second connection is not taken for a rival's."""
+    linked: tuple[_Name, ...] = ()
+    """The coordinators that it already has. Behind a balancer it cannot know whom it is dialling."""
 
 
 class Welcome(msgspec.Struct, tag=50):
     """The capabilities that both ends have, if there are any. It is the first answer to `Hello`."""
 
     capabilities: _Capabilities
+
+
+class Coordinators(msgspec.Struct, tag=60, frozen=True):
+    """Who runs. It follows `Welcome`, and comes again with each change."""
+
+    speaker: _Name
+    running: Annotated[dict[_Name, Annotated[str, Meta(max_length=300)]], Meta(max_length=256)] | None
+    """Each one's address by its name, or None while the speaker cannot read the store."""
+    spare: bool = False
+    """The server has another link to the speaker, who therefore hangs up."""
 
 
 class Load(msgspec.Struct, frozen=True, array_like=True):
@@ -166,6 +180,7 @@ class Describe(msgspec.Struct, tag=11):
 class Description(msgspec.Struct, tag=12):
     tokenizer: Outline | None
     """The current roster's, if there is one."""
+    coordinators: Coordinators | None = None
 
 
 class Needed(msgspec.Struct, tag=19):
@@ -184,6 +199,7 @@ FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | L
 ToWorker = (
     Description
     | Welcome
+    | Coordinators
     | Serve
     | Release
     | MayLeave

@@ -87,10 +87,14 @@ class Proxy(NamedTuple):
             raise OSError(f"{self} {verb} {target} ({status})")
 
 
+def usual_proxy(host: str) -> str | None:
+    """HTTPS_PROXY, unless NO_PROXY exempts the host or it is this machine."""
+    named = urllib.request.getproxies_environment()
+    exempt = address.is_loopback(host) or urllib.request.proxy_bypass_environment(host, named)  # type: ignore[attr-defined]
+    return None if exempt else named.get("https")
+
+
 def proxy_for(host: str, setting: str | None = None) -> Proxy | None:
-    """With no setting, HTTPS_PROXY and NO_PROXY decide, and this machine needs none. Raises ValueError."""
-    if setting is None:
-        named = urllib.request.getproxies_environment()
-        exempt = address.is_loopback(host) or urllib.request.proxy_bypass_environment(host, named)  # type: ignore[attr-defined]
-        setting = DIRECT if exempt else named.get("https", DIRECT)
-    return None if setting == DIRECT else Proxy.parse(setting)
+    """Raises ValueError for a malformed URL."""
+    url = usual_proxy(host) if setting is None else setting
+    return None if url is None or url == DIRECT else Proxy.parse(url)

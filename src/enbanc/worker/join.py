@@ -1,5 +1,6 @@
 """Turning a kit into an identity. The firm's key is made here, and only its public half is sent."""
 
+import itertools
 import tempfile
 from pathlib import Path
 
@@ -28,7 +29,7 @@ def read_kit(file: Path) -> Kit:
         ) from None
 
 
-async def enrol(kit: Kit, folder: Path) -> None:
+async def enrol(kit: Kit, folder: Path, proxy: str | None = None) -> None:
     """Fill the identity folder. It is safe to run again, whether it failed or not."""
     with tempfile.TemporaryDirectory() as scratch:
         for file, text in ((TRUST, kit.trust), (CERTIFICATE, kit.invitation), (KEY, kit.invitation_key)):
@@ -45,7 +46,8 @@ async def enrol(kit: Kit, folder: Path) -> None:
         pending = folder / f"{KEY}.{invitation.identity.grant:040x}"
         if not pending.exists():
             write_private(pending, key_pem(new_key()))
-        certificate = await _ask(kit, invitation, public_pem(load_key(pending.read_bytes()).public_key()))
+        public_key = public_pem(load_key(pending.read_bytes()).public_key())
+        certificate = await _ask(kit, invitation, public_key, proxy)
     for file, content in (
         (TRUST, kit.trust.encode()),
         (KEY, pending.read_bytes()),
@@ -70,15 +72,14 @@ def _grant(folder: Path) -> int | None:
     return Identity.of(x509.load_pem_x509_certificate(file.read_bytes())).grant if file.exists() else None
 
 
-async def _ask(kit: Kit, invitation: Credentials, public_key: bytes) -> bytes:
+async def _ask(kit: Kit, invitation: Credentials, public_key: bytes, proxy: str | None) -> bytes:
     reasons = []
-    for target in kit.coordinators:
+    for turn, target in itertools.product(range(2), kit.coordinators):  # A front may have a sounder twin.
         channel = _Enrolment(invitation, public_key)
-        reason = await connect(target, channel)
+        reasons.append(f"{target}: {await connect(target, channel, proxy=proxy, turn=turn)}")
         if channel.certificate:
             return channel.certificate
-        reasons.append(f"{target}: {reason}")
-    raise ConfigError("no coordinator gave a certificate:\n  " + "\n  ".join(reasons))
+    raise ConfigError("no coordinator gave a certificate:\n  " + "\n  ".join(dict.fromkeys(reasons)))
 
 
 class _Enrolment(Channel[ToWorker]):

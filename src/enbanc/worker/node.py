@@ -24,7 +24,6 @@ from enbanc.wire import link
 from enbanc.wire.capabilities import RELEASE, Capability, all_but, known
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
-from enbanc.wire.dialling import dial
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import frame
@@ -32,6 +31,7 @@ from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import (
     Accused,
     Certificate,
+    Coordinators,
     Echo,
     Hello,
     MayLeave,
@@ -50,6 +50,7 @@ from enbanc.wire.reuse import Erased, Published, Reused
 from enbanc.wire.texts import Part, Sought
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
+from enbanc.worker.dialler import Dialler
 from enbanc.worker.drain import Drain
 from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
@@ -101,6 +102,7 @@ class Worker:
         """The feeds whose coordinators have let this server leave."""
         self.notices: dict[str, str] = {}
         self.accusations = Accusations(credentials.folder)
+        self.dialler = Dialler(config, credentials.folder)
         self.asked = asyncio.Event()
         self._pacer = Pacer(config)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
@@ -120,7 +122,7 @@ class Worker:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
             jobs += [self._follow_settings(), self._leases()]
-            jobs += [dial(target, lambda: Uplink(self)) for target in set(self.config.coordinators)]
+            jobs += [self.dialler.run(lambda: Uplink(self))]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
             await stop.wait()
@@ -292,7 +294,8 @@ class Uplink(Channel[ToWorker]):
         limits = config.max_entries, config.audits, config.evaluations
         accused = tuple(worker.accusations.held)
         speaks = RELEASE, all_but(config.without)
-        self.send(Hello(config.firm, config.server, worker.holdings.offers, *limits, accused, *speaks))
+        hello = Hello(config.firm, config.server, worker.holdings.offers, *limits, accused, *speaks)
+        self.send(replace(hello, process=worker.dialler.process, linked=worker.dialler.linked))
 
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
@@ -306,6 +309,8 @@ class Uplink(Channel[ToWorker]):
                 _log.info("attached", to=self.identity.name, model=model)
             case Welcome(capabilities):
                 self.capabilities = known(capabilities) & all_but(worker.config.without)
+            case Coordinators() if Capability.DISCOVERY in self.capabilities:
+                worker.dialler.hear(self, message)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
             case MayLeave(lane) if lane in self._feeds:

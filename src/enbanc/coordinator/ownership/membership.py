@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from typing import get_args
 
+from enbanc.coordinator.directory import Directory
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.ownership.notes import Reach
@@ -13,6 +14,8 @@ from enbanc.coordinator.ownership.pulse import SILENCE_S, Pulse, Round
 from enbanc.coordinator.ownership.succession import Reason
 from enbanc.coordinator.ownership.vitals import Probe
 from enbanc.coordinator.sessions import Sessions
+
+_LAPSE_S = 2.0
 
 
 class Membership:
@@ -32,6 +35,8 @@ class Membership:
         self._held: dict[str, int] = {}
         """The epochs of the sessions that we held before the next round reads the leases."""
         self._inherited: set[str] = set()
+        self._lapse: asyncio.TimerHandle | None = None
+        links.directory = Directory(name)
 
     @property
     def fit(self) -> bool:
@@ -60,9 +65,9 @@ class Membership:
     def gone(self, name: str) -> None:
         self._pulse.gone(name)
 
-    async def run(self, address: str) -> None:
-        """Until it is cancelled, after which no heartbeat begins. Gateways reach us at `address`."""
-        self._pulse.address = address
+    async def run(self, for_gateways: str, for_firms: str) -> None:
+        """Until it is cancelled, after which no heartbeat begins. It publishes our two addresses."""
+        self._pulse.address, self._pulse.for_firms = for_gateways, for_firms
         with concurrent.futures.ThreadPoolExecutor(1, "pulse") as thread:
             pulsing = self._loop.run_in_executor(thread, self._pulse.run)
             try:
@@ -72,6 +77,13 @@ class Membership:
             finally:
                 self._pulse.stop()
                 await asyncio.wait([pulsing])
+
+    def _publish(self, running: dict[str, str] | None) -> None:
+        """The firms must not rely on a list that we can no longer keep up to date."""
+        self._links.directory.publish(running, self._links.servers.values())
+        if self._lapse:
+            self._lapse.cancel()
+        self._lapse = self._loop.call_later(_LAPSE_S, self._publish, None) if running else None
 
     async def _report(self, found: Round) -> None:
         """Runs on the pulse's thread."""
@@ -84,6 +96,7 @@ class Membership:
         self._intake.want(found.claimed)
         self._intake.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))
         self.moved.update(found.reasons)
+        self._publish(found.running)
         for roster in found.spans.keys() & self._links.panels.keys():
             self._links.panels[roster].engine.keep_to(found.spans[roster])
         self._held, self._inherited = self._sessions.epochs(), found.inherited

@@ -37,6 +37,8 @@ class Note(msgspec.Struct, frozen=True):
     lag_s: float = 0.0
     pace_s: float = 0.0
     """As in `Vitals`."""
+    address: str = ""
+    """Where firms reach it."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

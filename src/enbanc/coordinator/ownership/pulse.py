@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import structlog
+from msgspec.structs import replace
 
 from enbanc.coordinator.ownership.diagnosis import Diagnosis
 from enbanc.coordinator.ownership.notes import Note
@@ -40,6 +41,8 @@ class Round(NamedTuple):
     """The rosters whose sessions another coordinator would take if we drained."""
     spans: dict[str, Span]
     """By roster."""
+    running: dict[str, str]
+    """Where firms reach each coordinator."""
 
 
 class Pulse:
@@ -48,7 +51,7 @@ class Pulse:
     def __init__(
         self, name: str, store: str, probe: Probe, report: Callable[[Round], Awaitable[None]]
     ) -> None:
-        self.address = ""
+        self.address = self.for_firms = ""
         self.draining = False
         self.note = Note()
         self.beat_at = -math.inf
@@ -98,7 +101,7 @@ class Pulse:
         if time.monotonic() - self._probe.latest.at > STUCK_S:
             return
         self.note = self._diagnosis.note(self._probe.latest, time.monotonic())
-        note = self.note.encode()
+        note = replace(self.note, address=self.for_firms).encode()
         await self._store.registry.heartbeat(self._name, self.address, draining=self.draining, note=note)
         now = time.monotonic()
         late, self.beat_at = now - self.beat_at > SILENCE_S, now
@@ -130,7 +133,7 @@ class Pulse:
                 reasons[reason] += count
         inherited = {r for r in self.note.rosters if set(succession.heirs(r, "draining")) - {self._name}}
         spans = {roster: succession.span(roster, census.counts) for roster in self.note.rosters}
-        await self._report(Round(census.epochs, claimed, reasons, inherited, spans))
+        await self._report(Round(census.epochs, claimed, reasons, inherited, spans, succession.running()))
         for name, beats in succession.forgotten():
             await store.registry.remove(name, beats=beats)
 

@@ -139,6 +139,10 @@ class Succession:
                     claims.append(Claim(lease, reason))
         return claims
 
+    def running(self) -> dict[str, str]:
+        """Where firms reach each of the living."""
+        return {name: peer.note.address for name, peer in self._peers.items() if not peer.dead}
+
     def forgotten(self) -> list[tuple[str, int]]:
         """The long dead, with their last heartbeat counts."""
         return [(name, peer.beats) for name, peer in self._peers.items() if peer.silent >= _FORGET_ROUNDS]
