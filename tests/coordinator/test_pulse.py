@@ -29,7 +29,7 @@ class NoIntake:
 @pytest.fixture
 async def membership(court: Court) -> AsyncIterator[Membership]:
     membership = Membership("east", str(court.folder / "store.db"), court.links, Sessions(), NoIntake())
-    running = asyncio.create_task(membership.run("127.0.0.1:1"))
+    running = asyncio.create_task(membership.run("127.0.0.1:1", "127.0.0.1:2"))
     await until(lambda: membership.fit)
     yield membership
     running.cancel()
