@@ -1,7 +1,6 @@
 """The client against a real gateway, over a line that fails."""
 
 import asyncio
-import socket
 import subprocess
 import sys
 import threading
@@ -167,22 +166,6 @@ async def test_threads_that_fail_together_move_on_to_the_same_gateway(rig: Rig) 
 def test_an_idempotency_key_that_no_header_can_hold_is_named() -> None:
     with pytest.raises(ClientError, match="idempotency key"):
         Client("http://127.0.0.1:1", "key", patience_s=0).start("The", idempotency_key="契約")
-
-
-async def test_an_attempt_that_reached_nobody_is_counted_too() -> None:
-    """She may hide a term before the next attempt, and that must not release it."""
-    counts = []
-
-    async def answer(request: web.BaseRequest) -> web.Response:
-        counts.append(request.headers["Retry-Count"])
-        return web.Response(status=401)
-
-    async with RawTestServer(answer) as gateway:
-        with socket.socket() as down, pytest.raises(ApiError):
-            down.bind(("127.0.0.1", 0))
-            urls = [f"http://127.0.0.1:{down.getsockname()[1]}", str(gateway.make_url(""))]
-            await to_thread(Client(urls, "key").start, "The")
-    assert counts == ["1"]
 
 
 async def test_a_caller_who_gives_up_on_a_retry_still_hears_of_the_lost_answer() -> None:

@@ -196,6 +196,11 @@ class Client:
             assert response.status == expect, await response.text()
             return await response.json()
 
+    async def releasing(self, *terms: str) -> dict[str, Any]:
+        """The `mask` of a release that she chooses now."""
+        preview = await self.call("POST", "/v1/masks", json={"prompt": "."})
+        return {"release": list(terms), "seen": preview["version"]}
+
     async def create(self, prompt: str = "The Licensee", **settings: Any) -> str:
         return (await self.call("POST", "/v1/sessions", 201, json={"prompt": prompt, **settings}))["id"]
 

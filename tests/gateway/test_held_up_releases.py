@@ -1,82 +1,100 @@
-"""A release that is held up on its way, while its user hides the term."""
+"""A release that is held up on its way or repeated, while its user hides the term."""
 
 import asyncio
-import contextlib
-import http.client
-import json
-import threading
-from collections.abc import AsyncIterator
-from pathlib import Path
+import socket
+from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from enbanc.config import GatewayConfig
-from enbanc.gateway.node import serving
-from enbanc.store import open_store
-from tests.gateway.rig import Client, Rig, until
-from tests.gateway.test_refusals_in_outages import no_detection, open_bug  # noqa: F401
+import enbanc.client
+from enbanc.gateway.masking.detector import Detector
+from enbanc.store import Unavailable
+from tests.gateway.rig import Client, Rig
 
-pytestmark = pytest.mark.usefixtures("no_detection")
-RELEASE = {"prompt": "The elk and owl", "matter": "Sale", "mask": {"release": ["elk", "owl"]}}
-_HER_PAUSE_S = 0.2
-"""The least time between her release and her Hide. A longer one changes nothing."""
+TEXT, HALF_HIDDEN = "The elk and owl", "The [Name 1] and owl"
 
 
-@contextlib.asynccontextmanager
-async def gateway_on_its_own_loop(store_file: Path) -> AsyncIterator[tuple[str, asyncio.AbstractEventLoop]]:
-    started, stop = [], threading.Event()
-
-    async def serve() -> None:
-        config = GatewayConfig(store="given", listen="127.0.0.1:0")
-        async with await open_store(store_file) as store, serving(config, store) as url:
-            started.append((url, asyncio.get_running_loop()))
-            await asyncio.to_thread(stop.wait)
-
-    running = asyncio.create_task(asyncio.to_thread(asyncio.run, serve()))
-    try:
-        await until(lambda: started)
-        yield started[0]
-    finally:
-        stop.set()
-        await running
+@pytest.fixture(autouse=True)
+async def _both_hidden(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))
+    monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=str.islower))
+    await rig.user.create(TEXT, matter="Sale", mask={"hide": ["elk", "owl"]})
 
 
-@pytest.mark.parametrize("connected", [False, True])
-async def test_a_release_that_waits_at_a_frozen_gateway_takes_back_only_earlier_hides(
-    rig: Rig, tmp_path: Path, connected: bool
-) -> None:
-    await rig.user.create("The owl", matter="Sale", mask={"hide": ["owl"]})
-    frozen, thawed = threading.Event(), threading.Event()
-    async with gateway_on_its_own_loop(tmp_path / "store.db") as (url, loop):
-        await Client(rig.http, url, rig.user.key).create()
-        with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"))) as line:
-            if connected:
-                line.request("GET", "/health")
-                await asyncio.to_thread(lambda: line.getresponse().read())
-            loop.call_soon_threadsafe(lambda: (frozen.set(), thawed.wait()))
-            try:
-                await until(frozen.is_set)
-                line.request(
-                    "POST", "/v1/sessions", json.dumps(RELEASE), {"Authorization": f"Bearer {rig.user.key}"}
-                )
-                await asyncio.sleep(_HER_PAUSE_S)
-                await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
-            finally:
-                thawed.set()
-            session = json.loads(await asyncio.to_thread(lambda: line.getresponse().read()))
-    later = await rig.user.call("POST", "/v1/masks", json=RELEASE | {"mask": True})
-    assert (session["masking"]["prompt"], later["prompt"]) == ("The [Name 1] and owl",) * 2
+async def hide_elk(rig: Rig) -> None:
+    await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
 
 
-@open_bug("it looks like a request that was sent after the Hide")
 async def test_a_release_that_a_proxy_holds_up_spares_a_later_hide(rig: Rig) -> None:
     async def hide_and_pass_on(request: web.BaseRequest) -> web.Response:
-        await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+        await hide_elk(rig)
         return web.json_response(await rig.user.call("POST", "/v1/sessions", 201, json=await request.json()))
 
+    body = {"prompt": TEXT, "matter": "Sale", "mask": await rig.user.releasing("elk", "owl")}
     async with RawTestServer(hide_and_pass_on) as proxy:
         behind = Client(rig.http, f"http://{proxy.host}:{proxy.port}", rig.user.key)
-        session = await behind.call("POST", "/v1/sessions", json=RELEASE)
-    assert session["masking"]["prompt"] == "The [Name 1] and owl"
+        session = await behind.call("POST", "/v1/sessions", json=body)
+    assert session["masking"]["prompt"] == HALF_HIDDEN
+
+
+@pytest.mark.parametrize("where", ["same", "other"])
+async def test_a_repeated_release_does_not_undo_a_hide_that_came_between(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, where: str
+) -> None:
+    body = {"prompt": TEXT, "matter": "Sale", "mask": await rig.user.releasing("elk", "owl")}
+    cut = Client(rig.http, await rig.gateway(store_wait_s=0), rig.user.key)
+    asked = {"json": body, "headers": {"Idempotency-Key": "once"}}
+    with monkeypatch.context() as patch:
+        patch.setattr(rig.store.sessions, "create", AsyncMock(side_effect=Unavailable("cut")))
+        await cut.call("POST", "/v1/sessions", 504, **asked)
+    await hide_elk(rig)
+    session = await (cut if where == "same" else rig.user).call("POST", "/v1/sessions", 201, **asked)
+    assert session["masking"]["prompt"] == HALF_HIDDEN
+
+
+async def test_openais_routes_take_the_version_too(rig: Rig) -> None:
+    mask = await rig.user.releasing("elk", "owl")
+    await hide_elk(rig)
+    body = {"model": "enbanc", "input": TEXT, "background": True, "matter": "Sale", "mask": mask}
+    response = await rig.user.call("POST", "/v1/responses", json=body)
+    assert HALF_HIDDEN in (await rig.user.get(f"/v1/sessions/{response['id']}"))["masking"]["prompt"]
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+async def test_the_clients_repeat_takes_back_no_later_hide(rig: Rig, gives_up: bool) -> None:
+    async def hide_and_fail(request: web.BaseRequest) -> web.Response:
+        if request.path == "/v1/masks":
+            return web.json_response(await rig.user.call("POST", request.path, json=await request.json()))
+        await hide_elk(rig)
+        return web.Response(status=504)
+
+    options = {"matter": "Sale", "mask": {"release": ["elk", "owl"]}}
+    async with RawTestServer(hide_and_fail) as failing:
+        urls = [str(failing.make_url("")), rig.url]
+        start = enbanc.client.Client(urls, rig.user.key, patience_s=0 if gives_up else 120).start
+        if gives_up:
+            with pytest.raises(enbanc.client.ClientError) as failed:
+                await asyncio.to_thread(start, TEXT, **options)
+            another = enbanc.client.Client(rig.url, rig.user.key)
+            start = partial(another.start, idempotency_key=failed.value.idempotency_key)
+        session = await asyncio.to_thread(start, TEXT, **options)
+    assert session.masking.prompt == HALF_HIDDEN
+
+
+async def test_a_call_with_a_programs_own_key_takes_back_only_the_hides_that_it_names(rig: Rig) -> None:
+    client = enbanc.client.Client(rig.url, rig.user.key)
+    for key, seen in ("a", {}), ("b", {"seen": await asyncio.to_thread(client.choices_version)}):
+        mask = {"release": ["owl"], **seen}
+        session = await asyncio.to_thread(client.start, TEXT, matter="Sale", mask=mask, idempotency_key=key)
+        assert ("owl" in session.masking.prompt) == bool(seen)
+
+
+async def test_a_new_clients_release_holds_while_its_first_gateway_is_down(rig: Rig) -> None:
+    with socket.socket() as down:
+        down.bind(("127.0.0.1", 0))
+        client = enbanc.client.Client([f"http://127.0.0.1:{down.getsockname()[1]}", rig.url], rig.user.key)
+        session = await asyncio.to_thread(client.start, TEXT, matter="Sale", mask={"release": ["owl"]})
+    assert session.masking.prompt == HALF_HIDDEN

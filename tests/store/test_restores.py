@@ -21,7 +21,6 @@ import pytest
 from enbanc.config import ConfigError, GatewayConfig, load
 from enbanc.files import locked
 from enbanc.gateway import retention
-from enbanc.gateway.masking import choices
 from enbanc.gateway.status import servers
 from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
 from enbanc.store.database import Statement, Trigger
@@ -31,12 +30,12 @@ from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
 from enbanc.store.standing import Cap, ServerId, Standings
-from enbanc.store.terms import matter_key
+from enbanc.store.terms import choices_in
 from enbanc.wire.certificates import Root
 from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 from tests.store.samples import ROSTER, append, create, request, roster, tokens
 from tests.store.server import Server
-from tests.store.test_terms import released
+from tests.store.test_terms import chosen, hide
 
 Step = Callable[[], Awaitable[object]]
 
@@ -85,15 +84,9 @@ def content(name: str) -> bytes:
     return Path(name).read_bytes()
 
 
-async def hide(store: Store, matter: str, term: str) -> None:
-    await create(store, matter=matter)
-    await store.database.write(
-        "INSERT INTO terms VALUES ('ann', $1, $2, $2, 'hide', '[]')", matter_key(matter), term
-    )
-
-
 async def terms(store: Store) -> set[str]:
-    return {term for (term,) in await store.database.read("SELECT term FROM terms")}
+    rows = await store.database.read("SELECT choices, revision FROM scopes")
+    return {term for row in rows for choice in choices_in(*row) for term in choice.spellings}
 
 
 async def ids(store: Store, **page: str) -> list[str]:
@@ -251,30 +244,15 @@ async def test_a_restored_store_replaces_no_backup_with_a_later_hide_of_a_term(
 ) -> None:
     await hide(old, "Lease", "Quillon")
     await backups.back_up("old.db", Path("monday"))
-    await old.database.write("UPDATE terms SET stamps = '[2.0]'")
-    await old.sessions.delete((await create(old, matter="Lease")).id)
+    await old.sessions.delete((await hide(old, "Lease", "Heron")).id)
     await backups.back_up("old.db", Path("tuesday"))
     await backups.back_up("old.db", Path("record"), removals_only=True)
     await backups.restore(Path("monday"), address, removals="record")
     with pytest.raises(StoreError, match="has lost a term"):
         await backups.back_up(address, Path("tuesday"))
     async with await open_store(address) as store:
-        await store.database.write("UPDATE terms SET stamps = '[3.0]'")
+        await hide(store, "Lease", "Heron")
     await backups.back_up(address, Path("tuesday"))
-
-
-async def test_a_refused_release_that_a_backup_caught_stays_undone(old: Store, address: str) -> None:
-    await hide(old, "Sale", "elk")
-    await old.database.write("UPDATE terms SET stamps = '[1.0]'")
-    await released(old, "confirmed")
-    stray = await released(old, "refused")
-    await backups.back_up("old.db", Path("monday"))
-    await old.sessions.bar(*stray)
-    await backups.back_up("old.db", Path("record"), removals_only=True)
-    await backups.restore(Path("monday"), address, removals="record")
-    async with await open_store(address) as store:
-        kept = (await store.terms.get("ann", matter_key("Sale"))).choices.values()
-    assert [(each.kind, each.by) for each in kept] == [("hide", ""), ("release", "confirmed")]
 
 
 async def set_period_as_of_old(store: Store, days: int | None) -> None:
@@ -362,7 +340,7 @@ async def test_a_store_that_changes_and_drops_things_itself_replaces_its_backups
         lambda: retention.save(old, retention.Retention(None), "second"),
         lambda: old.precedents.withdraw(precedent.id),
         lambda: standings.settle(server),
-        lambda: old.database.write("UPDATE terms SET kind = 'release'"),
+        lambda: old.database.write("UPDATE scopes SET revision = 2, choices = {no_bytes}"),
     ):
         await change()
         for name in "full", "record":
@@ -757,8 +735,7 @@ async def test_a_restore_keeps_the_terms_of_a_label_whose_matter_has_another_spe
             expected, others = ["Elk", "Heron", "Quillon"], set()
     await backups.restore(Path("backup"), address, removals=later)
     async with await open_store(address) as restored:
-        remembered = await restored.terms.get("ann", matter_key("Lease"))
-        assert sorted(choices.terms(list(remembered.choices.values())).hide) == expected
+        assert await chosen(restored, "Lease") == expected
         assert await terms(restored) == {*expected, *others}
 
 
@@ -1148,17 +1125,11 @@ async def test_a_mistyped_database_is_not_taken_for_a_new_file(old: Store, meant
         assert await made_earlier.accounts.authenticate("key")
 
 
-async def test_a_matter_that_gets_its_key_during_a_backup_keeps_its_terms(
-    store: Store, address: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    ended, running = [await create(store, matter="Lease") for _ in range(2)]
-    await store.sessions.cancel(ended.id)
-    await store.database.write("UPDATE sessions SET matter_key = NULL")  # as the upgrade leaves them
-    await store.database.write("INSERT INTO terms VALUES ('ann', 'Lease', '1', 'Heron', 'hide', '[]')")
-    after(monkeypatch, "copy_sessions", lambda: store.terms.give_keys("ann"))
-    await backups.back_up(address, Path("backup"))
-    await store.sessions.delete(running.id)
-    await backups.back_up(address, Path("record"), removals_only=True)
-    await backups.restore(Path("backup"), "new.db", removals="record")
-    async with await open_store("new.db") as restored:
-        assert await terms(restored) == await terms(store) == {"Heron"}
+async def test_a_restore_keeps_the_choices_that_a_damaged_store_has_lost(old: Store, address: str) -> None:
+    await hide(old, "Lease", "Heron")
+    await backups.back_up("old.db", Path("backup"))
+    for table in "scopes", "terms":
+        await old.database.write(f"DELETE FROM {table}")
+    await backups.restore(Path("backup"), address, removals="old.db")
+    async with await open_store(address) as restored:
+        assert await chosen(restored, "Lease") == ["Heron"]

@@ -1,8 +1,8 @@
 """The client's calls."""
 
-import itertools
 import math
 import os
+import re
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar, Unpack
@@ -19,6 +19,8 @@ from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
 _Shape = TypeVar("_Shape")
 _EVENTS: dict[bytes, type[Event]] = {b"commit": Commit, b"paused": Paused, b"resumed": Resumed, b"done": Done}
 _PAGE = 200
+_KEY_WITH_VERSION = re.compile(r"[0-9a-f]{32}-seen-([0-9]{1,16})")
+"""So that whoever repeats a release with the client's key repeats the version too."""
 
 
 class _Page(msgspec.Struct):
@@ -28,6 +30,10 @@ class _Page(msgspec.Struct):
 
 class _Provenance(msgspec.Struct):
     spans: list[Span]
+
+
+class _Masks(msgspec.Struct):
+    version: int
 
 
 class Client:
@@ -54,8 +60,6 @@ class Client:
         self._silence_s = silence_s
         self._patience_s = patience_s
         self._on_retry = on_retry
-        self._unsettled: dict[str, Iterator[int]] = {}
-        """Counts the attempts at each start that may be repeated, by its idempotency key."""
 
     def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
         """Start a session and wait for its end. `finish_reason` says how it ended."""
@@ -67,33 +71,36 @@ class Client:
     def start(
         self, prompt: Prompt, *, idempotency_key: str | None = None, **options: Unpack[Options]
     ) -> Session:
-        """Start a session. However often the request is retried, it makes only one."""
+        """Start a session. However often the request is retried, it makes only one.
+
+        A release takes back the Hides that she had made when this was called. A call with a key of your own
+        may be a repeat, so it takes back only those of the `choices_version` that you give as `seen`.
+        """
         for name, value in options.items():
             if isinstance(value, float) and not math.isfinite(value):  # As null, it would mean the default.
                 raise ClientError(f"{name} must be a finite number")
+        key, mask = idempotency_key or secrets.token_hex(16), options.get("mask")
+        if isinstance(mask, Mapping) and mask.get("release") and "seen" not in mask:
+            if not idempotency_key:
+                key += f"-seen-{self.choices_version()}"
+            if versioned := _KEY_WITH_VERSION.fullmatch(key):
+                options["mask"] = {**mask, "seen": int(versioned[1])}
         field = "messages" if prompt and not isinstance(prompt[0], str | int) else "prompt"
         try:
             body = msgspec.json.encode({field: prompt, **options})
         except UnicodeEncodeError:
             raise ClientError("the request holds bytes that are not valid Unicode text") from None
-        key = idempotency_key or secrets.token_hex(16)
         if not key.isprintable() or max(key) > "\xff":
             raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
-        attempts = self._unsettled.setdefault(key, itertools.count())
-
-        def headers() -> dict[str, str]:
-            """The count keeps a release from taking back a Hide that she has made since."""
-            return {"Idempotency-Key": key, "Retry-Count": str(next(attempts))}
-
         try:
-            session = _decode(self._retried("POST", "/v1/sessions", body, headers), Session)
+            return _decode(self._retried("POST", "/v1/sessions", body, {"Idempotency-Key": key}), Session)
         except ClientError as error:
             error.idempotency_key = key if error.outcome_unknown else None
-            if not (idempotency_key or error.outcome_unknown):
-                self._unsettled.pop(key, None)
             raise
-        self._unsettled.pop(key, None)
-        return session
+
+    def choices_version(self) -> int:
+        """The version of her choices to hide or release, for `seen` in a `mask`."""
+        return _decode(self._retried("POST", "/v1/masks", b'{"prompt": "."}', reads=True), _Masks).version
 
     def stream(self, session: str, after: int = 0) -> Iterator[Event]:
         """The events from output token `after` to `Done`, with no token missed or repeated.
@@ -157,17 +164,19 @@ class Client:
         method: str,
         path: str,
         body: bytes | None = None,
-        headers: Callable[[], Mapping[str, str]] = dict,
+        headers: Mapping[str, str] | None = None,
+        *,
+        reads: bool = False,
     ) -> bytes:
         patience, unsettled = self._patience(), None
         while True:
             try:
                 with self._transport.open(
-                    method, path, body, headers(), timeout_s=self._timeout_s
+                    method, path, body, headers or {}, timeout_s=self._timeout_s
                 ) as response:
                     return response.read()
             except ClientError as error:
-                if method != "GET" and error.outcome_unknown:
+                if method != "GET" and not reads and error.outcome_unknown:
                     unsettled = error
                 patience.endure(error, unsettled)
 

@@ -33,7 +33,7 @@ class Options(TypedDict, total=False):
     parent: str | None
     clause_start: int | None
     roster: str | None
-    mask: bool | Mapping[str, Sequence[str]] | None
+    mask: bool | Mapping[str, Sequence[str] | int | Mapping[str, int]] | None
     preview: str | None
 
 

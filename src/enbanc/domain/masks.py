@@ -57,8 +57,7 @@ _LEFT_OVER = re.compile(
 """What looks like a placeholder, also as models misspell or imitate one: [party1], [Party B], [Date 1]."""
 CONTEXT = 40
 """The characters before a text that can change how it is revealed."""
-
-HIDE, RELEASE = "hide", "release"
+Version = Annotated[int, Meta(ge=0, lt=2**53)]
 
 
 class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -77,16 +76,11 @@ class AskedTerms(Terms, frozen=True):
     release: Annotated[
         tuple[Annotated[str, Meta(max_length=LONGEST_MASK)], ...], Meta(max_length=MAX_TERMS)
     ] = ()
+    seen: Version | Annotated[dict[str, Version], Meta(max_length=MAX_TERMS)] = 0
+    """The `version` from `POST /v1/masks` when she chose to release, or each term's. Later Hides stand."""
 
-
-class Choice(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    """One spelling of a term that she chose. `gateway/masking/choices.py` says what the stamps mean."""
-
-    term: str
-    kind: str
-    stamps: tuple[float, ...] = ()
-    by: str = ""
-    """The request that made a release. It is undone alone, with its copies, if that request is refused."""
+    def seen_for(self, term: str) -> int:
+        return self.seen if isinstance(self.seen, int) else self.seen.get(term, 0)
 
 
 class Mask(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from enbanc.domain.masks import Choice, Masking
+from enbanc.domain.masks import Masking
 from enbanc.domain.settings import Settings
 from enbanc.domain.turn import Turn
 
@@ -25,12 +25,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """The conversation that the roster's chat template made the prompt from, if any."""
     masking: Masking | None = None
     """If set, `prompt` spells the masking's text, and `prompt_text` and `messages` hold the real words."""
-    choices: tuple[Choice, ...] = ()
-    """The masking's terms, with what is known of their order. Releases before 0.3.0 kept none."""
     absent_names: tuple[tuple[str, str], ...] = ()
     """Those that its sources hid and its prompt lacks, with their kinds. Its continuations hide them."""
-    absent_hides: tuple[Choice, ...] = ()
-    """Likewise, the Hides of its sources' matters. They are not its own, so its matter does not keep them."""
     matter: str = ""
     """The user's own label."""
     parent: str | None = None

@@ -6,8 +6,7 @@ from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
 from enbanc.gateway import admin, cors, evaluations, keys, monitoring, native, page, precedents, rosters
-from enbanc.gateway.arrival import waited_s
-from enbanc.gateway.context import ARRIVED, CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
+from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
 from enbanc.gateway.isolation import Interrupted
 from enbanc.gateway.limits import bounds
 from enbanc.gateway.openai import routes as openai
@@ -49,8 +48,6 @@ def build(gateway: Gateway) -> web.Application:
 
 @web.middleware
 async def _count(request: web.Request, handler: Handler) -> web.StreamResponse:
-    waited = waited_s(request) if request.method == "POST" else 0
-    request[ARRIVED] = request.app[GATEWAY].intake.clock.ago(waited)
     response = await handler(request)
     request.app[GATEWAY].metrics.requests.labels(_route(request), response.status).inc()
     if request.method != "GET" and request.path.startswith("/v1/admin/") and response.status < 300:

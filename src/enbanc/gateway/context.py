@@ -16,11 +16,9 @@ from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.history import History
 from enbanc.gateway.hub import Hub
-from enbanc.gateway.idempotency import Attempts
 from enbanc.gateway.intake import Asker, Intake
 from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares, visit
-from enbanc.gateway.masking.clock import UNKNOWN, Moment
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.replies import ApiError, invalid_key
 from enbanc.gateway.revocation import KeyWatch
@@ -36,7 +34,6 @@ ID = "{id:[0-9A-Za-z_-]+}"
 GO_ON_IF_ISOLATED = web.RequestKey[Callable[[], None]]("go on if isolated")
 CALLER = web.RequestKey("caller", User)
 """Set once the key has been checked. Until then, the request has changed nothing."""
-ARRIVED = web.RequestKey("arrived", Moment)
 _ASKER = web.RequestKey("asker", Asker)
 _CHECKED = web.RequestKey[tuple[float, bool]]("checked")
 """When the key was last found valid, and whether the whole request had come before that."""
@@ -60,7 +57,6 @@ class Gateway:
         self.key_watch = KeyWatch(store)
         self.coordinators = Coordinators(store, self.catalog, self.hub, config)
         self.shares = Shares()
-        self.attempts = Attempts()
         self.admission = Admission(config, store)
         self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
         self.history = History(store, self.sessions)
@@ -117,16 +113,9 @@ async def _check_again(request: web.Request, *, arrived: bool = True) -> None:
 async def asking(request: web.Request) -> AsyncIterator[Asker]:
     """For a block that draws up sessions for the `caller`. It ends with a 401 if her key is revoked."""
     if _ASKER not in request:
-        arrived = request[ARRIVED]
-        first_sent = UNKNOWN if _is_repeat(request) else arrived
-        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived.at, first_sent)
+        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)))
     async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
         yield request[_ASKER]
-
-
-def _is_repeat(request: web.Request) -> bool:
-    """No age that it gave could date its first attempt, since it may itself have been held up on its way."""
-    return any(request.headers.get(name, "0") != "0" for name in ("Retry-Count", "X-Stainless-Retry-Count"))
 
 
 def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:

@@ -1,13 +1,12 @@
 """From a request to the session that it would start. Nothing here writes."""
 
-import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from enbanc.domain.masks import Terms
+from enbanc.domain.masks import AskedTerms
 from enbanc.domain.request import (
     CompletionSessionRequest,
     Limits,
@@ -20,12 +19,11 @@ from enbanc.domain.request import (
 from enbanc.domain.session import NewSession
 from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
-from enbanc.gateway.masking.clock import Moment
 from enbanc.gateway.masking.masker import Context, Masker
-from enbanc.gateway.masking.sources import Sources
+from enbanc.gateway.masking.sources import Sources, no_such_parent
 from enbanc.gateway.tokenizing import Tokenizing
 from enbanc.store import Store, User
-from enbanc.store.terms import Change, matter_key
+from enbanc.store.terms import Change
 
 Finished = tuple[NewSession, Change | None]
 _MESSAGE_LENGTH = 100
@@ -59,21 +57,14 @@ class Drafts:
         self._tokenizing.close()
         self.masker.detector.close()
 
-    @contextlib.asynccontextmanager
-    async def context(
-        self, user: User, request: SessionRequest, arrived: float, first_sent: Moment, *, starts: bool = True
-    ) -> AsyncIterator[Context | None]:
+    async def context(self, user: User, request: SessionRequest) -> Context | None:
         """None if the request is not masked."""
         sources = await self._sources(user, request)
         if not (request.mask or (sources.masked and request.mask is None)):
-            yield None
-            return
+            return None
         sources.require_few()
-        asked, label = request.mask if isinstance(request.mask, Terms) else Terms(), request.matter.strip()
-        context = Context(user.id, matter_key(label) if label else None, asked, arrived, sources)
-        with self.masker.expecting(context) if starts else contextlib.nullcontext():
-            await self.masker.begin(context, first_sent)
-            yield context
+        asked = request.mask if isinstance(request.mask, AskedTerms) else AskedTerms()
+        return await self.masker.begin(user.id, request.matter.strip(), asked, sources)
 
     async def draw_up(
         self, user: User, request: SessionRequest, entry: Entry, context: Context | None
@@ -108,7 +99,7 @@ class Drafts:
         for name in dict.fromkeys(filter(None, (request.parent, *referred))):
             draft = await self._store.sessions.read(name)
             if draft is None or draft.session.user != user.id:
-                raise RequestError("parent must be the id of one of your sessions", "parent")
+                raise no_such_parent()
             sources.add(draft, (await self._catalog.get(draft.session.roster)).tokenizer)
             if sources.masked and request.mask is not False:
                 sources.require_few()

@@ -1,59 +1,42 @@
 """Whether a request that repeats an `Idempotency-Key` is the one that first used it."""
 
-import contextlib
 import hashlib
 import itertools
-from collections import OrderedDict
 from collections.abc import Iterator
 
 import msgspec
 
 from enbanc.domain.masks import AskedTerms, Terms
-from enbanc.domain.request import RequestError, SessionRequest
+from enbanc.domain.request import SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
 from enbanc.domain.turn import today
-from enbanc.gateway.masking.clock import Moment
 from enbanc.gateway.replies import ApiError
 
 _BLANK = msgspec.structs.asdict(SessionRequest())
-_MOST_UNSETTLED = 20_000
-
-
-class Attempts:
-    """When each request that may yet be repeated first came, so that a repeat is no later choice."""
-
-    def __init__(self) -> None:
-        self._first: OrderedDict[tuple[str, str, bytes], Moment] = OrderedDict()
-
-    @contextlib.contextmanager
-    def first(self, user: str, key: str | None, request: SessionRequest, arrived: Moment) -> Iterator[Moment]:
-        """Gives that time, and forgets it if the block succeeds or refuses the request for good."""
-        if key is None or not (isinstance(request.mask, Terms) and request.mask.release):
-            yield arrived
-            return
-        name = user, key, digest(request)
-        arrived = self._first.setdefault(name, arrived)
-        if len(self._first) > _MOST_UNSETTLED:
-            self._first.popitem(last=False)
-        try:
-            yield arrived
-        except (RequestError, ApiError) as error:
-            if getattr(error, "status", 400) < 429:
-                self._first.pop(name, None)
-            raise
-        self._first.pop(name, None)
 
 
 def digest(request: SessionRequest) -> bytes:
     """Blind to the order of fields and to those at their defaults, so a later version gives the same."""
-    request = msgspec.structs.replace(request, preview=None)  # It is a check, and asks for nothing.
-    given = {name: value for name, value in msgspec.structs.asdict(request).items() if value != _BLANK[name]}
+    asked = msgspec.structs.asdict(_unchecked(request))
+    given = {name: value for name, value in asked.items() if value != _BLANK[name]}
+    if isinstance(mask := request.mask, Terms):
+        given["mask"] = Terms(mask.hide, mask.release)
     return hashlib.sha256(msgspec.msgpack.encode(given, order="sorted")).digest()[:16]
 
 
+def _unchecked(request: SessionRequest) -> SessionRequest:
+    """Without `preview` and `mask.seen`, which say what its user knew and ask for nothing."""
+    mask = (
+        AskedTerms(request.mask.hide, request.mask.release)
+        if isinstance(request.mask, Terms)
+        else request.mask
+    )
+    return msgspec.structs.replace(request, preview=None, mask=mask)
+
+
 def require_same(request: SessionRequest, earlier: NewSession) -> None:
-    recorded = earlier.request_digest
+    request, recorded = _unchecked(request), earlier.request_digest
     if not (recorded in map(digest, _wordings(request, earlier)) if recorded else _fits(request, earlier)):
         message = "this Idempotency-Key was used with another body; a new request needs a new key"
         raise ApiError(422, "idempotency_key_reused", message, "Idempotency-Key")

@@ -25,7 +25,7 @@ from enbanc.gateway.catalog import Catalog, Entry
 from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.drafts import Draft, Drafts
 from enbanc.gateway.limits.admission import Admission
-from enbanc.gateway.masking.clock import Moment
+from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Context
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait
@@ -33,7 +33,8 @@ from enbanc.gateway.replies import ApiError, StoreAway, invalid_key
 from enbanc.gateway.sessions import Sessions
 from enbanc.store import RosterRetired, Store, StoreError, User
 from enbanc.store.errors import KeyRevoked
-from enbanc.store.sessions import Conditions, Outdated, new_id
+from enbanc.store.sessions import Conditions, Outdated, new_id, scopes_of
+from enbanc.store.terms import Change
 
 _LAST_WRITES_S = 2.0
 _TURN_S = 5.0
@@ -50,10 +51,6 @@ class Asker:
 
     user: User
     key_id: str
-    arrived: float
-    """Unix time."""
-    first_sent: Moment
-    """The same, unless it is known to repeat an earlier attempt."""
     idempotency_key: str | None = None
     deletions: int | None = None
     """How many sessions with that key had been deleted when it came."""
@@ -88,7 +85,6 @@ class Intake:
         self._sessions = sessions
         self._metrics = metrics
         self._drafts = Drafts(store, catalog, self.limits)
-        self.clock = self._drafts.masker.clock
         self._writing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._errands: set[asyncio.Task[Any]] = set()
 
@@ -104,15 +100,12 @@ class Intake:
         """Starts them all on one roster, or leaves none behind."""
         return [session for session, _ in await self._start(asker, ask)]
 
-    async def preview(self, asker: Asker, request: SessionRequest) -> NewSession:
-        """The session that the request would start."""
-        async with self._drafts.context(
-            asker.user, request, asker.arrived, asker.first_sent, starts=False
-        ) as context:
-            draft = await self._drafts.draw_up(
-                asker.user, dated(request), await self._catalog.current(), context
-            )
-            return (await draft.finish())[0]
+    async def preview(self, user: User, request: SessionRequest) -> previews.Preview:
+        """The masking of the session that a request with a `mask` would start."""
+        context = await self._drafts.context(user, request)
+        assert context
+        draft = await self._drafts.draw_up(user, dated(request), await self._catalog.current(), context)
+        return previews.of((await draft.finish())[0], context.read.version)
 
     def abandon(self, user: User, session_id: str) -> None:
         """Cancel a session soon, whatever becomes of the request that asks."""
@@ -163,16 +156,18 @@ class Intake:
         writes: dict[str, _Write] = {}
         started = []
         try:
-            async with self._drafts.context(user, asked[0], asker.arrived, asker.first_sent) as context:
-                drafts: list[Draft] = []
-                for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
-                    draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
-                    drafts += [draft.seeded(seed_of(each)) for each in choices]
-                for draft in drafts:
-                    async with self._admission.place(user.id):
-                        started.append(await self._save(asker, draft, context, digest, writes))
-                    self._metrics.start_seconds.observe(time.monotonic() - began)
-                    began = time.monotonic()
+            context = await self._drafts.context(user, asked[0])
+            drafts: list[Draft] = []
+            for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
+                draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
+                drafts += [draft.seeded(seed_of(each)) for each in choices]
+            for draft in drafts:
+                async with self._admission.place(user.id):
+                    started.append(await self._save(asker, draft, context, digest, writes))
+                if context:
+                    context.saved = True
+                self._metrics.start_seconds.observe(time.monotonic() - began)
+                began = time.monotonic()
         except BaseException as error:
             if writes and not asker.idempotency_key:  # Nobody will ever ask for these sessions.
                 # All at once, since a gateway that stops can leave behind only what it has sent.
@@ -186,7 +181,7 @@ class Intake:
         self, asker: Asker, draft: Draft, context: Context | None, digest: bytes, writes: dict[str, _Write]
     ) -> _Started:
         """Notes in `writes` what it sends to the store."""
-        new, _ = await draft.finish()
+        new, change = await draft.finish()
         if (
             self._coordinators.feeds.absent(new.roster) != []
             and (await self._catalog.current()).id != new.roster
@@ -196,7 +191,7 @@ class Intake:
         owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
         session_id = new_id()
-        async with self._turn(new):
+        async with self._turn(new, change):
             while True:
                 new, change = await draft.finish()
                 conditions = Conditions(True, asker.key_id, asker.deletions, change)
@@ -214,10 +209,10 @@ class Intake:
                         await self._drafts.masker.refresh(context)
 
     @contextlib.asynccontextmanager
-    async def _turn(self, new: NewSession) -> AsyncIterator[None]:
-        """The store writes a user's matters one at a time. Waiting here spares its connections."""
+    async def _turn(self, new: NewSession, change: Change | None) -> AsyncIterator[None]:
+        """The store writes a user's scopes one at a time. Waiting here spares its connections."""
         async with contextlib.AsyncExitStack() as stack:
-            if new.matter:
+            if scopes_of(new, change):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_TURN_S):
                         await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))

@@ -10,7 +10,6 @@ from enbanc.domain.session import Transcript
 from enbanc.gateway import retention, sse, views
 from enbanc.gateway.context import GATEWAY, ID, Gateway, asking, body, caller, query_text, whole_number
 from enbanc.gateway.events import Event, Heartbeat
-from enbanc.gateway.masking import previews
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import reply
 
@@ -30,8 +29,7 @@ async def create(request: web.Request) -> web.Response:
     asked = await body(request, SessionRequest)
     async with asking(request) as asker:
         asker.idempotency_key = key
-        with gateway.attempts.first(user.id, key, asked, asker.first_sent) as asker.first_sent:
-            session, created = await gateway.intake.start(asker, asked)
+        session, created = await gateway.intake.start(asker, asked)
     transcript = Transcript(session, 0, []) if created else await gateway.sessions.read(user, session.id)
     response = reply(await _view(gateway, transcript), 201)
     response.headers["Location"] = f"/v1/sessions/{session.id}"
@@ -45,10 +43,8 @@ async def masks(request: web.Request) -> web.Response:
     await caller(request)
     asked = await body(request, SessionRequest)
     async with asking(request) as asker:
-        new = await request.app[GATEWAY].intake.preview(
-            asker, replace(asked, mask=asked.mask or True, preview=None)
-        )
-    return reply(previews.of(new))
+        masked = replace(asked, mask=asked.mask or True, preview=None)
+        return reply(await request.app[GATEWAY].intake.preview(asker.user, masked))
 
 
 @routes.get("/v1/sessions")

@@ -59,7 +59,6 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     secure = https.configure(config)
     asyncio.get_running_loop().set_default_executor(MeteredThreads())
     gateway = Gateway(config, store)
-    await gateway.intake.clock.refresh()  # Until it has been read, no release takes back a Hide.
     runner = await _listen(gateway, secure)
     chores: list[Callable[[], Awaitable[object]]] = [
         gateway.coordinators.discover,
@@ -70,7 +69,6 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.admission.count,
         gateway.key_watch.poll,
         gateway.history.index,
-        gateway.intake.clock.follow,
         partial(retention.count_minutes, store),
         partial(retention.enforce, store),
         return_freed_memory,

@@ -45,7 +45,7 @@ from enbanc.store.stamps import (
     stamp_of,
     why_closed,
 )
-from enbanc.store.terms import MatterTerms
+from enbanc.store.terms import Scopes
 
 _TRIES = 3
 
@@ -197,8 +197,7 @@ async def restore(
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
         in_doubt = await periods.keep_longer(backup.database, later.database, target)
-        await MatterTerms(target).erase_orphans()
-        await MatterTerms(target).erase_refused()
+        await Scopes(target).erase_orphans()
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )
@@ -247,7 +246,7 @@ async def move(origin: str, address: str, *, progress: Progress = _unwatched) ->
         await fence.close(path, move_id)
         async with _checked(origin) as closed:
             await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
-        await MatterTerms(target).erase_orphans()
+        await Scopes(target).erase_orphans()
         lineage = [*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)]
         await target.complete(lineage, path.resolve())
         await fence.hand_over(path)

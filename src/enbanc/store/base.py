@@ -14,7 +14,7 @@ from enbanc.store.registry import Registry
 from enbanc.store.rosters import Rosters
 from enbanc.store.search import SearchIndex
 from enbanc.store.sessions import Sessions
-from enbanc.store.terms import MatterTerms
+from enbanc.store.terms import Scopes
 from enbanc.store.uptime import Uptime
 
 
@@ -34,7 +34,7 @@ class Store:
         self.ledger = Ledger(database, self.sessions)
         self.precedents = Precedents(database)
         self.registry = Registry(database)
-        self.terms = MatterTerms(database)
+        self.scopes = Scopes(database)
         self.uptime = Uptime(database)
 
     async def close(self) -> None:

@@ -11,9 +11,10 @@ from enbanc.store.copying import CUT_SHORT, lost_endings
 from enbanc.store.database import Batch, Reader
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.migrations.scopes import matters_of
 from enbanc.store.registry import CHANGE
 from enbanc.store.stamps import OWN, document, table_names
-from enbanc.store.terms import choice_of, matter_key
+from enbanc.store.terms import choices_in, matter_key
 from enbanc.wire.certificates import revoked_grants
 from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 
@@ -82,13 +83,10 @@ async def lost_term(restored: Reader, backup: Reader) -> str | None:
     """
     if "terms" not in await table_names(backup):
         return None
-    for (user,) in await backup.read("SELECT DISTINCT user_id FROM terms"):
-        sql = "SELECT DISTINCT matter FROM sessions WHERE user_id = $1"
-        matters = {matter_key(label) for (label,) in await restored.read(sql, user)}
+    for (user,) in await backup.read("SELECT DISTINCT user_id FROM sessions"):
         kept = await _terms(restored, user)
-        for name, latest in (await _terms(backup, user)).items():
-            if name[0] in matters and (name not in kept or kept[name] < latest):
-                return "a term"
+        if any(scope in kept and own - kept[scope] for scope, own in (await _terms(backup, user)).items()):
+            return "a term"
     return None
 
 
@@ -106,14 +104,23 @@ async def lost_text(later: Reader, backup: Reader) -> str | None:
     return None
 
 
-async def _terms(database: Reader, user: str) -> dict[tuple[str, str, str], float]:
-    """Each with its latest stamp. Releases before 0.3.0 stored none, and used a matter's label as its key."""
-    found: dict[tuple[str, str, str], float] = {}
-    rows = await database.read("SELECT * FROM terms WHERE user_id = $1", user)
-    for _, matter, _, term, kind, *rest in rows:
-        name = matter if matter[:1] == "\t" else matter_key(matter), term, kind
-        stamps = choice_of(term, kind, rest[0]).stamps if rest else ()
-        found[name] = max((found.get(name, 0), *stamps))
+async def _terms(database: Reader, user: str) -> dict[str, set[tuple[str, str]]]:
+    """Those of each scope, with what became of them."""
+    if "scopes" in await table_names(database):
+        rows = await database.read("SELECT scope, choices, revision FROM scopes WHERE user_id = $1", user)
+        chosen = {scope: list(choices_in(content, revision)) for scope, content, revision in rows}
+        detected = await database.read("SELECT matter, term FROM terms WHERE user_id = $1", user)
+    else:
+        matters = await matters_of(database, user)
+        labels = await database.read("SELECT DISTINCT matter FROM sessions WHERE user_id = $1", user)
+        chosen = {key: matters[key].in_force() for key in (matter_key(label) for (label,) in labels)}
+        detected = [(key, term) for key in chosen for term in matters[key].detected]
+    found = {
+        scope: {(term, "hidden" if each.hidden_at else "released") for each in own for term in each.spellings}
+        for scope, own in chosen.items()
+    }
+    for scope, term in detected:
+        found.setdefault(scope, set()).add((term, "detected"))
     return found
 
 

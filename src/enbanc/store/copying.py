@@ -39,6 +39,8 @@ _ROWS_AT_ONCE = 2000
 _BYTES_AT_ONCE = 500_000
 """A write has 15 s, so this much gets through a link of 1 Mbit/s with time to spare."""
 _OUTSIDE_DIRECTORY = ("live", "pages", "sessions", "coordinators", "uptime", "search_words", "search_blocks")
+_GO_WITH_SESSIONS = ("scopes", "terms", "choice_versions")
+"""Their rows go only with sessions, if ever. So a restore keeps one that a later state has lost."""
 _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
 CUT_SHORT = ("cancelled", "failed", "roster_retired")
@@ -160,7 +162,7 @@ async def update_private(later: Reader, target: Database, tables: Layout, *, rep
     """Takes what no record of removals may hold, such as matters' terms, from a later state."""
     for table in tables.values():
         if table.name not in (*_OUTSIDE_DIRECTORY, *IN_A_RECORD) and SESSION_ID not in table.columns:
-            if replace:
+            if replace and table.name not in _GO_WITH_SESSIONS:
                 await target.write(f"DELETE FROM {table.name}")
             await _copy(later, target, table, overrule=table.columns)
 

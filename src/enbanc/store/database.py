@@ -5,7 +5,7 @@ Where one statement changes several tables, a trigger in the schema does the res
 """
 
 import contextlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any, NamedTuple, Protocol
 
 Value = str | int | float | bytes | None
@@ -48,8 +48,15 @@ class DropTrigger(NamedTuple):
     name: str
 
 
+class Conversion(NamedTuple):
+    """A step that SQL cannot work out. It reads the version before, and its writes take its place."""
+
+    plan: Callable[["Reader"], Awaitable[Sequence[Statement]]]
+
+
 Definition = str | Trigger | DropTrigger
-Migration = Sequence[Definition]
+Step = Definition | Statement
+Migration = Sequence[Definition | Conversion]
 
 
 class Reader(Protocol):
@@ -62,7 +69,7 @@ class Database(Reader, Protocol):
     Every method returns only what is durable, and raises `Unavailable` when the outcome is unknown.
     """
 
-    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
+    async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         """Changes the schema, completely or not at all. `patience_s` replaces the usual time limit."""
 
     async def read_urgently(self, sql: str) -> Sequence[Row]:

@@ -10,7 +10,7 @@ import msgspec
 
 from enbanc.store import copying, fence
 from enbanc.store.address import shown
-from enbanc.store.database import Batch, Database, Definition, Migration, Row, Statement, Value, closing
+from enbanc.store.database import Batch, Database, Migration, Row, Statement, Step, Value, closing
 from enbanc.store.errors import StoreError
 from enbanc.store.layout import layout
 from enbanc.store.opening import connect
@@ -101,7 +101,7 @@ class Filling:
             return results[1:]
         raise self._taken_over()
 
-    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
+    async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         await self._database.define(statements, patience_s=patience_s)
 
     async def close(self) -> None:

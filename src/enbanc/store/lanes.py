@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 
-from enbanc.store.database import Batch, Database, Definition, Row, Statement, Value
+from enbanc.store.database import Batch, Database, Row, Statement, Step, Value
 
 _AT_ONCE = 2
 _LONGEST_S = 0.05
@@ -52,7 +52,7 @@ class HistoryLane:
     ) -> list[Sequence[Row]] | None:
         return await self._usual.transact(*statements, lock=lock, repeatable=repeatable)
 
-    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
+    async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         await self._usual.define(statements, patience_s=patience_s)
 
     async def close(self) -> None:

@@ -11,7 +11,7 @@ import sqlite3
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from enbanc.store.database import Migration
+from enbanc.store.database import Conversion, Migration
 from enbanc.store.sqlite.database import definition
 
 SESSION_ID = "session_id"
@@ -37,7 +37,8 @@ def layout(migrations: Sequence[Migration]) -> Layout:
     with contextlib.closing(sqlite3.connect(":memory:")) as scratch:
         for migration in migrations:
             for step in migration:
-                scratch.execute(definition(step))
+                if not isinstance(step, Conversion):
+                    scratch.execute(definition(step))
         names = scratch.execute(
             "SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT LIKE 'sqlite%'"
         )

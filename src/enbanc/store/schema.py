@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from enbanc.store.database import Database, Migration, Reader
+from enbanc.store.database import Conversion, Database, Migration, Reader, Step
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.stamps import table_names
@@ -15,8 +15,10 @@ async def migrate(database: Database, migrations: Sequence[Migration] = MIGRATIO
     """Runs those that the database lacks, each completely or not at all. Many processes may do so at once."""
     await database.define(["CREATE TABLE IF NOT EXISTS migrations (version INTEGER PRIMARY KEY)"])
     while (found := await version(database, migrations)) < len(migrations):
-        steps = f"INSERT INTO migrations VALUES ({found + 1})", *migrations[found]
+        steps: list[Step] = [f"INSERT INTO migrations VALUES ({found + 1})"]
         try:
+            for step in migrations[found]:
+                steps += await step.plan(database) if isinstance(step, Conversion) else [step]
             await database.define(steps, patience_s=_STEP_PATIENCE_S if found else None)
         except StoreError as error:
             if isinstance(error, Unavailable) or await version(database, migrations) == found:

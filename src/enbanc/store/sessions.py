@@ -42,7 +42,7 @@ class Conditions(NamedTuple):
     deletions: int | None = None
     """No more sessions with its idempotency key have been deleted than these."""
     change: terms.Change | None = None
-    """The choices that it was masked by still stand. Its matter is changed with it."""
+    """The choices that it was masked by still stand. Its own scope is changed with it."""
 
 
 _ALWAYS = Conditions()
@@ -77,21 +77,20 @@ class Sessions:
         session_id, now = session_id or new_id(), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
         key = terms.matter_key(new.matter) if new.matter else None
+        scopes = scopes_of(new, conditions.change)
         checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
         roster = "id = $6 AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
         insert = Statement(
             f"""INSERT INTO sessions
-                (id, once, created_at, roster, user_id, request, matter, matter_key, owner, minute)
-                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, ({MINUTES}) FROM rosters
+                (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}) FROM rosters
                 WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
-            (*checked, new.user, msgspec.msgpack.encode(new), new.matter, key, owner),
+            (*checked, new.user, msgspec.msgpack.encode(new), new.matter, key, owner, ",".join(scopes)),
             guard=True,
         )
-        changes = terms.changing(new.user, key, conditions.change) if conditions.change else []
-        if await self._database.transact(
-            insert, *changes, lock=_lock(session_id, new.user, new.matter, once)
-        ):
+        changes = terms.referring(session_id, new.user, scopes, conditions.change)
+        if await self._database.transact(insert, *changes, lock=_lock(session_id, new.user, scopes, once)):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         for session in await self._find("s.id = $1 OR s.once = $2", session_id, once):
             return session, session.id == session_id
@@ -108,17 +107,12 @@ class Sessions:
 
     async def bar(self, session: str, new: NewSession, change: terms.Change | None) -> None:
         """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
-        now, lock = time.time(), _lock(session, new.user, new.matter, None)
+        now, lock = time.time(), _lock(session, new.user, scopes_of(new, change), None)
         sql = f"""INSERT INTO tombstones (id, number, deleted_at)
                  SELECT $1, 0, $2
                  WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1)
                  ON CONFLICT DO NOTHING {EVEN_IF_LATE}"""
-        statements = [Statement(sql, (session, now)), *_burying([session])]
-        if change and change.by:
-            statements.append(Statement(sql, (change.by, now)))
-        if change and new.matter:
-            statements.append(terms.taking_back(new.user, terms.matter_key(new.matter), change))
-        await self._database.transact(*statements, lock=lock)
+        await self._database.transact(Statement(sql, (session, now)), *_burying([session]), lock=lock)
 
     async def get(self, session: str) -> Session | None:
         return next(iter(await self._find("s.id = $1", session)), None)
@@ -226,10 +220,8 @@ class Sessions:
 
     async def _erase(self, where: str, *arguments: Value) -> int:
         found = await self._database.read(
-            f"SELECT id, user_id, matter, once FROM sessions WHERE {where}", *arguments
+            f"SELECT id, user_id, scopes, once FROM sessions WHERE {where}", *arguments
         )
-        for user in {user for _, user, matter, _ in found if matter}:
-            await terms.MatterTerms(self._database).give_keys(user)
         groups: defaultdict[str, list[str]] = defaultdict(list)
         for row in found:
             groups[_lock(*row)].append(row[0])
@@ -284,9 +276,14 @@ def new_id() -> str:
     return secrets.token_hex(12)
 
 
-def _lock(session: str, user: str, matter: str, once: bytes | None) -> str:
-    """Keeps a session's deletion apart from any write that would make it, or that would keep its matter."""
-    return terms.lock_of(user) if matter else once.hex() if once else session
+def scopes_of(new: NewSession, change: terms.Change | None) -> list[str]:
+    """A session that is not masked still keeps its matter's."""
+    return list(change.revisions) if change else [terms.matter_key(new.matter)] if new.matter else []
+
+
+def _lock(session: str, user: str, scopes: Sequence[str], once: bytes | None) -> str:
+    """Keeps a session's deletion apart from any write that would make it, or that would keep its scopes."""
+    return terms.lock_of(user) if scopes else once.hex() if once else session
 
 
 def _burying(sessions: Sequence[str]) -> list[Statement]:

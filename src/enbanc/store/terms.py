@@ -1,233 +1,223 @@
-"""The terms that a matter remembers. They are private to one user, and go with the matter's last session.
+"""What masking remembers for one user, by scope: a matter, or a family of drafts that has none.
 
-Labels that differ only in case or spacing name one matter. What the terms mean is the gateway's business:
-here they are only read, and changed in the transaction that makes a session.
+A scope's choices are one row, so they are whole or missing, and each session that refers to the scope is a
+witness to that row and its revision. A scope goes with the last such session. What the choices mean is the
+business of `gateway/masking/choices.py`: here they are only read, and changed in the write of a session.
 """
 
 import hashlib
+import secrets
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
-from enbanc.domain.masks import HIDE, RELEASE, Choice
+from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import label_key
-from enbanc.store.database import Batch, Database, Statement
+from enbanc.store.database import Batch, Database, Reader, Statement
+from enbanc.store.errors import Damaged
+from enbanc.store.stamps import LINEAGE
 
+NEW = -1
+"""As `hidden_at`: the version that the write of this Hide will make."""
 _MOST_DETECTED = 2000
-_CHOSEN = f"kind IN ('{HIDE}', '{RELEASE}')"
-_OF_MATTER = "user_id = $1 AND matter = $2"
-_REFUSED = "SELECT id FROM tombstones WHERE id IN (SELECT id FROM {batch})"
-_UNKEYED = "matter <> '' AND matter_key IS NULL"
+_MOST_BYTES = 8 << 20
+_ERA_BITS, _COUNT_BITS = 20, 32
+"""A version's two parts. Together they fit JavaScript's numbers."""
+
+_COUNT = """(SELECT coalesce(max(version), 0) FROM (SELECT version FROM choice_versions WHERE user_id = $1
+            UNION ALL SELECT max(revision) FROM scopes WHERE user_id = $1) AS either)"""
+_WITNESSED = "(SELECT max(revision) FROM session_scopes AS w WHERE w.user_id = $1 AND w.scope = batch.id)"
+_IN_MATTER = "SELECT 1 FROM sessions AS m WHERE m.user_id = $1 AND m.matter_key = batch.id AND m.matter <> ''"
+_JOINED = "{batch} LEFT JOIN scopes AS s ON s.user_id = $1 AND s.scope = batch.id"
 
 
-class _Signed(msgspec.Struct):
-    """What the column `stamps` holds for a choice that names its request. Others have a bare list."""
+class Choice(msgspec.Struct, frozen=True, array_like=True):
+    """What a scope holds on one term."""
 
-    stamps: tuple[float, ...]
-    by: str
+    spellings: tuple[str, ...]
+    hidden_at: int = 0
+    """The version that her latest Hide made, or 0 if the term is released."""
+    ended: dict[str, int] = {}
+    """The Hides of other scopes that she has taken back here, each as its `hidden_at`."""
 
 
-_stamps = msgspec.json.Decoder(tuple[float, ...] | _Signed).decode
+class Scope(NamedTuple):
+    revision: int = 0
+    """The version that its latest change made."""
+    choices: tuple[Choice, ...] = ()
+    detected: Mapping[str, str] = {}
+    """Each term's kind."""
 
 
 class Remembered(NamedTuple):
-    detected: dict[str, str]
-    """Each term's kind."""
-    choices: dict[str, Choice]
-    """By the id of their row, which changes with the choice."""
+    era: int
+    """It changes with each restore or move, after which counts may be given again."""
+    counted: int
+    """How many changes she has made. `scopes` has them all, and no later one."""
+    scopes: dict[str, Scope]
+    """Those that exist."""
+
+    @property
+    def version(self) -> int:
+        return self.era << _COUNT_BITS | self.counted
+
+    def counted_in(self, version: int) -> int:
+        """How many of her changes that version had."""
+        era, counted = divmod(version, 1 << _COUNT_BITS)
+        return counted if era == self.era else 0
 
 
 class Change(NamedTuple):
-    """What a new session does to its matter, provided that the choices are still those that were `read`."""
+    """What a new session refers to, and what it does to the first of those scopes."""
 
-    read: Mapping[str, Remembered]
-    """By `matter_key`. The matters of its parents are among them."""
-    choices: Sequence[Choice]
-    """All that its matter has afterwards."""
-    detected: Mapping[str, str]
-    by: str = ""
-    """Its request, if that releases anything."""
-    inherited: Collection[str] = ()
-    """The requests whose releases it has from other sessions. None of them may have been undone."""
+    revisions: Mapping[str, int]
+    """Of its scopes, nearest first. It is written only if they are still these."""
+    choices: Sequence[Choice] | None = None
+    """All that the first has afterwards. None leaves them as they are."""
+    detected: Mapping[str, str] = {}
 
 
-def choice_of(term: str, kind: str, stamps: str) -> Choice:
-    """From the columns of its row."""
-    known = _stamps(stamps)
-    return Choice(term, kind, *((known.stamps, known.by) if isinstance(known, _Signed) else (known, "")))
-
-
-def old_stamp(place: str) -> float:
-    """For the Hides that a version before 0.3.0 left with no stamp, by their matter's key or session's id.
-
-    It precedes all times. Each place has its own, so that a release in one takes back no Hide of another.
-    """
-    return -float(int(_digest(place)[:12], 16))
+_decode = msgspec.msgpack.Decoder(tuple[Choice, ...]).decode
 
 
 def matter_key(label: str) -> str:
-    """The tab keeps it apart from any label, under which older releases stored their terms."""
-    return "\t" + _digest(label_key(label))
+    """Its scope. Labels that differ only in case or spacing name one matter."""
+    return "\t" + digest(label_key(label))
+
+
+def new_family() -> str:
+    return secrets.token_hex(12)
+
+
+def is_matter(scope: str) -> bool:
+    return scope.startswith("\t")
 
 
 def lock_of(user: str) -> str:
-    """Held by whatever changes her matters, or deletes one of their sessions."""
+    """Held by whatever makes or deletes one of her sessions that has a scope."""
     return f"matters of {user}"
 
 
-class MatterTerms:
+def choices_in(content: bytes, revision: int) -> tuple[Choice, ...]:
+    found = _decode(content) if content else ()
+    return tuple(replace(each, hidden_at=revision) if each.hidden_at == NEW else each for each in found)
+
+
+class Scopes:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def now(self) -> float:
-        """Unix time by the store's clock, the one that orders choices."""
-        return float((await self._database.read("SELECT {now}"))[0][0])
+    async def of(self, sessions: Collection[str]) -> dict[str, list[str]]:
+        """The scopes of each that exists, nearest first."""
+        sql = "SELECT id, scopes FROM sessions WHERE id IN (SELECT id FROM {batch})"
+        rows = await self._database.read(sql, batch=_ids(sessions)) if sessions else ()
+        return {session: scopes.split(",") if scopes else [] for session, scopes in rows}
 
-    async def get(self, user: str, key: str) -> Remembered:
+    async def read(self, user: str, scopes: Iterable[str], detected_in: Collection[str] = ()) -> Remembered:
+        """One moment of them. Raises `Damaged` if a row is missing or old."""
         rows = await self._database.read(
-            f"SELECT id, term, kind, stamps FROM terms WHERE {_OF_MATTER} ORDER BY term, kind", user, key
+            f"""SELECT 0, batch.id, s.revision, s.names, {_WITNESSED}, '', '',
+                       CASE WHEN sum(length(s.choices)) OVER () <= {_MOST_BYTES} THEN s.choices END
+                FROM {_JOINED}
+                WHERE s.scope IS NOT NULL OR {_WITNESSED} IS NOT NULL OR EXISTS ({_IN_MATTER})
+                UNION ALL SELECT 1, '', {_COUNT}, 0, 0, '', '',
+                                 (SELECT content FROM documents WHERE name = '{LINEAGE}')
+                UNION ALL SELECT 2, batch.id, 0, 0, 0, term, kind, NULL FROM {{batch}} CROSS JOIN terms
+                WHERE batch.detected AND terms.user_id = $1 AND terms.matter = batch.id""",
+            user,
+            batch=Batch("id TEXT, detected BOOLEAN", [(each, each in detected_in) for each in scopes]),
         )
-        found = Remembered({}, {})
-        for row, term, kind, stamps in rows:
-            if kind in (HIDE, RELEASE):
-                choice = choice_of(term, kind, stamps)
-                unstamped = kind == HIDE and not choice.stamps
-                found.choices[row] = Choice(term, kind, (old_stamp(key),)) if unstamped else choice
-            else:
-                found.detected[term] = kind
-        return found
-
-    async def refused(self, requests: Collection[str]) -> set[str]:
-        """Those whose releases were undone. Each left a tombstone, since sessions may have copied them."""
-        rows = await self._database.read(_REFUSED, batch=_ids(requests)) if requests else ()
-        return {by for (by,) in rows}
-
-    async def give_keys(self, user: str) -> None:
-        """Gathers what an older release stored under each label. It must precede a `get` or a deletion."""
-        sql = f"SELECT DISTINCT matter FROM sessions WHERE user_id = $1 AND {_UNKEYED} LIMIT 500"
-        while labels := await self._database.read(sql, user):
-            await self._gather(user, [label for (label,) in labels])
-
-    async def _gather(self, user: str, labels: Sequence[str]) -> None:
-        """After a restore the rows may come from two databases whose ids are alike, hence the prefix."""
-        rows = [(label, matter_key(label), f"{n}:") for n, label in enumerate(labels)]
-        batch = Batch("label TEXT, keyed TEXT, prefix TEXT", rows)
-        statements = (
-            """INSERT INTO terms SELECT $1, keyed, min(prefix || id), term, kind, stamps
-               FROM {batch} JOIN terms ON user_id = $1 AND matter = label
-               WHERE TRUE GROUP BY keyed, term, kind, stamps ON CONFLICT DO NOTHING""",
-            "DELETE FROM terms WHERE user_id = $1 AND matter IN (SELECT label FROM {batch})",
-            "UPDATE sessions SET matter_key = keyed FROM {batch} WHERE user_id = $1 AND matter = label",
-        )
-        await self._database.transact(
-            *(Statement(each, (user,), batch) for each in statements), lock=lock_of(user)
-        )
+        detected: dict[str, dict[str, str]] = {}
+        for scope, term, kind in sorted((row[1], row[5], row[6]) for row in rows if row[0] == 2):
+            detected.setdefault(scope, {})[term] = kind
+        found = {}
+        for _, scope, revision, names, witnessed, _, _, content in (row for row in rows if row[0] == 0):
+            if revision is None or revision < (witnessed or 0):
+                raise Damaged(f"choices of user {user} are missing")
+            if scope in detected_in and len(detected.get(scope, ())) < names:
+                raise Damaged(f"names that a matter of user {user} remembers are missing")
+            if content is None:
+                raise RequestError("the sessions that this one continues have too many terms", "mask")
+            found[scope] = Scope(revision, choices_in(content, revision), detected.get(scope, {}))
+        [(counted, lineage)] = [(row[2], row[7]) for row in rows if row[0] == 1]
+        return Remembered(1 + int(digest(lineage), 16) % (2**_ERA_BITS - 1) if lineage else 0, counted, found)
 
     async def erase_orphans(self) -> None:
-        """Erases the terms of matters that have no session, as a restore can leave them.
-
-        Those that an older release stored under a label may have lost the sessions with that very label,
-        by which `give_keys` would find them, while the matter has others. So they get their key first.
-        """
-        labels: dict[str, list[str]] = {}
-        sql = "SELECT DISTINCT user_id, matter FROM terms WHERE substr(matter, 1, 1) <> $1"
-        for user, label in await self._database.read(sql, "\t"):
-            labels.setdefault(user, []).append(label)
-        for user, hers in labels.items():
-            await self._gather(user, hers)
-        for (user,) in await self._database.read(f"SELECT DISTINCT user_id FROM sessions WHERE {_UNKEYED}"):
-            await self.give_keys(user)
-        await self._database.write(
-            """DELETE FROM terms WHERE NOT EXISTS (SELECT 1 FROM sessions AS s
-               WHERE s.user_id = terms.user_id AND s.matter_key = terms.matter AND s.matter <> '')"""
-        )
-
-    async def erase_refused(self) -> None:
-        """A backup may have caught a release before it was undone."""
-        sql = f"SELECT user_id, matter, id, term, stamps FROM terms WHERE kind = '{RELEASE}'"
-        rows = await self._database.read(sql)
-        releases = {row[:3]: choice_of(row[3], RELEASE, row[4]).by for row in map(tuple, rows)}
-        refused = await self.refused(set(releases.values()))
-        for (user, key, row), by in releases.items():
-            if by in refused:
-                await self._database.transact(_removing(user, key, [row]), lock=lock_of(user))
+        """Erases what belongs to no session, as a restore can leave it."""
+        for sql in (
+            "session_scopes WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = session_id)",
+            f"scopes WHERE {unused('scopes.user_id', 'scopes.scope')}",
+            f"terms WHERE {unused('terms.user_id', 'terms.matter')}",
+        ):
+            await self._database.write(f"DELETE FROM {sql}")
 
 
-def changing(user: str, key: str | None, change: Change) -> list[Statement]:
-    """Guards, and then the writes to the session's own matter, if it has one."""
-    statements = [
-        Statement(
-            f"""SELECT 1 FROM (SELECT count(*) AS stored, count(batch.id) AS known
-                               FROM terms LEFT JOIN {{batch}} ON batch.id = terms.id
-                               WHERE {_OF_MATTER} AND {_CHOSEN}) AS counts
-                WHERE stored = $3 AND known = $3""",
-            (user, matter, len(remembered.choices)),
-            _ids(remembered.choices),
-            guard=True,
-        )
-        for matter, remembered in change.read.items()
-    ]
-    if change.inherited:
-        sql = f"SELECT 1 WHERE NOT EXISTS ({_REFUSED})"
-        statements.append(Statement(sql, (), _ids(change.inherited), guard=True))
-    if key is None:
-        return statements
-    before, after = change.read[key], set(change.choices)
-    if gone := [row for row, choice in before.choices.items() if choice not in after]:
-        statements.append(_removing(user, key, gone))
-    if added := _added(key, change):
-        statements.append(_adding(user, key, added))
-    detected = {_storable(term): kind for term, kind in change.detected.items()}
-    if rows := [
-        (_digest(term), term, kind) for term, kind in detected.items() if term not in before.detected
-    ]:
-        sql = f"""INSERT INTO terms SELECT $1, $2, id, term, kind, '[]' FROM {{batch}}
-                  WHERE place + (SELECT count(*) FROM terms WHERE {_OF_MATTER} AND NOT {_CHOSEN}) < $3
-                  ON CONFLICT DO NOTHING"""
-        placed = [(*row, place) for place, row in enumerate(rows)]
-        batch = Batch("id TEXT, term TEXT, kind TEXT, place INTEGER", placed)
-        statements.append(Statement(sql, (user, key, _MOST_DETECTED), batch))
-    return statements
+def unused(user: str, scope: str) -> str:
+    """SQL for whether no session refers to the scope."""
+    return f"""NOT EXISTS (SELECT 1 FROM session_scopes AS w WHERE w.user_id = {user} AND w.scope = {scope})
+               AND NOT EXISTS (SELECT 1 FROM sessions AS m
+                               WHERE m.user_id = {user} AND m.matter_key = {scope} AND m.matter <> '')"""
 
 
-def taking_back(user: str, key: str, change: Change) -> Statement:
-    """Undoes the releases of a change. Later sessions may rely on its Hides."""
-    return _removing(user, key, [row for row, choice in _added(key, change).items() if choice.by])
-
-
-def _added(key: str, change: Change) -> dict[str, Choice]:
-    before = set(change.read[key].choices.values())
-    return {_digest(choice): choice for choice in change.choices if choice not in before}
-
-
-def _adding(user: str, key: str, choices: Mapping[str, Choice]) -> Statement:
-    rows = []
-    for row, choice in choices.items():
-        stamps = msgspec.json.encode(_Signed(choice.stamps, choice.by) if choice.by else choice.stamps)
-        rows.append((row, _storable(choice.term), choice.kind, stamps.decode()))
-    return Statement(
-        """INSERT INTO terms SELECT $1, $2, id, term, kind, stamps FROM {batch} WHERE TRUE
-           ON CONFLICT DO NOTHING""",
-        (user, key),
-        Batch("id TEXT, term TEXT, kind TEXT, stamps TEXT", rows),
+async def damaged(database: Reader) -> list[str]:
+    """The sessions whose scopes have lost rows. The schema must be today's."""
+    rows = await database.read(
+        """SELECT DISTINCT session_id FROM session_scopes AS w
+           LEFT JOIN scopes AS s ON s.user_id = w.user_id AND s.scope = w.scope
+           WHERE s.scope IS NULL OR s.revision < w.revision OR (s.user_id, s.scope) IN
+           (SELECT user_id, scope FROM scopes WHERE names >
+            (SELECT count(*) FROM terms WHERE terms.user_id = scopes.user_id AND matter = scope))"""
     )
+    return [session for (session,) in rows]
 
 
-def _removing(user: str, key: str, rows: Collection[str]) -> Statement:
-    sql = f"DELETE FROM terms WHERE {_OF_MATTER} AND id IN (SELECT id FROM {{batch}})"
-    return Statement(sql, (user, key), _ids(rows))
+def referring(session: str, user: str, scopes: Sequence[str], change: Change | None) -> list[Statement]:
+    """They follow the statement that inserts the session. A scope that was lost is not made anew."""
+    if not scopes:
+        return []
+    begin = f"""INSERT INTO scopes SELECT $1, id, 0, 0, {{no_bytes}} FROM {{batch}}
+                WHERE {_WITNESSED} IS NULL AND NOT EXISTS ({_IN_MATTER} AND m.id <> $2)
+                ON CONFLICT DO NOTHING"""
+    witness = f"""INSERT INTO session_scopes SELECT $2, batch.id, $1, coalesce(s.revision, 0)
+                  FROM {_JOINED} WHERE TRUE ON CONFLICT DO NOTHING"""
+    return [
+        Statement(begin, (user, session), _ids(scopes)),
+        *(_changing(user, scopes[0], change) if change else ()),
+        Statement(witness, (user, session), _ids(scopes)),
+    ]
+
+
+def _changing(user: str, scope: str, change: Change) -> list[Statement]:
+    unchanged = f"""SELECT 1 WHERE NOT EXISTS
+                    (SELECT 1 FROM {_JOINED} WHERE s.scope IS NULL OR s.revision <> batch.revision)"""
+    revisions = Batch("id TEXT, revision BIGINT", list(change.revisions.items()))
+    statements, own = [Statement(unchanged, (user,), revisions, guard=True)], "user_id = $1 AND scope = $2"
+    if change.choices is not None:
+        count = f"""INSERT INTO choice_versions VALUES ($1, {_COUNT} + 1)
+                    ON CONFLICT (user_id) DO UPDATE SET version = excluded.version"""
+        save = f"UPDATE scopes SET revision = {_COUNT}, choices = $3 WHERE {own}"
+        content = msgspec.msgpack.encode(change.choices)
+        statements += [Statement(count, (user,)), Statement(save, (user, scope, content))]
+    if change.detected:
+        held = "(SELECT count(*) FROM terms WHERE user_id = $1 AND matter = $2)"
+        add = f"""INSERT INTO terms SELECT $1, $2, id, term, kind FROM {{batch}}
+                  WHERE place + {held} < {_MOST_DETECTED} ON CONFLICT DO NOTHING"""
+        # PostgreSQL's text cannot hold NUL, and no match depends on one.
+        kinds = {term.replace("\0", ""): kind for term, kind in change.detected.items()}
+        rows = [(digest(term), term, kind, place) for place, (term, kind) in enumerate(kinds.items())]
+        statements += [
+            Statement(add, (user, scope), Batch("id TEXT, term TEXT, kind TEXT, place INTEGER", rows)),
+            Statement(f"UPDATE scopes SET names = {held} WHERE {own} AND names < {held}", (user, scope)),
+        ]
+    return statements
 
 
 def _ids(rows: Iterable[str]) -> Batch:
     return Batch("id TEXT", [(row,) for row in rows])
 
 
-def _digest(value: object) -> str:
+def digest(value: object) -> str:
     """Short enough for PostgreSQL's index, which a term or a folded label may not be."""
     return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:32]
-
-
-def _storable(term: str) -> str:
-    """PostgreSQL's text cannot hold NUL, and no match depends on one."""
-    return term.replace("\0", "")

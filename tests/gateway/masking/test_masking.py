@@ -161,11 +161,11 @@ async def test_a_matter_remembers_for_one_user_until_its_last_draft_goes(rig: Ri
     text, usual = "a heron at $900", "a heron at [Amount 1]"
     await rig.user.call("DELETE", f"/v1/sessions/{first}")
     assert await preview(rig.user, text, matter="Sale") == "a [Name 1] at $900"
-    assert await preview(rig.user, text, matter="Sale", mask={"release": ["HERON"]}) == text
+    assert await preview(rig.user, text, matter="Sale", mask=await rig.user.releasing("HERON")) == text
     assert await preview(rig.user, text, matter="Lease") == usual
     assert await preview(await rig.client("Grace"), text, matter="Sale") == usual
     await rig.user.call("DELETE", f"/v1/sessions/{second}")
-    assert await rig.store.database.read("SELECT * FROM terms") == []
+    assert await rig.store.database.read("SELECT term FROM terms UNION ALL SELECT scope FROM scopes") == []
 
 
 async def test_published_text_is_left_as_it_is(rig: Rig) -> None:
@@ -233,7 +233,7 @@ async def test_her_latest_choice_holds_over_an_older_parent(rig: Rig) -> None:
         assert (await rig.user.get(f"/v1/sessions/{child}"))["masking"]["prompt"] == MASKED
     assert await preview(rig.user, PROMPT, matter="Sale") == MASKED
     hiding = await rig.user.create(PROMPT, matter="Sale", mask=True)
-    await rig.user.create(PROMPT, matter="Sale", mask={"release": ["Quillon Ltd"]})
+    await rig.user.create(PROMPT, matter="Sale", mask=await rig.user.releasing("Quillon Ltd"))
     assert "Quillon Ltd" in await preview(rig.user, PROMPT, matter="Sale", parent=hiding)
 
 

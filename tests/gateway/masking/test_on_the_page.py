@@ -3,7 +3,6 @@
 import pytest
 from playwright.async_api import Page, expect
 
-from enbanc.store.terms import matter_key
 from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, press, sign_in
 from tests.gateway.page.conftest import page  # noqa: F401
 from tests.gateway.rig import Rig
@@ -47,8 +46,8 @@ async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, aga
         await expect(page.locator("#would-get")).to_contain_text("[Person 1] sends")
     new = await rig.store.sessions.get(await press(page, again))
     assert new.masking.prompt.startswith("[Person 1] sends")
-    stored = (await rig.store.terms.get(new.user, matter_key("Sale"))).choices.values()
-    assert [each.kind for each in stored if each.term == "Ida Marlowe"] == ["hide"]
+    later = await rig.user.call("POST", "/v1/masks", json={"prompt": OPENING, "matter": "Sale"})
+    assert later["terms"] == {"hide": ["Ida Marlowe"], "release": []}
 
 
 async def test_her_terms_stay_hidden_if_the_draft_that_she_edits_is_deleted(page: Page, rig: Rig) -> None:  # noqa: F811

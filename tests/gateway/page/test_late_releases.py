@@ -1,4 +1,4 @@
-"""One press can be several requests. None of the later ones takes back a Hide that she has made since."""
+"""A release on the page takes back no Hide that she has made since she chose it."""
 
 import pytest
 from playwright.async_api import Page, expect
@@ -50,7 +50,7 @@ async def test_later_alternatives_take_back_no_hide(
 
 
 @pytest.mark.parametrize(
-    ("parent_matter", "matter"), [(None, "Sale"), ("Sale", "Sale"), ("Lease", "Sale"), ("", "")]
+    ("parent_matter", "matter"), [(None, "Sale"), ("Sale", "Sale"), ("Lease", "Sale"), ("Sale", ""), ("", "")]
 )
 async def test_a_release_holds_for_all_three_alternatives(
     page: Page, rig: Rig, parent_matter: str | None, matter: str
@@ -62,18 +62,32 @@ async def test_a_release_holds_for_all_three_alternatives(
     assert [await sent(rig, each["id"]) for each in started] == [TEXT] * 3
 
 
-async def test_a_start_that_waited_for_its_preview_takes_back_no_hide(page: Page, rig: Rig) -> None:
-    await release_in_form(page, rig, None, "Lease")
-    slow = await hold(page, "POST", "**/v1/masks")
-    await page.locator("[name=matter]").fill("Sale")
-    await page.keyboard.press("Control+Enter")
-    await slow.reached.wait()
-    await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
-    async with page.expect_response("**/v1/sessions") as answer:
-        slow.arrive()
-    assert (await answer.value).status == 409
+@pytest.mark.parametrize("then", ["starts", "types on", "reloads", "releases another"])
+async def test_a_release_in_an_unsent_form_spares_a_later_hide(page: Page, rig: Rig, then: str) -> None:
+    await release_in_form(page, rig, None, "Sale")
+    await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME, "pay"]})
+    if then == "starts":
+        await button(page, "Start drafting").click()
+        await expect(page.locator("#composer-problem")).to_contain_text("Nothing was sent")
+    elif then == "reloads":
+        await page.reload()
+    else:
+        await page.locator("[name=opening]").fill(f"{TEXT} it")
+    await expect(page.locator("#outgoing")).to_contain_text("[Party 1] shall [Name 1]")
+    if then == "releases another":
+        await page.locator("#masks .release", has_text="pay").click()
+        await expect(page.locator("#outgoing")).to_contain_text("[Party 1] shall pay")
+    await previewed(page)
+    assert NAME not in await sent(rig, await press(page, "Start drafting"))
     assert await is_hidden_in_matter(rig)
-    await expect(page.locator("#composer-problem")).to_contain_text("Nothing was sent")
+
+
+async def test_she_can_release_again_once_she_has_seen_the_later_hide(page: Page, rig: Rig) -> None:
+    await release_in_form(page, rig, None, "Lease")
+    await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
+    await page.locator("[name=matter]").fill("Sale")
+    await expect(page.locator("#outgoing")).to_have_text("[Party 1] shall pay")
+    await page.locator("#masks .release", has_text=NAME).click()
     await expect(page.locator("#outgoing")).to_have_text(TEXT)
     assert await sent(rig, await press(page, "Start drafting")) == TEXT
 

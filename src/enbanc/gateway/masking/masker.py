@@ -1,11 +1,7 @@
 """Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
-import contextlib
-import math
 import re
-import secrets
-import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -13,26 +9,26 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from enbanc.domain.layouts import parts, precedent_at
-from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, Choice, Mask, Masking, Terms
+from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, AskedTerms, Mask, Masking, Terms
 from enbanc.domain.published import shared_lines
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
-from enbanc.gateway.masking import choices
-from enbanc.gateway.masking.clock import Moment, StoreClock
+from enbanc.gateway.masking.choices import Choices
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.hiding import OWN, Hidden, hide, kind_of
 from enbanc.gateway.masking.matching import Effort
 from enbanc.gateway.masking.parties import with_short_forms
-from enbanc.gateway.masking.sources import Sources
-from enbanc.store import Store
-from enbanc.store.terms import Change, Remembered, matter_key
+from enbanc.gateway.masking.sources import Sources, no_such_parent
+from enbanc.store import Damaged, Store
+from enbanc.store.terms import Change, Remembered, Scope, is_matter, matter_key, new_family
 
 Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
 
 _FORGOTTEN = ("Amount", OWN)
 """The kinds that a matter need not remember: an amount shows itself, and her own terms are choices."""
+_MOST_SCOPES = 1000
 
 
 @dataclass(eq=False)
@@ -40,19 +36,23 @@ class Context:
     """What the sessions of one request are masked with, apart from their texts."""
 
     user: str
-    key: str | None
-    """Its matter's."""
-    asked: Terms
-    stamp: float
+    own: str
+    """Its matter's scope, or its family's. A family is stored once it has a choice."""
+    asked: AskedTerms
     sources: Sources
-    id: str = field(default_factory=lambda: secrets.token_hex(8))
-    followed: set[float] = field(default_factory=set)
-    read: dict[str, Remembered] = field(default_factory=dict)
-    """Its own matter and those of its sources, as they last were."""
+    further: list[str] = field(default_factory=list)
+    """The scopes of its sources, nearest first."""
+    read: Remembered = field(default_factory=lambda: Remembered(0, 0, {}))
+    """All those, as they last were."""
+    saved: bool = False
+    """Whether one of its sessions has been written. The others make no newer Hides."""
+
+    def scope(self, name: str) -> Scope:
+        return self.read.scopes.get(name, Scope())
 
     def agrees_with(self, change: Change) -> bool:
         """Whether nothing new has been read since that was drawn up."""
-        return change.read == self.read and change.inherited == self.sources.requests()
+        return all(self.scope(name).revision == revision for name, revision in change.revisions.items())
 
 
 class Masked(NamedTuple):
@@ -63,40 +63,38 @@ class Masked(NamedTuple):
 class Masker:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self.clock = StoreClock(store)
         self.detector = Detector()
-        self._under_way: dict[str, list[Context]] = {}
 
-    @contextlib.contextmanager
-    def expecting(self, context: Context) -> Iterator[None]:
-        """A request's Hides count for her other requests to this gateway before they are saved."""
-        hers = self._under_way.setdefault(context.user, [])
-        hers.append(context)
-        try:
-            yield
-        finally:
-            hers.remove(context)
-            if not hers:
-                del self._under_way[context.user]
-
-    async def begin(self, context: Context, first_sent: Moment) -> None:
-        """Learns which Hides came before the request's first attempt. Its releases take back no others."""
-        is_repeat = first_sent.at != context.stamp
-        least, most = await self.clock.skews() if context.asked.hide or context.asked.release else (0, 0)
-        context.stamp += most
-        if context.key or context.sources.matters:
-            await self._store.terms.give_keys(context.user)
+    async def begin(self, user: str, label: str, asked: AskedTerms, sources: Sources) -> Context:
+        """A draft with no matter joins the family of its parent, if that has one."""
+        theirs = await self._scopes_of(sources)
+        family = next((first for first in theirs[:1] if not is_matter(first)), None)
+        own = matter_key(label) if label else family or new_family()
+        context = Context(user, own, asked, sources, [each for each in theirs if each != own])
+        if len(context.further) >= _MOST_SCOPES:
+            message = f"a session can descend from {_MOST_SCOPES:,} matters and families; send its text anew"
+            raise RequestError(message, "mask")
         await self.refresh(context)
-        stored = [choice for matter in context.read.values() for choice in matter.choices.values()]
-        known = [*stored, *context.sources.choices, *context.sources.absent_hides]
-        # A stamp in the future is from before the clock went back, which may be after a first attempt.
-        read_at = math.inf if is_repeat else time.time() + max(most, first_sent.skew)
-        context.followed = choices.preceding(known, first_sent.earliest(least), read_at)
+        read = context.read
+        if any(read.counted_in(asked.seen_for(term)) > read.counted for term in asked.release):
+            raise RequestError("mask.seen must be a version that POST /v1/masks gave you", "mask")
+        return context
 
     async def refresh(self, context: Context) -> None:
-        keys = filter(None, {context.key, *map(matter_key, context.sources.matters)})
-        context.read = {key: await self._store.terms.get(context.user, key) for key in keys}
-        context.sources.pass_over(await self._store.terms.refused(context.sources.requests()))
+        matters = {context.own, *map(matter_key, context.sources.matters)}
+        read = await self._store.scopes.read(context.user, [context.own, *context.further], matters)
+        # If a source is still there after the read, its scopes must have been too.
+        if not read.scopes.keys() >= {context.own, *context.further} and not (
+            read.scopes.keys() >= set(await self._scopes_of(context.sources))
+        ):
+            raise Damaged(f"choices of user {context.user} are missing")
+        context.read = read
+
+    async def _scopes_of(self, sources: Sources) -> list[str]:
+        found = await self._store.scopes.of(sources.sessions)
+        if len(found) < len(sources.sessions):
+            raise no_such_parent()
+        return list(dict.fromkeys(scope for session in sources.sessions for scope in found[session]))
 
     async def detect(self, new: NewSession, request: SessionRequest) -> tuple[dict[str, str], list[int]]:
         """The terms in its texts, and how many characters at the start of each are published."""
@@ -122,44 +120,33 @@ class Masker:
     ) -> Masked:
         """`new`, which `tokenize` made from `request`, with tokens that spell placeholders."""
         ordinary, effort = await self.detector.ordinary(), Effort()
-        read, sources, unsaved = context.read, context.sources, self._unsaved(context)
-        asked = choices.made(context.asked, context.stamp, context.id)
-        matter = read[context.key] if context.key else Remembered({}, {})
-        theirs = [read[key] for key in read if key != context.key]
-        known = {term: kind for other in theirs for term, kind in other.detected.items()}
+        read, sources, asked, saved = context.read, context.sources, context.asked, context.saved
+        own, further = context.scope(context.own), {name: context.scope(name) for name in context.further}
+        known = {term: kind for other in further.values() for term, kind in other.detected.items()}
 
-        def work() -> tuple[Hidden, choices.Settled, list[Choice], dict[str, str]]:
-            inherited = _inherited(sources, read)
-            rows = [each for other in theirs for each in other.choices.values()]
-            elsewhere = [each for other in theirs for each in choices.hides_in_force(other.choices.values())]
-            absent = [*choices.hides_in_force(sources.absent_hides), *unsaved]
-            # Of other matters, it takes the choices on its own terms, and the Hides that occur in its text.
-            keys = {term_key(each.term) for each in (*asked, *matter.choices.values(), *sources.choices)}
-            keyed = {each: term_key(each.term) for each in (*rows, *sources.absent_hides, *unsaved)}
-
-            def settle(hides: Iterable[Choice]) -> choices.Settled:
-                return choices.settled(
-                    asked,
-                    context.followed,
-                    matter.choices.values(),
-                    [*inherited, *(each for each, key in keyed.items() if key in keys), *hides],
-                    [each for each in elsewhere if term_key(each.term) in keys],
-                )
-
-            terms = choices.terms(settle([*absent, *elsewhere]).session)
+        def work() -> tuple[Hidden, Terms, Change]:
+            choices = Choices(own.choices, {name: each.choices for name, each in further.items()})
+            seen = {term.strip(): read.counted_in(asked.seen_for(term)) for term in asked.release}
+            choices.release(seen, seen.__getitem__)
+            choices.hide(map(str.strip, asked.hide), anew=not saved)
+            terms = Terms(choices.hidden(), choices.terms(sources.chosen).release)
             kinds = with_short_forms(
-                (known | detected[0] | matter.detected | sources.found).items(), ordinary
+                (known | detected[0] | dict(own.detected) | sources.found).items(), ordinary
             )
             hidden = hide(_texts(new), kinds, terms, sources.masks, ordinary, detected[1], effort)
-            keys |= set(map(term_key, hidden.matched))
-            found = list(_to_remember(hidden.masks, detected[0]))
-            unused = choices.hides_to_carry([each for each, key in keyed.items() if key not in keys])
-            settled = settle([])
-            choices.require_room(settled, matter.choices.values())
-            return hidden, settled, unused, with_short_forms(found, ordinary)
+            # Of further scopes, it takes the choices that its sources had, and the Hides that its text has.
+            terms, found = choices.terms(sources.chosen | set(map(term_key, hidden.matched))), {}
+            if is_matter(context.own):
+                choices.hide(terms.hide, anew=False)
+                names = with_short_forms(_to_remember(hidden.masks, detected[0]), ordinary)
+                found = {term: kind for term, kind in names.items() if term not in own.detected}
+            revisions, changed = {name: each.revision for name, each in further.items()}, choices.changed()
+            if is_matter(context.own) or own.revision or changed:
+                revisions = {context.own: own.revision} | revisions
+            return hidden, terms, Change(revisions, changed, found)
 
         try:
-            hidden, settled, unused, found = await asyncio.to_thread(work)
+            hidden, terms, change = await asyncio.to_thread(work)
         finally:
             effort.abandoned = True
         turns = zip(new.messages, hidden.texts, strict=False)
@@ -167,33 +154,12 @@ class Masker:
         prompt = "" if messages else hidden.texts[0]
         sent = await tokenize(replace(request, prompt=prompt, messages=messages, clause_start=0))
         unmatched = tuple(term for term in context.asked.hide if term.strip() not in hidden.matched)
-        terms = choices.terms(settled.session)
         masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE)
         # What this text does not repeat, a continuation of it may.
         shown = {mask.text for mask in hidden.masks}
         absent = tuple(each for each in (known | sources.found).items() if each[0] not in shown)[-MAX_MASKS:]
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
-        new = replace(new, choices=tuple(settled.carried), absent_hides=tuple(unused))
-        by = context.id if context.asked.release else ""
-        return Masked(new, Change(read, settled.matter, found, by, sources.requests()))
-
-    def _unsaved(self, context: Context) -> list[Choice]:
-        return list(
-            {
-                choice.term: choice
-                for other in self._under_way.get(context.user, ())
-                if other is not context and other.key in context.read
-                for choice in choices.made(Terms(other.asked.hide), other.stamp)
-            }.values()
-        )
-
-
-def _inherited(sources: Sources, read: dict[str, Remembered]) -> list[Choice]:
-    found, copies = [], list(sources.choices.labelled())
-    for label in dict.fromkeys(matter for matter, _ in copies):
-        own = [choice for matter, choice in copies if matter == label]
-        found += choices.unforgotten(own, read[matter_key(label)].choices.values()) if label else own
-    return found
+        return Masked(new, change)
 
 
 def _to_remember(masks: Iterable[Mask], detected: dict[str, str]) -> Iterator[tuple[str, str]]:

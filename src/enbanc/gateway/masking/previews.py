@@ -10,14 +10,18 @@ from enbanc.gateway.replies import ApiError
 
 
 class Preview(Masking, frozen=True, kw_only=True):
-    """A masking, and as `preview` a digest of the tokens that the firms would get."""
+    """A masking, and as `preview` a digest of the tokens that the firms would get.
+
+    `version` is that of the user's choices. A release that she chooses on seeing this gives it as `seen`.
+    """
 
     preview: str
+    version: int
 
 
-def of(new: NewSession) -> Preview:
+def of(new: NewSession, version: int) -> Preview:
     assert new.masking
-    return Preview(**msgspec.structs.asdict(new.masking), preview=_digest(new))
+    return Preview(**msgspec.structs.asdict(new.masking), preview=_digest(new), version=version)
 
 
 def require(preview: str | None, new: NewSession) -> None:

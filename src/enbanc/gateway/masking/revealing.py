@@ -23,7 +23,7 @@ def for_streaming(session: Session) -> Session:
     if len(prompt) > CONTEXT:
         prompt = "\n".join([*masking.own_labels(), prompt[-CONTEXT:]])
     light = replace(_shared(masking), prompt=prompt)
-    return replace(session, masking=light, choices=(), absent_names=(), absent_hides=())
+    return replace(session, masking=light, absent_names=())
 
 
 def _shared(masking: Masking) -> Masking:

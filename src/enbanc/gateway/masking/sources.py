@@ -6,12 +6,11 @@ from dataclasses import dataclass, field
 from enbanc.domain.masks import LABEL, Mask
 from enbanc.domain.request import RequestError
 from enbanc.domain.session import Transcript
+from enbanc.domain.spelling import term_key
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.masking import choices
-from enbanc.gateway.masking.copies import Copies
 from enbanc.gateway.masking.hiding import kind_of
 
-MOST_INHERITED = 10_000
 _MOST_MATTERS = 20
 _WORD_WITH_PLACEHOLDER = re.compile(rf"\w{{0,40}}(?:\[?({LABEL.pattern})\]?\w{{0,40}}){{1,4}}")
 _SEAM = 16
@@ -25,18 +24,19 @@ class Sources:
     """Of the first that is masked. The new session keeps those placeholders."""
     found: dict[str, str] = field(default_factory=dict)
     """The kind of each term that any of them hid."""
-    choices: Copies = field(default_factory=Copies)
-    absent_hides: Copies = field(default_factory=Copies)
+    chosen: set[str] = field(default_factory=set)
+    """The keys of the terms that any of them had a choice on."""
+    sessions: list[str] = field(default_factory=list)
     matters: set[str] = field(default_factory=set)
 
     def add(self, draft: Transcript, tokenizer: Tokenizer) -> None:
         session = draft.session
+        self.sessions.append(session.id)
         self.matters |= {session.matter} - {""}
         if masking := session.masking:
             if not self.masked:
                 self.masked, self.masks = True, masking.masks
-            self.choices.add(choices.of(session), session.matter)
-            self.absent_hides.add(session.absent_hides)
+            self.chosen.update(map(term_key, (*masking.terms.hide, *masking.terms.release)))
             # The words that its models built on a placeholder. [Person 1]ian was shown as Idaian.
             written = tokenizer.decode([*session.prompt[-_SEAM:], *draft.tokens])
             self.found |= {
@@ -48,16 +48,11 @@ class Sources:
             self.found |= dict(session.absent_names)
             self.found |= {mask.text: kind_of(mask.placeholder) for mask in masking.masks}
 
-    def requests(self) -> set[str]:
-        """Those that made its releases."""
-        return self.choices.requests() | self.absent_hides.requests()
-
-    def pass_over(self, refused: set[str]) -> None:
-        self.choices.pass_over(refused)
-        self.absent_hides.pass_over(refused)
-
     def require_few(self) -> None:
-        terms = len(self.found) + self.choices.size() + self.absent_hides.size()
-        if terms > MOST_INHERITED or len(self.matters) > _MOST_MATTERS:
-            limit = f"{MOST_INHERITED:,} masked terms, in {_MOST_MATTERS} matters"
-            raise RequestError(f"the sessions that this one takes its words from can have {limit}", "mask")
+        choices.require_few(len(self.found) + len(self.chosen))
+        if len(self.matters) > _MOST_MATTERS:
+            raise RequestError(f"a session can take its words from {_MOST_MATTERS} matters", "mask")
+
+
+def no_such_parent() -> RequestError:
+    return RequestError("parent must be the id of one of your sessions", "parent")

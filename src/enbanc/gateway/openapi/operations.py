@@ -52,7 +52,6 @@ GROUPS: dict[str, list[Operation]] = {
             201,
             headers={
                 "Idempotency-Key": ("string", "The same key and body give the same session."),
-                "Retry-Count": ("integer", "How many attempts came before. A repeat takes back no Hide."),
             },
         ),
         Operation(

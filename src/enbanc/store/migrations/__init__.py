@@ -12,6 +12,7 @@ from enbanc.store.migrations import (
     initial,
     installation,
     prefix_cache,
+    scopes,
     search,
     sign_in,
     strokes,
@@ -25,5 +26,6 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
+    (*scopes.STEPS,),
     # The next one goes above this line.
 )

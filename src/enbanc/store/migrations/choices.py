@@ -1,6 +1,6 @@
 """Part of version 6: what keeps a deletion final, and a user's choices with her sessions.
 
-SQL cannot tell which labels name one matter, so older rows get their `matter_key` from `terms.py`.
+SQL cannot tell which labels name one matter, so older rows get their `matter_key` in version 7.
 """
 
 from enbanc.store.database import DropTrigger, Migration, Trigger

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 
 import asyncpg
 
-from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Value
+from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Step, Value
 from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
@@ -32,7 +32,6 @@ _DIALECT = {
     "is_batch_id": "= ANY (ARRAY[batch.id])",
     "position": "strpos",
     "for_share": "FOR SHARE",
-    "now": "CAST(extract(epoch FROM clock_timestamp()) AS DOUBLE PRECISION)",
     "rewritten_often": "WITH (fillfactor = 30)",
     "random_bytes": "uuid_send(gen_random_uuid())",
     "tables": "(SELECT tablename::text AS name FROM pg_tables WHERE schemaname = 'enbanc')",
@@ -80,12 +79,23 @@ class PostgresDatabase:
         }
         self._barrier_s = 0.0
 
-    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
-        script = ";".join(["SELECT pg_advisory_xact_lock(0)", _OWN_SCHEMA])
-        script += "".join(f";{_definition(each).format(**_DIALECT)}" for each in statements)
-
+    async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         async def work(connection: Connection) -> Sequence[Row]:
-            await connection.execute(script)
+            script = ["BEGIN", "SELECT pg_advisory_xact_lock(0)", _OWN_SCHEMA]
+            try:
+                for each in statements:
+                    if not isinstance(each, Statement):
+                        script.append(_definition(each).format(**_DIALECT))
+                        continue
+                    if script:
+                        await connection.execute(";".join(script))
+                        script.clear()
+                    await self._fetch(connection, _query(each.sql, each.arguments, each.batch))
+                await connection.execute(";".join([*script, "COMMIT"]))
+            except asyncpg.PostgresError as error:
+                if not _is_loss(error):
+                    await connection.execute("ROLLBACK")
+                raise
             return []
 
         await self._run(work, self._writers, repeatable=True, patience_s=patience_s)

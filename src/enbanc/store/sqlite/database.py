@@ -11,7 +11,17 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from enbanc.store.database import EVEN_IF_LATE, Batch, Definition, DropTrigger, Reader, Row, Statement, Value
+from enbanc.store.database import (
+    EVEN_IF_LATE,
+    Batch,
+    Definition,
+    DropTrigger,
+    Reader,
+    Row,
+    Statement,
+    Step,
+    Value,
+)
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.executor import Reply
@@ -25,7 +35,6 @@ _DIALECT = {
     "is_batch_id": "= batch.id",
     "position": "instr",
     "for_share": "",
-    "now": "((julianday('now') - 2440587.5) * 86400)",
     "rewritten_often": "WITHOUT ROWID",
     "random_bytes": "randomblob(16)",
     "tables": "(SELECT name FROM sqlite_master WHERE type = 'table')",
@@ -47,8 +56,13 @@ class SqliteDatabase:
         self._writer = _Child(path, "write")
         self._readers = [_Child(path, "read") for _ in range(_READERS)]
 
-    async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
-        request = [(definition(each), (), False) for each in statements]
+    async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
+        request: list[executor.Statement] = []
+        for each in statements:
+            if isinstance(each, Statement):
+                request += _statements(each.sql, each.arguments, each.batch)
+            else:
+                request.append((definition(each), (), False))
         await self._writer.ask(request, patience_s or _TIMEOUT_S)
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:

@@ -261,11 +261,7 @@ export class Composer {
       const agreed = await this.#masking.agreed();
       if (!agreed || signal.aborted) return null;
       const sent = { ...form, terms: this.#values.terms };
-      const { mask, read, waited } = agreed;
-      // Only a matter can get a Hide after her press. It keeps the first start's releases for the others.
-      const inMatter = request.matter || (request.parent && this.#earlier.matter);
-      const overruling = inMatter ? (waited ? 0 : 1) : count;
-      return start(this.#api, slot, { body: { ...request, mask }, read, count, sent, overruling });
+      return start(this.#api, slot, { body: { ...request, mask: agreed.mask }, read: agreed.read, count, sent });
     });
   }
 

@@ -161,7 +161,8 @@ export class Draft {
     const body = { ...inherited(session), ...text, parent, mask: Boolean(masking) };
     const [signal, read] = [this.#signal, this.#read];
     try {
-      if (masking && !session.matter) body.mask = await this.#choicesAgain(body, masking.terms);
+      // A sibling may not share this one's choices. With no `seen`, its releases take back no Hide.
+      if (masking && !session.matter) body.mask = masking.terms;
       const now = masking && (await preview(this.#api, body));
       if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
       await stop(this.#api, session, signal, this.#problem);
@@ -173,13 +174,6 @@ export class Draft {
       if (error.param === "parent" && parent !== id) return this.#reseed(session, count, id); // It has been deleted.
       throw error;
     }
-  }
-
-  /** Only a matter keeps choices, so those of a draft without one are sent again. Its releases may overrule no Hide. */
-  async #choicesAgain(body, { hide, release }) {
-    if (!body.parent || !release.length) return { hide, release };
-    const { terms } = await preview(this.#api, { ...body, mask: { hide } });
-    return terms.hide.every((term) => hide.includes(term)) ? { hide, release } : { hide };
   }
 
   #showChange(masking) {

@@ -64,21 +64,20 @@ export class Masking {
     };
   }
 
-  /** Her choices that no draft has yet taken to the gateway. */
+  /** Her choices that no draft has yet taken to the gateway. Each release has the version that she had `seen` then. */
   get #choices() {
-    return { hide: [], release: [], ...JSON.parse(this.#fields.terms.value) };
+    return { hide: [], release: [], seen: {}, ...JSON.parse(this.#fields.terms.value) };
   }
 
   get #body() {
     return { ...this.#request(), mask: this.#fields.masked.checked && this.#choices };
   }
 
-  /** A session's `mask`, the preview that she has `read`, and whether it `waited` for one. Null if the firms would get anything else. */
+  /** A session's `mask`, and the preview that she has `read`. Null if the firms would get anything else. */
   async agreed() {
     const [read, body] = [this.#shown, this.#body];
     if (!body.mask) return { mask: false };
-    const waited = JSON.stringify(body) !== this.#answered;
-    if (waited) {
+    if (JSON.stringify(body) !== this.#answered) {
       const masking = await preview(this.#api, body);
       if (JSON.stringify(this.#body) !== JSON.stringify(body)) return null;
       this.#cancel();
@@ -86,7 +85,7 @@ export class Masking {
       this.#show(masking);
       if (!read || outgoing(read) !== outgoing(masking)) return null;
     }
-    return { mask: this.#choices, read: this.#shown, waited };
+    return { mask: this.#choices, read: this.#shown };
   }
 
   /** Ask again, since the gateway's answer to the same request has changed. */
@@ -104,9 +103,9 @@ export class Masking {
 
   /** Go on hiding the terms of a parent that has been deleted, but for those that she has just released. */
   keepHidden(terms) {
-    const { hide, release } = this.#choices;
+    const { hide, release, seen } = this.#choices;
     const kept = without(terms, [...hide, ...release]);
-    this.#fields.terms.value = JSON.stringify({ hide: [...hide, ...kept], release });
+    this.#fields.terms.value = JSON.stringify({ hide: [...hide, ...kept], release, seen });
     this.refresh();
   }
 
@@ -184,22 +183,24 @@ export class Masking {
 
   /** Put `term` on one list and take it off the other. To forget it takes it off both. */
   #choose(term, list) {
-    const { hide, release } = this.#choices;
+    const { hide, release, seen } = this.#choices;
     const chosen = { hide: without(hide, [term]), release: without(release, [term]) };
     chosen[list]?.push(term);
+    chosen.seen = { ...seen, [term]: this.#shown?.version ?? 0 };
     if (byId("masks").contains(document.activeElement)) byId("masks").focus({ preventScroll: true });
     this.#set(chosen);
     if (list === "hide") this.#endReleases();
-    if (list === "release") this.#releaseSpellings(term, chosen.hide);
+    if (list === "release") this.#releaseSpellings(term, chosen.hide, chosen.seen[term]);
   }
 
   /** A chip spells its term as the text does, and she may have typed it otherwise. If this fails, it stays hidden. */
-  async #releaseSpellings(term, hidden) {
+  async #releaseSpellings(term, hidden, version) {
     const { signal } = this.#releasing;
     const same = await spellings(this.#api, term, hidden, signal).catch(() => []);
     if (signal.aborted || !same.length) return;
-    const { hide, release } = this.#choices;
-    this.#set({ hide: without(hide, same), release: [...without(release, [term]), term] });
+    const { hide, release, seen } = this.#choices;
+    const released = [...without(release, [term]), term];
+    this.#set({ hide: without(hide, same), release: released, seen: { ...seen, [term]: version } });
   }
 
   #endReleases() {
@@ -207,8 +208,9 @@ export class Masking {
     this.#releasing = new AbortController();
   }
 
-  #set(choices) {
-    this.#fields.terms.value = JSON.stringify(choices);
+  #set({ hide, release, seen = this.#choices.seen }) {
+    const ofReleases = Object.entries(seen).filter(([term]) => release.includes(term));
+    this.#fields.terms.value = JSON.stringify({ hide, release, seen: Object.fromEntries(ofReleases) });
     this.#fields.terms.dispatchEvent(new Event("input", { bubbles: true }));
   }
 }

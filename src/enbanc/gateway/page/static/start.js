@@ -45,14 +45,13 @@ export const abortStarts = () => underWay.forEach((run) => run.abort());
 /**
  * Start `count` sessions that differ only in their seeds, unless a start from this `place` is still under way.
  * If they are masked, the firms get the preview that she has `read`, or nothing.
- * Only the first `overruling` of them may take back a Hide. The rest go as repeats: she may have made one since her press.
  * Resolves to the `sessions`, a `remark` if some are missing, and the caller's own `sent`.
  * A place keeps its idempotency keys until it knows what became of them, even if the body changes or the page reloads.
  */
-export function start(api, place, { body, read, count, sent, overruling = 0 }) {
+export function start(api, place, { body, read, count, sent }) {
   if (!underWay.has(place)) {
     const aborting = new AbortController();
-    const outcome = postAll(api, place, { body, read, count, overruling }, aborting.signal)
+    const outcome = postAll(api, place, { body, read, count }, aborting.signal)
       .then((started) => ({ ...started, sent }))
       .finally(() => underWay.delete(place));
     underWay.set(place, { outcome, sent, abort: () => aborting.abort() });
@@ -67,7 +66,7 @@ export function explainStart(error, words) {
   return error.unsure ? UNANSWERED : `${explain(error, words)} ${UNANSWERED}`;
 }
 
-async function postAll(api, place, { body, read, count, overruling }, signal) {
+async function postAll(api, place, { body, read, count }, signal) {
   const repeated = inDoubt(place);
   const once = recall(slotOf(place)) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
   keep(slotOf(place), once);
@@ -75,7 +74,7 @@ async function postAll(api, place, { body, read, count, overruling }, signal) {
   let remark = "";
   try {
     for (let at = 0; at < count; at++) {
-      const headers = { "Idempotency-Key": `${once}-${at}`, "Retry-Count": at < overruling ? "0" : "1" };
+      const headers = { "Idempotency-Key": `${once}-${at}` };
       const asked = { ...body, seed: nthSeed(body.seed, at), preview: read?.preview };
       const session = await api.read("v1/sessions", { method: "POST", body: asked, headers, signal });
       // The gateway replays an equal body, whatever its matter has hidden since.

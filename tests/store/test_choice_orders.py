@@ -1,0 +1,128 @@
+"""Gateways against a model of her choices, whose requests come late, twice, out of order and after restores.
+
+The model knows no versions. Each Hide is an object, and a release holds the set of those that existed when
+she chose it.
+"""
+
+import copy
+import random
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+from unittest.mock import AsyncMock
+
+import pytest
+
+from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.masking.detector import Detector
+from enbanc.models.standins import standin_tokenizer
+from enbanc.store import backups
+from tests.gateway.conftest import rig_on
+from tests.gateway.rig import Rig
+from tests.store.test_terms import is_all_erased
+
+SPELLINGS = {"elk": ["elk", "ELK"], "kite": ["kite", "Kite"]}
+PROMPT = "The elk met the kite"
+_STEPS = 60
+
+
+@dataclass(eq=False)
+class Hide:
+    term: str
+    place: str
+    releases_in: set[str] = field(default_factory=set)
+    """The places where she has released it, having seen it."""
+
+
+@dataclass
+class Request:
+    body: dict[str, Any]
+    hide: set[str]
+    release: set[str]
+    seen: set[Hide]
+    restores: int
+
+
+@dataclass
+class Model:
+    hides: list[Hide] = field(default_factory=list)
+    places: dict[str, list[str]] = field(default_factory=dict)
+    """Each session's matter or family, and those that it descends from."""
+    restores: int = 0
+
+    def land(self, request: Request, session: str, clear: set[str]) -> None:
+        """Checks what the firms got, and takes the request's choices in."""
+        theirs, matter = self.places.get(request.body["parent"], []), request.body["matter"].lower()
+        own = matter or next((each for each in theirs[:1] if each.startswith("family")), f"family {session}")
+        places = list(dict.fromkeys([own, *theirs]))
+        for hide in request.seen if request.restores == self.restores else ():
+            if hide.term in request.release and hide.place in places:
+                hide.releases_in.add(own)
+        self.hides += [Hide(term, own) for term in request.hide]
+        standing = [
+            each
+            for each in self.hides
+            if each.place in places and not each.releases_in & {*places[: places.index(each.place) + 1]}
+        ]
+        must_hide = {each.term for each in standing}
+        assert not clear & must_hide, "a Hide was taken back unseen"
+        if request.seen >= set(self.hides) and request.restores == self.restores:
+            assert request.release <= clear, "an up-to-date release was ignored"
+        if not any(each.place in places for each in self.hides):
+            assert clear == set(SPELLINGS), "a Hide came from a place that it does not descend from"
+        if matter:  # It keeps what it has had to hide.
+            kept = {each.term for each in standing if each.place == own}
+            self.hides += [Hide(term, own) for term in set(SPELLINGS) - clear - kept]
+        is_stored = matter or own in theirs or request.hide or request.release
+        self.places[session] = places if is_stored else theirs
+
+    def delete(self, session: str) -> None:
+        del self.places[session]
+        left = {place for places in self.places.values() for place in places}
+        self.hides = [each for each in self.hides if each.place in left]
+        for each in self.hides:
+            each.releases_in &= left
+
+
+async def play(rig: Rig, model: Model, pending: list[Request], draw: random.Random) -> None:
+    for _ in range(_STEPS):
+        hide, release = ({term for term in SPELLINGS if draw.random() < share} for share in (0.15, 0.3))
+        mask = await rig.user.releasing(*(draw.choice(SPELLINGS[term]) for term in sorted(release)))
+        mask["hide"] = [draw.choice(SPELLINGS[term]) for term in sorted(hide)]
+        matter, parent = (
+            draw.choice(["Sale", "SALE", "Lease", "", ""]),
+            draw.choice([None, *model.places][-5:]),
+        )
+        body = {"prompt": PROMPT, "matter": matter, "parent": parent, "mask": mask}
+        pending.append(Request(body, hide, release, set(model.hides), model.restores))
+        if model.places and draw.random() < 0.3:
+            model.delete(gone := draw.choice(list(model.places)))
+            await rig.user.call("DELETE", f"/v1/sessions/{gone}")
+        for request in [pending[-1]] * (draw.random() < 0.6) + [draw.choice(pending)] * (draw.random() < 0.6):
+            if request.body["parent"] not in (None, *model.places):
+                request.body["parent"] = None
+            session = await rig.user.call("POST", "/v1/sessions", 201, json=request.body)
+            await rig.store.sessions.cancel(session["id"])
+            model.land(request, session["id"], set(SPELLINGS) & set(session["masking"]["prompt"].split()))
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_a_term_stays_hidden_until_she_releases_it(
+    address: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))
+    monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=str.islower))
+    monkeypatch.setattr(Isolation, "beat", lambda _: None)
+    draw, model, pending, first = random.Random(seed), Model(), list[Request](), str(tmp_path / "first.db")
+    async with rig_on(first, standin_tokenizer()) as rig:
+        await play(rig, model, pending, draw)
+        await backups.back_up(first, tmp_path / "backup")
+        saved = copy.deepcopy(model)
+        await play(rig, model, pending, draw)  # The restore loses this, but its requests may come again.
+    await backups.restore(tmp_path / "backup", address, removals=None)
+    model = replace(saved, restores=1)
+    async with rig_on(address, standin_tokenizer()) as rig:
+        await play(rig, model, pending, draw)
+        for session in model.places:
+            await rig.user.call("DELETE", f"/v1/sessions/{session}")
+        assert await is_all_erased(rig.store)
