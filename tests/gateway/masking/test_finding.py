@@ -76,8 +76,8 @@ async def test_the_passages_that_detection_was_tuned_on_stay_hidden() -> None:
 
 async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> None:
     scores = await score(INSTRUCTIONS)
-    assert scores["name"] == (179, 179)
-    assert scores["intact"][0] >= 98
+    assert scores["name"] == (332, 332)
+    assert scores["intact"][0] >= 198
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,14 @@ from typing import NamedTuple
 from enbanc.gateway.masking.dictionary import is_base_verb, is_inflected
 from enbanc.gateway.masking.reading import Found, Reading, Word, is_abstract, is_common, is_generic
 from enbanc.gateway.masking.runs import FORMS, PARTICLE, Run, runs
-from enbanc.gateway.masking.sentences import ends_a_sentence, is_command, is_subject, opens_a_sentence
+from enbanc.gateway.masking.sentences import (
+    ends_a_phrase,
+    ends_a_sentence,
+    is_bare_command,
+    is_command,
+    is_subject,
+    opens_a_sentence,
+)
 from enbanc.gateway.masking.words import BODIES, CALENDAR, DETERMINERS, HONORIFICS, listed
 
 _LIKELY, _SURE, _CERTAIN = 0.2, 0.6, 0.98
@@ -55,7 +62,9 @@ _PUBLIC_BODY = re.compile(
     r"|companies house|land registry|secretary of state|department of|ministry of)\b"
 )
 _BEFORE_A_NUMBER = re.compile(r"(?i)(?: (?:no|number|registration|ref|id|code))?\.?:? #?")
-_TERM_OF = re.compile(r"[A-Z][a-z]+ of \Z")
+_BEFORE_A_TERM = re.compile(r"\b(?:[A-Z][a-z]+ of|[Tt]he|an?|any|all|its) \Z")
+_OPENING_PHRASE = re.compile(r"\b(?:After|Before|During|On|Throughout|Under) th(?:e|is) \Z")
+_BEFORE_A_ROLE = re.compile(r"\b(?:an?|any|each|every|(?<!known )(?<!trading )as the) \Z")
 _NUMBERS = ("Identifier", "Phone")
 _OF_A_PLACE = re.compile(r"(?i)\b(?:laws?|courts?|union|company|government)\b")
 """What a place's name may go with and name no party, as in New York Law."""
@@ -104,7 +113,8 @@ def _words_before_name(reading: Reading, run: Run, end: int) -> int:
     if not rest or rest[0].gap != " " or _PERSON_BEFORE.search(reading.before(first.start)):
         return 0
     if reading.previous(first) in DETERMINERS:
-        terms = itertools.takewhile(lambda word: is_generic(word.text) and word.guess.chance < _LIKELY, run)
+        most = 1 if _OPENING_PHRASE.search(reading.before(first.start)) else _LIKELY
+        terms = itertools.takewhile(lambda word: is_generic(word.text) and word.guess.chance <= most, run)
         count = len(list(terms))
         adjoins = 0 < count < len(run) and run[count - 1].end + 1 == run[count].start
         return count if adjoins and run[count].gap == " " and not is_common(run[count].text) else 0
@@ -165,7 +175,10 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
     fits = (guessed == "ORG" and is_firm) or (guessed == "PER" and not run[0].shouted)
     if not telling and fits and previous not in _NOT_BEFORE_A_NAME and chance >= _CERTAIN:
         return kind, True
-    if not own:
+    is_role = _BEFORE_A_ROLE.search(before) and ends_a_phrase(reading, run[-1])
+    if not own or (is_role and all(is_common(word.text) for word in run)):
+        return None
+    if len(run) == 1 and is_bare_command(reading, run[0]):
         return None
     if _PERSON_BEFORE.search(before):
         return "Party" if is_body or guessed == "ORG" else "Person", True
@@ -187,7 +200,7 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
 def _may_be_defined(reading: Reading, run: Run) -> bool:
     """Common words in the shape of a defined term: Casks, Grid Connection Costs, or Life in End of Life."""
     last, before = run[-1].text, reading.before(run[0].start)
-    has_shape = is_generic(last) or is_inflected(last, "NOUN") or _TERM_OF.search(before)
+    has_shape = is_generic(last) or is_inflected(last, "NOUN") or _BEFORE_A_TERM.search(before)
     return bool(has_shape) and all(is_common(word.text) for word in run) and not is_subject(reading, run[-1])
 
 

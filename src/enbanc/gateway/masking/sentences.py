@@ -13,7 +13,8 @@ from enbanc.gateway.masking.words import DETERMINERS, GRAMMAR, listed
 _OPENING = re.compile(r"(?:\A|[.;?!:)]\s|\n)[-*•\"\s]*\Z")
 _NEXT_SENTENCE = re.compile(r"[\"”’')]*(?:\s*\Z|\s+(?:[A-Z][a-z ]|\d+\.)|\s*\n\s*[^\sa-z(])")
 _CLAUSE = re.compile(
-    r"(?:'s?)? (?!(?:of|and|acting|trading|(?:for|in|by|on) (?:its|itself|his|her|and|behalf)) )[a-z\d$£€].*?"
+    r"(?:'s?|(?:(?:,| and)(?: [A-Z&][\w&'-]*)+)+(?= (?:a|as|for|from|in|to|with) ))?"
+    r" (?!(?:of|and|acting|trading|(?:for|in|by|on) (?:its|itself|his|her|and|behalf)) )[a-z\d$£€].*?"
     r"(?=\b(?:that|which|who|whose|if|unless|when|where|whenever|wherever|because|so|but|while|until|once"
     r"|provided|as (?:it|he|she|they))\b|, and |[.;?!](?!\w)|\n(?![a-z])|\Z)",
     re.DOTALL,
@@ -43,9 +44,21 @@ def ends_a_sentence(text: str, end: int) -> bool:
     return bool(_NEXT_SENTENCE.match(text, end))
 
 
+def ends_a_phrase(reading: Reading, last: Word) -> bool:
+    """Whether no noun follows it, as one does in "a Shell company"."""
+    after = re.match(r" ([a-z]+)", reading.flat[last.end : last.end + 20])
+    return not after or after[1] in GRAMMAR | _AUXILIARIES
+
+
 def is_subject(reading: Reading, last: Word) -> bool:
     """Whether a verb such as "shall" follows it."""
     return not _AUXILIARIES.isdisjoint(reading.flat[last.end : last.end + 10].split()[:1])
+
+
+def is_bare_command(reading: Reading, word: Word) -> bool:
+    """Such as the first word of "Revise to say that"."""
+    is_only_verb = is_base_verb(word.text) and "NOUN" not in lemmas(word.text)
+    return is_only_verb and opens_a_sentence(reading, word) and is_command(reading, word, 0, word.end)
 
 
 def is_command(reading: Reading, first: Word, name_words: int, end: int) -> bool:
@@ -56,6 +69,8 @@ def is_command(reading: Reading, first: Word, name_words: int, end: int) -> bool
     if not clause or not is_base_verb(first.text):
         return False
     words = re.findall(r"\w+", clause[0])
+    infinitives = (at for at, word in enumerate(words) if words[at - 1 : at] == ["to"] and is_base_verb(word))
+    words = words[: next(infinitives, None)]
     if words and words[0] in _BEFORE_A_NOUN:
         return True
     if first.text.lower() in _GIVEN_NAMES and (name_words < 2 or not GRAMMAR.isdisjoint(words[:1])):

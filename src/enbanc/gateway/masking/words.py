@@ -44,8 +44,8 @@ ROLES = listed(
     director disclosee discloser distributor donee donor email employee employer engineer esq everyone
     executed executive executor executrix expert exporter ext facsimile fax founder franchisee franchisor
     grantee grantor guarantor guardian hirer holder husband importer indemnitee indemnitor insured insurer
-    intern investor issuer kc landlord lender lessee lessor licensee licensor liquidator manager managing
-    manufacturer mediator member mobile mortgagee mortgagor name notary observer occupation offeree
+    intern investor issuer kc landlord leaver lender lessee lessor licensee licensor liquidator manager
+    managing manufacturer mediator member mobile mortgagee mortgagor name notary observer occupation offeree
     offeror officer operator owner paralegal parent party patient payee payer petitioner phd phone physician
     plaintiff pledgee pledgor president print printed processor producer promisee promisor provider publisher
     purchaser qc receiver recipient representative reseller resident respondent secretary seller servicer
@@ -118,11 +118,11 @@ GENERIC = listed(
 
 PUBLIC = listed(
     """
-    aaa aba abn ach acn ai apac api bacs bic ccpa chaps cin cnpj covid crn dfars dob dpa dss dx ebitda eea ein
-    emea erisa eu eula eur euribor fca fcpa fda finra ftc ftp gaap gbp gdpr gmt gst hipaa hm hmrc hr http iban
-    icc id ifrs ii iii incoterms ip ipr irs isin iso iv jams lcia lei libor msa nasdaq nda nhs ni nyse ofac
-    pan paye pci pdf pii rics saas sdk sec siac siren siret sla soc sofr sonia sow ssn swift tin tupe uae ucc
-    uen uk uncitral url usa usc usd utr vat vin wipo xml
+    aaa aba abn ach acn ai apac api bacs bic ccpa cfr chaps cif cin cip cisg cnpj covid cpt crn dap ddp dfars
+    dob dpa dpu dss dx ebitda eea ein emea erisa eu eula eur euribor exw fca fcpa fda finra fob ftc ftp gaap
+    gbp gdpr gmt gst hipaa hm hmrc hr http iban icc id ifrs ii iii incoterms ip ipr irs isin iso iv jams lcia
+    lei libor msa nasdaq nda nhs ni nyse ofac pan paye pci pdf pii rics saas sdk sec siac siren siret sla soc
+    sofr sonia sow ssn swift tin tupe uae ucc uen uk uncitral url usa usc usd utr vat vin wipo xml
     """
 )
 """Laws, regulators and the trade's abbreviations, which a clause needs."""
