@@ -39,6 +39,6 @@ DETAILS = {
     "Amount": re.compile(
         rf"{_CURRENCY} ?{_FIGURE}{_UP_TO}{{0,4}}(?: {_MONEY})?"
         rf"|\b{_FIGURE}(?:{_JOIN}{_FIGURE}){{0,4}} ?(?:{_MONEY}|{_CURRENCY}(?! ?\d|\w))"
-        rf"|\b{_NUMBER}(?:(?:[ -]|{_JOIN}){_NUMBER}){{0,24}} (?:and \w\w/100 )?{_MONEY}"
+        rf"|\b{_NUMBER}(?:(?: |{_JOIN}){_NUMBER}){{0,24}} (?:and \w\w/100 )?{_MONEY}"
     ),
 }

@@ -11,7 +11,7 @@ from enbanc.gateway.masking.reading import Reading, Word
 from enbanc.gateway.masking.words import DETERMINERS, GRAMMAR, listed
 
 _OPENING = re.compile(r"(?:\A|[.;?!:)]\s|\n)[-*•\"\s]*\Z")
-_NEXT_SENTENCE = re.compile(r"[\"”’')]*(?:\s*\Z|\s+(?:[A-Z][a-z ]|\d+\.)|\s*\n\s*[^\sa-z(])")
+_NEXT_SENTENCE = re.compile(r"[\"”’')]*+(?:\s*+\Z|\s++(?:[A-Z][a-z ]|\d++\.)|[^\S\n]*+\n\s*+[^a-z(])")
 _CLAUSE = re.compile(
     r"(?:'s?|(?:(?:,| and)(?: [A-Z&][\w&'-]*)+)+(?= (?:a|as|for|from|in|to|with) ))?"
     r" (?!(?:of|and|acting|trading|(?:for|in|by|on) (?:its|itself|his|her|and|behalf)) )[a-z\d$£€].*?"
