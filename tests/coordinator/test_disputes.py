@@ -107,6 +107,23 @@ async def test_neither_decides_a_token_anywhere_until_the_operator_trusts_one(tm
         assert f"{MULLER}/1 is refused" in await consortium.run("status", expect=1)
 
 
+async def test_with_three_servers_only_the_faulty_one_stays_out(tmp_path: Path) -> None:
+    async with installed(tmp_path) as consortium, Witness(consortium) as ada:
+        await seat_faulty_twin(consortium)
+        await consortium.start("third", "worker", "--config", f"{MULLER}/worker.toml", "--server", 2)
+        await consortium.logged("third", "event=attached", len(COORDINATORS))
+        (tmp_path / "hang").touch()
+        sessions = await ada.begin([request(seed) for seed in range(8)])
+        await consortium.logged("twin", 'event="not in use"')
+        (tmp_path / "hang").unlink()
+        await ada.finish()
+        for session in sessions:
+            consortium.assert_right(session)
+        async with closing(await open_store(consortium.store)) as store, asyncio.timeout(PATIENCE_S):
+            while (await Standings(store).read()).disputes.keys() != {ServerId(MULLER, 1)}:
+                pass
+
+
 async def test_trusting_a_server_prints_the_state_that_follows(tmp_path: Path) -> None:
     server = ServerId(MULLER, 0)
     async with installed(tmp_path) as consortium, asyncio.timeout(PATIENCE_S):

@@ -240,7 +240,7 @@ def test_no_list_of_a_distrusted_server_decides_a_token_of_any_session():
     for link in range(4):
         rig.score(link)
         rig.deliver(link)
-    assert rig.engine.disputes == {(0, frozenset({0, 1}))}
+    assert rig.engine.disputes.keys() == {(0, frozenset({0, 1}))}
     rig.engine.distrust(0, 1)
     rig.engine.detach(1)
     rig.run(links=[0, 2, 3])

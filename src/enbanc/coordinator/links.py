@@ -6,7 +6,7 @@ import shlex
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Coroutine, Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import structlog
@@ -16,6 +16,7 @@ from enbanc.coordinator.directory import Directory
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.coordinator.placement.carrier import Carrier, link_window
+from enbanc.coordinator.verify.events import Evidence
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Roster
 from enbanc.store import StoreError
@@ -28,6 +29,7 @@ from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluated
 from enbanc.wire.feed import SILENCE_S, Delays, ServerStatus
 from enbanc.wire.frames import LANES
+from enbanc.wire.hearing import Testimony
 from enbanc.wire.leases import Lease
 from enbanc.wire.link import (
     Accused,
@@ -58,6 +60,15 @@ _RENEW_EVERY_S = 3600.0
 _log = structlog.get_logger()
 
 
+class Case(NamedTuple):
+    """A dispute, with all that a hearing needs."""
+
+    parties: list[ServerId]
+    model: str
+    banned: tuple[int, ...]
+    evidence: Evidence
+
+
 class Links:
     """`on_work` is called when an engine has something new, `on_change` when a server comes or goes."""
 
@@ -70,7 +81,8 @@ class Links:
         self.on_change = on_change
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
-        self.on_dispute: Callable[[dict[ServerId, str]], None] = lambda _reasons: None
+        self.on_dispute: Callable[[dict[ServerId, str], Case | None], None] = lambda _reasons, _case: None
+        self.on_testimony: Callable[[ServerId, Testimony], None] = lambda _server, _testimony: None
         self.on_accused: Callable[[str, Iterable[Accused]], None] = lambda _firm, _accused: None
         self.on_distrust: Callable[[ServerId], None] = lambda _server: None
         self.disputed: dict[ServerId, str] = {}
@@ -125,15 +137,16 @@ class Links:
                 panel.expect(caps)
 
     def hear_disputes(self, panel: Panel) -> None:
-        """Nobody can tell which of two answers is the wrong one, so neither of their servers stays."""
+        """Nobody can tell which of two answers is the wrong one, so both servers go, until a hearing."""
         reasons: dict[ServerId, str] = {}
         while panel.engine.disputes:
-            firm, numbers = panel.engine.disputes.pop()
+            (firm, numbers), evidence = panel.engine.disputes.popitem()
             servers = [ServerId(panel.firms[firm], number) for number in sorted(numbers)]
             story = f"{' and '.join(map(str, servers))} gave two different answers for one position"
             _log.error("servers are in dispute", reason=story, roster=panel.id)
             reasons |= dict.fromkeys(servers, story)
-        self.on_dispute(reasons)
+            case = Case(servers, panel.roster.members[firm].model, panel.roster.vocabulary.banned, evidence)
+            self.on_dispute(dict.fromkeys(servers, story), case)
         self.suspend(self.disputed | reasons)
 
     def suspend(self, disputed: dict[ServerId, str]) -> None:
@@ -205,6 +218,8 @@ class Downlink(Channel[FromWorker]):
                 if lane in self._lanes:
                     self._carriers[lane].hear(message)
                     self._carry()
+            case Testimony() if self.hello:
+                self._links.on_testimony(ServerId(self.hello.firm, self.hello.server), message)
             case Reused() if self.hello:
                 self._links.on_reuse(self.hello.firm, message)
             case Evaluated() if self.hello:

@@ -92,6 +92,7 @@ class Coordinator:
             self._start(repeat(0, self._intake.adopt))
             self._start(repeat(vetting.PERIOD_S, self._vetting.review, self._vetting.hurry))
             self._start(repeat(vetting.PERIOD_S, self._vetting.announce))
+            self._start(repeat(0, self._vetting.hold_hearing))
             self._start(repeat(vetting.PERIOD_S, self._vetting.save_caps, self._vetting.caps_changed))
             self._start(repeat(_REVIEW_S, self._review))
             self._start(repeat(_REVIEW_S, self._caching.review_deletions))

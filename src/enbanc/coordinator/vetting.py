@@ -13,7 +13,8 @@ from collections.abc import Iterable
 import msgspec
 import structlog
 
-from enbanc.coordinator.links import Links
+from enbanc.coordinator.hearings import Hearings
+from enbanc.coordinator.links import Case, Links
 from enbanc.store import Store
 from enbanc.store.standing import Cap, ServerId, Standings
 from enbanc.wire.link import Accused, Recorded
@@ -23,6 +24,7 @@ _FRESH_S = 1.0
 _MOST_HEARD = 64
 """Of a server that is out already, so that a firm cannot fill the store with them."""
 _HEARSAY = "a coordinator has found this server in dispute, and its log says why"
+_DISSENT = "it scored a disputed position otherwise than most of its firm's servers"
 _log = structlog.get_logger()
 
 
@@ -42,6 +44,10 @@ class Vetting:
         self._read_at = -math.inf
         """When the latest reading that has ended was begun."""
         self._read = asyncio.Event()
+        self._hearings = Hearings(links)
+        self._cases: asyncio.Queue[tuple[Case, dict[ServerId, int]]] = asyncio.Queue()
+        """Each with the numbers of its parties' disputes."""
+        self._acquitted: list[tuple[ServerId, int]] = []
         links.on_dispute, links.on_accused = self._dispute, self._accuse
 
     async def announce(self) -> None:
@@ -65,6 +71,9 @@ class Vetting:
             await self._standings.dispute(server, reason, number, overrule=reason != _HEARSAY)
             del self._unsaved[server, number]
             self._tell(server.firm, Recorded(Accused(server.number, number)))
+        while self._acquitted and self._acquitted[0] not in self._unsaved:
+            await self._standings.acquit(*self._acquitted[0])
+            del self._acquitted[0]
         began = time.monotonic()
         stored = await self._standings.read(urgent=True)
         links.suspend(self._reasons() | stored.disputes)
@@ -86,9 +95,22 @@ class Vetting:
         while self._new_caps:
             await self._standings.note_cap(*self._new_caps.popitem())
 
-    def _dispute(self, reasons: dict[ServerId, str]) -> None:
+    async def hold_hearing(self) -> None:
+        """For the next dispute that was found here. A party that it does not acquit awaits the operator."""
+        case, numbers = await self._cases.get()
+        if ruling := await self._hearings.hold(case):
+            _log.info("a hearing has ended", faulty=" ".join(map(str, ruling.dissenters)) or "none was shown")
+            self._dispute(dict.fromkeys(ruling.dissenters - self._links.disputed.keys(), _DISSENT))
+            self._links.suspend(self._reasons() | self._links.disputed)
+            self._acquitted += [(server, numbers[server]) for server in ruling.acquitted]
+            self.hurry.set()
+
+    def _dispute(self, reasons: dict[ServerId, str], case: Case | None = None) -> None:
+        numbers = {server: secrets.randbits(63) for server in reasons}
         for server, reason in reasons.items():
-            self._note(server, secrets.randbits(63), reason)
+            self._note(server, numbers[server], reason)
+        if case:
+            self._cases.put_nowait((case, numbers))
 
     def _accuse(self, firm: str, accusations: Iterable[Accused]) -> None:
         """Whoever hears of one saves it too, since its finder may die first."""

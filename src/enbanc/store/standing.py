@@ -74,6 +74,19 @@ class Standings:
         await registry.delete(f"{DISPUTE}{server}")
         await registry.note_change()
 
+    async def acquit(self, server: ServerId, number: int) -> None:
+        """Settle one dispute. The server is trusted again once all that it has are settled."""
+        registry, name = self._store.registry, f"{DISPUTE}{server}"
+        await registry.put(f"{_SETTLED}{server}/{number}", b"")
+        disputes = await registry.get(name) or b""
+        for other in set(disputes.split(b"\0")[1::2]):
+            if await registry.get(f"{_SETTLED}{server}/{int(other)}") is None:
+                return
+        await self._store.database.write(
+            "DELETE FROM documents WHERE name = $1 AND content = $2", name, disputes
+        )
+        await registry.note_change()
+
     async def note_cap(self, server: ServerId, cap: Cap) -> None:
         await self._store.registry.put(f"{_CAP}{server}", msgspec.json.encode(cap))
 

@@ -19,6 +19,8 @@ class Capability(enum.StrEnum):
     """A coordinator says when a server that is stopping may go."""
     PARTS = "parts"
     """Long texts travel in parts, and not at all if the server has them."""
+    HEARINGS = "hearings"
+    """The server helps to find which of two twins in dispute is the faulty one."""
 
 
 def known(names: Iterable[str]) -> frozenset[Capability]:

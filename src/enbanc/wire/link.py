@@ -10,6 +10,7 @@ from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Vocabulary
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import LANES
+from enbanc.wire.hearing import Summons, Testimony
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 from enbanc.wire.texts import Found, Part, Sought
@@ -195,7 +196,9 @@ class Recorded(msgspec.Struct, tag=43):
     accused: Accused
 
 
-FromWorker = Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused | Found
+FromWorker = (
+    Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused | Found | Testimony
+)
 ToWorker = (
     Description
     | Welcome
@@ -205,6 +208,7 @@ ToWorker = (
     | MayLeave
     | Sought
     | Part
+    | Summons
     | Needed
     | Notice
     | Certificate

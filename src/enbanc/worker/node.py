@@ -7,6 +7,7 @@ import itertools
 import math
 import sys
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -20,13 +21,14 @@ from enbanc.config import WorkerConfig
 from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import score_one_token
-from enbanc.wire import link
+from enbanc.wire import link, varint
 from enbanc.wire.capabilities import RELEASE, Capability, all_but, known
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import frame
+from enbanc.wire.hearing import Summons
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import (
     Accused,
@@ -60,6 +62,7 @@ from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool
 from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
+from enbanc.worker.testimony import give_testimony
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
@@ -68,6 +71,7 @@ _LEASE_S = 0.05
 _QUIET_S = 3.0
 """A coordinator that has been silent for this long keeps only the room that no other wants."""
 _LEAST_PASSES = 3
+_MOST_SUMMONSES = 256
 _BACKLOG = 256 << 10
 _STUCK_S = 0.25
 _BUSY_S = 30.0
@@ -100,6 +104,7 @@ class Worker:
         """By feed."""
         self.relieved: set[int] = set()
         """The feeds whose coordinators have let this server leave."""
+        self.summonses: deque[tuple[Uplink, Summons]] = deque(maxlen=_MOST_SUMMONSES)
         self.notices: dict[str, str] = {}
         self.accusations = Accusations(credentials.folder)
         self.dialler = Dialler(config, credentials.folder)
@@ -191,6 +196,8 @@ class Worker:
         while True:
             while sum(uplink.congested() for uplink in self._uplinks()):  # noqa: ASYNC110
                 await asyncio.sleep(0.002)
+            while self.summonses:
+                await self._testify(*self.summonses.popleft())
             while wait_s := self.scorer.linger(time.monotonic()):
                 self.asked.clear()
                 with contextlib.suppress(TimeoutError):
@@ -224,9 +231,16 @@ class Worker:
             run = partial(run_chores, chores)
             await (self._pacer.run(run, read, started) if read else self._pacer.aside(run))
             self._report.read += read
-        else:
+        elif not self.summonses:
             self.asked.clear()
             await self.asked.wait()
+
+    async def _testify(self, uplink: "Uplink", summons: Summons) -> None:
+        try:
+            work = partial(give_testimony, self.holdings.models[summons.model], summons)
+            uplink.send(await self._pacer.run(work, len(varint.unpack(summons.prefix)), self._pacer.now()))
+        except Exception as error:  # The error's message may quote the text.
+            _log.error("a disputed position could not be scored", error=type(error).__name__)
 
     def _send_evaluated(self, feed: int, answer: Evaluated) -> None:
         (uplink, _, model), frames, count = self.routes[feed], encode(answer), len(answer.codes)
@@ -319,6 +333,9 @@ class Uplink(Channel[ToWorker]):
                 self.send(worker.scorer.texts.seek(self._feeds[lane], message))
             case Part(lane) if lane in self._feeds:
                 worker.scorer.texts.add(self._feeds[lane], message)
+            case Summons():
+                worker.summonses.append((self, message))
+                worker.asked.set()
             case Claim(lane) if lane in self._feeds:
                 worker.claims[self._feeds[lane]] = message
             case Needed(models):

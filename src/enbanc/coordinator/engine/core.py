@@ -20,11 +20,12 @@ from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.ceilings import Ceilings
-from enbanc.coordinator.verify.events import Decided, Dispute, Halted, Reason, Step
+from enbanc.coordinator.verify.events import Decided, Dispute, Evidence, Halted, Reason, Step
 from enbanc.coordinator.verify.servers import Caps, Server, caps_of
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
+from enbanc.decoding.arrays import I64
 from enbanc.decoding.rule import Rule
 from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.roster import Roster
@@ -86,7 +87,7 @@ class Engine:
             self.states, self._dispatch, self.fairness.must_wait, long_lists, self.counters
         )
         self.tenancy = self._admission.tenancy
-        self.disputes: set[Dispute] = set()
+        self.disputes: dict[Dispute, Evidence] = {}
         """Found by `receive`. Its caller must take those servers away, and `distrust` them."""
         self._ceilings = Ceilings(roster.vocabulary.size)
         self._failures: dict[int, dict[int, dict[int, set[int]]]] = {}
@@ -245,10 +246,8 @@ class Engine:
             failures = self._failures.setdefault(int(node["slot"]), {}).setdefault(int(node["digest"]), {})
             failures.setdefault(server.firm, set()).add(server.server)
             self._unverified = True
-        for node in taken.contradicted:
-            rival = int(self._editor.cells[node, server.firm]["server"])
-            self.disputes.add(Dispute(server.firm, frozenset((server.server, rival))))
-            self._halt(self._editor.forest.nodes[node]["slot"], server.firm, "contradiction")
+        if len(taken.contradicted):
+            self._dispute(server, taken.contradicted)
         if self._unverified or self._halted or now >= self._wake_at or now >= self._dispatch.inspect_at:
             return True
         return min(self._policy.send_at(now), self._drafts.report_at) < self._wake_at
@@ -281,6 +280,17 @@ class Engine:
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
         return self._dispatch.owed_since(link)
+
+    def _dispute(self, server: Server, nodes: I64) -> None:
+        forest = self._editor.forest
+        slots = forest.nodes["slot"][nodes].tolist()
+        for node, slot in zip(nodes, slots, strict=True):
+            rival = int(self._editor.cells[node, server.firm]["server"])
+            if (dispute := Dispute(server.firm, frozenset((server.server, rival)))) not in self.disputes:
+                prefix = forest.batch(np.array([node])).prefix(0).astype(np.int64)
+                self.disputes[dispute] = Evidence(forest.terms(slot), prefix)
+        for slot in slots:
+            self._halt(slot, server.firm, "contradiction")
 
     def _try_other_servers(self) -> None:
         """A firm owes a root that a model has failed on until each of its servers has failed too."""

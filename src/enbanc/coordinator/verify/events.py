@@ -2,6 +2,9 @@
 
 from typing import Literal, NamedTuple
 
+from enbanc.decoding.arrays import I64
+from enbanc.wire.work import Terms
+
 Reason = Literal[
     "contradiction", "omission", "server_away", "disclosure_cap", "audit_refused", "model_failed"
 ]
@@ -33,6 +36,13 @@ class Dispute(NamedTuple):
 
     firm: int
     servers: frozenset[int]
+
+
+class Evidence(NamedTuple):
+    """The position that they were given for."""
+
+    terms: Terms
+    prefix: I64
 
 
 class Step(NamedTuple):
