@@ -1,0 +1,34 @@
+# A server's states, its leaving, and hearings
+
+## One table
+
+At e57d2b1 three flags in `dispatch.py` (`late`, `overdue`, `hung`) and two derived columns (`fit`, `overdue`) said how far a server was relied on, and each change had its own list of things to redo.
+They are now one ordered state in `placement/health.py`, with one place that acts on a change. `warm` and `leaving` stay out of it: the server says those, and they combine with every state.
+
+## Leaving
+
+A server that got SIGTERM guessed that it had no twin if half of its sessions were still there after 1 s. A twin in a long pass looked the same, and sessions then paused for 4 to 21 s.
+The coordinator knows, so it says `MayLeave`. The server's timers only bound the wait for a coordinator that never does.
+
+That also unblocked [the bouncing sessions](bug-other-new-drain-bounces-sessions.md). The earlier fix, to leave a declined session where it is, had been undone because such a session made the server's own rule give up early.
+With that rule gone the fix is sound, and its three expected failures pass. One more change was needed: a session that stays at a leaving server must get a copy, whatever copies cost.
+
+## Hearings
+
+[The earlier attempt](bug-stop-new-dispute-unseats-all.md) seated twins that agreed with each other. It was undone when two servers with the same wrong weights cleared each other, and it shows that no rule can tell "A alone is faulty" from "A alone is sound".
+That proof holds. But the service already assumes that most of a firm's servers are right: a server that happens not to be compared stays seated, and so do all if all are wrong alike. So the choice is how narrow the assumption can be made.
+
+| Condition for seating a party again | The case that it shuts out |
+| --- | --- |
+| Its row has more than half of all the firm's known servers, and at least two | Two of four, or a vote taken while the sound ones are away |
+| Every voter passes the pinned probes again, now | The case that sank the first attempt: several servers whose weights went wrong alike |
+| The whole row is compared, under the session's terms and without `top_p` | Two different faults that agree on a short list |
+| It is computed with no cache | A bad cache that one server has handed to another |
+| The rival answers, and gives another row | A passing fault, which the hearing does not explain. Both stay out |
+| Every dispute of that server is settled so | Hearings at several coordinators |
+
+What is left: most of a firm's servers are wrong alike on a text, and right on the probes. The manual states that.
+
+Only the coordinator that found a dispute has its text, and keeps it in memory. If it dies first, the parties wait for the operator, as before.
+
+Considered and not built: comparing each server with one fixed partner only, so that a fault takes two servers at most. A copy that stands in is compared with whichever home it serves, and ignoring a contradiction that was seen is worse than a pause.
