@@ -1,6 +1,7 @@
 """Coordinators' rounds, with the registry as a dict and the time as a number."""
 
 import math
+import random
 from collections import Counter
 
 import pytest
@@ -69,6 +70,7 @@ class Bench:
         for lease, reason in node.succession.claims(leases):
             self.owners[lease.session] = name
             self.moved[reason] += 1
+            node.diagnosis.restraint.took_over()
 
 
 def test_a_dead_coordinators_sessions_are_shared_out_but_not_early() -> None:
@@ -280,3 +282,62 @@ def test_heartbeats_that_overload_delays_move_nothing_but_a_death_does() -> None
         bench.rounds("abc", 1)
     assert not bench.moved
     assert "a" not in bench.rounds("bc", 2 * DEAD_ROUNDS)
+
+
+def circle(trouble: str, rounds: int, names: str) -> Bench:
+    """`b` inherits from `a`. Whoever takes sessions seems in trouble for so many rounds, or until they go."""
+    bench, held = Bench(f"a{names}"), Counter[str]()
+    bench.rounds("b", DEAD_ROUNDS)
+    for _ in range(2400):
+        for name in names:
+            held[name] = held[name] + 1 if name in bench.owners.values() else 0
+            burdened = 0 < held[name] <= rounds
+            bench.deafen(name, *["north"] * (burdened and trouble == "cut_off"))
+            bench[name].starved = 0.6 * (burdened and trouble == "slow")
+        bench.rounds(names, 1)
+    return bench
+
+
+@pytest.mark.parametrize("names", ["bc", "bcde"])
+@pytest.mark.parametrize("trouble", ["cut_off", "slow"])
+@pytest.mark.parametrize(("rounds", "moves"), [(20, 2), (100, 4), (400, 6)])
+def test_sessions_whose_move_is_the_trouble_do_not_circle(trouble, rounds, moves, names) -> None:
+    assert SESSIONS <= circle(trouble, rounds, names).moved[trouble] <= moves * SESSIONS
+
+
+def test_one_that_keeps_its_sessions_to_end_a_circle_gives_them_up_when_it_loses_the_link() -> None:
+    bench = circle("cut_off", 2400, "bc")
+    owner = bench.owners["s0"]
+    assert bench[owner].diagnosis.restraint.holds
+    bench[owner].echoes["north"] = -math.inf
+    assert owner not in bench.rounds("bc", 3)
+
+
+def test_real_cuts_in_turn_move_the_sessions_as_quickly_each_time() -> None:
+    bench = Bench("ab")
+    for cut in "ababab":
+        bench.deafen(cut, "north")
+        assert cut not in bench.rounds("ab", OVERDUE + CUT_ROUNDS + 2)
+        bench.deafen(cut)
+        bench.rounds("ab", LONG)
+
+
+def stutter(bench: Bench, rounds: int) -> None:
+    """Every coordinator stands still for 1 to 2 s, every 4 s or so."""
+    chance, asleep = random.Random(rounds), Counter[str]()
+    for _ in range(rounds):
+        for name in bench.nodes:
+            asleep[name] = (
+                asleep[name] - 1 if asleep[name] else chance.randint(4, 8) * (chance.random() < 0.1)
+            )
+        bench.rounds("".join(name for name in bench.nodes if not asleep[name]), 1)
+
+
+def test_coordinators_that_all_stutter_leave_each_other_their_sessions_but_not_a_dead_ones() -> None:
+    bench = Bench()
+    stutter(bench, 120)
+    bench.moved.clear()
+    stutter(bench, 1200)
+    assert bench.moved["silent"] <= 2 * SESSIONS
+    bench.owners = dict.fromkeys(bench.owners, "a")
+    assert "a" not in bench.rounds("bc", 20)

@@ -9,6 +9,7 @@ import statistics
 from collections.abc import Collection
 
 from enbanc.coordinator.ownership.notes import LAGS_ALLOWED, Hearing, Note, Reach
+from enbanc.coordinator.ownership.restraint import Restraint
 from enbanc.coordinator.ownership.vitals import Vitals
 
 _FRESH_S = 0.4
@@ -31,6 +32,7 @@ class Diagnosis:
     """A tally gains one in a round with evidence, and loses one in a round without."""
 
     def __init__(self, vitals: Vitals) -> None:
+        self.restraint = Restraint()
         self._vitals = vitals
         self._missed: dict[tuple[str, str], int] = {}
         """A tally for each roster and firm that is overdue here. The evidence is a witness. It goes
@@ -45,9 +47,18 @@ class Diagnosis:
     @property
     def complaints(self) -> list[str]:
         """Why we want sessions taken, in words."""
-        cut = {f"no link to {firm}" for (_, firm), tally in self._missed.items() if tally >= CUT_ROUNDS}
+        cut = {f"no link to {firm}" for roster, firm in self._missed if self._is_cut(roster, firm)}
         unloaded = {f"roster {roster} is not loaded" for roster in self._unloaded}
-        return sorted(cut | unloaded) + ["this machine is slow or short of processor time"] * self._slow
+        return sorted(cut | unloaded) + ["this machine is slow or short of processor time"] * self._is_slow
+
+    @property
+    def _is_slow(self) -> bool:
+        return self._slow and not self.restraint.holds
+
+    def _is_cut(self, roster: str, firm: str) -> bool:
+        """Waiting cannot help while the firm has no seat here."""
+        seated = self._vitals.echoes.get(roster, {}).get(firm) != -math.inf
+        return self._missed.get((roster, firm), 0) >= CUT_ROUNDS and not (seated and self.restraint.holds)
 
     def review(self, vitals: Vitals, others: Collection[Note], owned: set[str]) -> None:
         """One round. `others` are fresh, and we own sessions of the `owned` rosters."""
@@ -64,16 +75,18 @@ class Diagnosis:
         self._outpaced = _tally(self._outpaced, outpaced, least=0, most=OUTPACED_ROUNDS)
         lately = self._slow and bool(self._starving or self._outpaced)
         self._slow = lately or self._starving >= SLOW_ROUNDS or self._outpaced >= OUTPACED_ROUNDS
+        self.restraint.count_round(complaining=bool(self.complaints))
 
     def note(self, vitals: Vitals, now: float) -> Note:
         rosters = dict.fromkeys(self._unloaded, Hearing(Reach.CUT, None))
         for roster, echoes in vitals.echoes.items():
             unheard = frozenset(firm for firm, echoed_at in echoes.items() if now - echoed_at > _FRESH_S)
-            worst = max((self._missed.get((roster, firm), 0) for firm in unheard), default=0)
-            doubtful = worst > 0 or -math.inf in echoes.values()
-            reach = Reach.CUT if worst >= CUT_ROUNDS else Reach.DOUBTFUL if doubtful else Reach.WHOLE
+            missed = [firm for firm in unheard if self._missed.get((roster, firm), 0) > 0]
+            cut = any(self._is_cut(roster, firm) for firm in missed)
+            doubtful = missed or -math.inf in echoes.values()
+            reach = Reach.CUT if cut else Reach.DOUBTFUL if doubtful else Reach.WHOLE
             rosters[roster] = Hearing(reach, unheard)
-        return Note(rosters, self._starved, self._slow, vitals.lag_s, vitals.pace_s)
+        return Note(rosters, self._starved, self._is_slow, vitals.lag_s, vitals.pace_s)
 
     def _is_outpaced(self, pace_s: float, others: Collection[Note]) -> bool:
         """Lag alone may come from a heavy session, which would tour the cluster. And a slower machine is of

@@ -127,6 +127,8 @@ class Pulse:
         leases = [x for x in await store.ledger.leases() if (x.owner, x.roster) in moving] if moving else []
         if claims := succession.claims(leases):
             claimed = await store.ledger.transfer(self._name, [claim.lease for claim in claims])
+            if claimed:
+                self._diagnosis.restraint.took_over()
             won = Counter((lease.owner, why) for lease, why in claims if lease.session in claimed)
             for (owner, reason), count in won.items():
                 _log.info("taking over", sessions=count, owner=owner, reason=reason)

@@ -19,6 +19,9 @@ DEAD_ROUNDS = 4
 MOST_CLAIMS = 64
 """In a round. Opening a session costs its new owner's loop, and every firm, the whole prefix."""
 _GRACE_ROUNDS = 12
+_LAPSES, _LAPSE_MEMORY_ROUNDS = 3, 80
+"""One that has itself passed for dead this often and lately is on an overloaded machine, and would be no
+better an owner. It allows the others `_GRACE_ROUNDS` more."""
 _FORGET_ROUNDS = 240
 
 Reason = Literal["silent", "draining", "slow", "cut_off"]
@@ -62,6 +65,8 @@ class Succession:
         self._gone: set[str] = set()
         self._since_outrun = DEAD_ROUNDS
         """Our rounds since the others were last seen to have gone on without us."""
+        self._lapses: list[int] = []
+        """The same for each recent time."""
 
     def observe(self, listed: Sequence[Coordinator], *, after_gap: bool = False) -> list[Note]:
         """Take in the registry, and return the notes that the others have written in the last two rounds.
@@ -75,11 +80,14 @@ class Succession:
         rounds = max(gained.pop(self._name, 0), 0)
         theirs = max(gained.values(), default=0)
         self._since_outrun = 0 if theirs - rounds >= DEAD_ROUNDS else self._since_outrun + rounds
+        self._lapses = [age + rounds for age in self._lapses if age < _LAPSE_MEMORY_ROUNDS]
+        self._lapses += [0] * (theirs - rounds >= DEAD_ROUNDS - 1)
+        least = DEAD_ROUNDS + _GRACE_ROUNDS * (len(self._lapses) >= _LAPSES)
         outage = after_gap and theirs < DEAD_ROUNDS <= self._since_outrun
         self._peers, self._gone = {}, set()
         for row in listed:
             note = Note.decode(row.note)
-            allowed = DEAD_ROUNDS + int(LAGS_ALLOWED * note.lag_s / ROUND_S)
+            allowed = least + int(LAGS_ALLOWED * note.lag_s / ROUND_S)
             peer = _Peer(row.beats, 0, allowed, row.draining, note)
             if gained.get(row.name) == 0:
                 peer = before[row.name]._replace(silent=before[row.name].silent + rounds)
