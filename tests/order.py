@@ -14,6 +14,7 @@ APART = {
     "coordinator/test_consortium.py": 150,
     "engine/test_endings.py": 25,
     "engine/test_penalties.py": 25,
+    "firms/": 200,
     "independent/test_from_outside.py": 120,
     "lab/test_real_demo.py": 380,
     "lab/test_study.py::test_exact_equals_the_reference_on_the_standins": 150,
