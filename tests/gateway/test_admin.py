@@ -221,6 +221,29 @@ async def test_a_gateway_outlives_a_roster_whose_tokenizer_it_cannot_load(rig: R
     assert (await rig.user.get(f"/v1/sessions/{session}"))["tokens"] == [500]
 
 
+async def test_a_firm_that_returns_has_its_last_weight_unless_another_is_given(rig: Rig) -> None:
+    async def weights_after(*command: str) -> dict[str, float]:
+        await enbanc(rig, "rosters", *command)
+        return {member.firm: member.weight for member in (await rig.store.rosters.current()).members}
+
+    async def offered() -> bool:
+        return bool((await rig.admin.get("/v1/admin/rosters"))["offers"])
+
+    rig.puppet.offer({"firm-02": ["model-2"], "firm-03": ["model-3"]})
+    await until(offered)
+    await weights_after("weigh", "firm-02=7")
+    await weights_after("weigh", "firm-02=3")  # The first roster again, so not the newest.
+    await weights_after("remove", "firm-02")
+    assert await weights_after("add", "firm-02", "firm-03") == {
+        "firm-00": 1,
+        "firm-01": 2,
+        "firm-02": 3,
+        "firm-03": 1,
+    }
+    await weights_after("remove", "firm-02")
+    assert (await weights_after("add", "firm-02", "--weight", "1"))["firm-02"] == 1
+
+
 async def test_the_seats_of_a_retired_roster_can_return_under_a_new_id(rig: Rig) -> None:
     first = rig.puppet.roster
     await enbanc(rig, "rosters", "weigh", "firm-01=9")

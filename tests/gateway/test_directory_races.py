@@ -46,7 +46,7 @@ def overtaken_by(other: Write) -> Callable[[Write], Awaitable[Any]]:
 
 
 def weighing(weight: float, **more: str) -> dict[str, object]:
-    return {"members": [{"firm": "firm-00", "weight": weight}, {"firm": "firm-01"}], **more}
+    return {"members": [{"firm": "firm-00", "weight": weight}, {"firm": "firm-01", "weight": 1}], **more}
 
 
 async def test_a_key_that_is_being_made_does_not_outlive_its_maker(

@@ -78,6 +78,15 @@ class Server:
         """Ends it with no checkpoint, so whatever it had not written to its log is gone."""
         self._run("pg_ctl", "stop", "-D", self._data, "-m", "immediate")
 
+    def blank(self, relation: str, page: int) -> None:
+        """Zeroes a page on the disk, and starts the server again."""
+        file = self._data / self.sql(f"SELECT pg_relation_filepath('{relation}')").strip()
+        self._run("pg_ctl", "stop", "-D", self._data, "-m", "fast")
+        with file.open("r+b") as disk:
+            disk.seek(8192 * page)
+            disk.write(bytes(8192))
+        self.start()
+
     def promote(self) -> None:
         self._run("pg_ctl", "promote", "-D", self._data)
 

@@ -80,7 +80,7 @@ async def test_a_store_that_lacks_text_is_saved_but_the_backup_fails(
     ended, running = await written(store)
     await store.database.write("DELETE FROM pages WHERE start = 300")
     for _ in range(2):
-        with pytest.raises(StoreError, match=f"missing from 1 sessions, such as {ended.id}"):
+        with pytest.raises(StoreError, match=f"lost part of the text of session {ended.id}"):
             await backups.back_up(address, tmp_path / "nightly")
     await backups.restore(tmp_path / "nightly", str(tmp_path / "new.db"), removals=None)
     async with await open_store(tmp_path / "new.db") as new:

@@ -11,6 +11,8 @@ from enbanc.client import Client
 from enbanc.lab.cluster import Cluster, ClusterError
 from enbanc.store import Store, StoreError, Unavailable, backups, open_store
 from enbanc.store.address import is_replicated, shown
+from enbanc.store.database import Trigger
+from enbanc.store.opening import snapshot
 from enbanc.store.postgres import libpq
 from enbanc.wire.certificates import Root, key_pem, new_key
 from tests.gateway.rig import issue_certificate, until
@@ -245,3 +247,23 @@ def test_a_cluster_moves_onto_it_and_writes_through_its_crash(
     assert client.get(session.id).tokens == client.get(before.id).tokens == before.tokens
     logs = [*cluster.directory.glob("logs/*"), cluster.directory / "up.log"]
     assert not any(quote(PASSWORD, safe="") in log.read_text() for log in logs)
+
+
+@heavy
+async def test_a_server_that_keeps_its_log_to_itself_and_gives_harmless_warnings_is_used(
+    server: Server,
+) -> None:
+    server.sql("REVOKE EXECUTE ON FUNCTION pg_current_wal_lsn FROM PUBLIC")
+    async with await open_store(server.address()) as store:
+        await store.rosters.add(ROSTER)
+        await store.database.define([Trigger("warn", "INSERT ON sessions", "TRUE", "RAISE WARNING 'noted';")])
+        assert (await store.sessions.get((await create(store)).id)).open
+
+
+@heavy
+async def test_an_owners_limit_on_transactions_does_not_end_a_backup(server: Server) -> None:
+    if int(server.sql("SHOW server_version_num")) < 170000:
+        pytest.skip("transaction_timeout needs PostgreSQL 17")
+    server.sql("ALTER ROLE drafting SET transaction_timeout = '1h'")
+    async with snapshot(server.address()) as moment:
+        assert (await moment.read("SELECT current_setting('transaction_timeout')"))[0][0] == "0"

@@ -391,7 +391,7 @@ async def test_the_schedules_go_on_after_a_plain_restore_or_move(old: Store, add
         for name in "full", "record":
             await backups.back_up(store, Path(name), removals_only=name == "record")
 
-    user = await old.accounts.add_user("bob", "firm-01")
+    user = await old.accounts.sign_in("issuer", "bob", name="bob", firm="firm-01", email="")
     await old.accounts.add_key(user.id, origin="sign_in", expires_at=1)
     await old.sessions.cancel((await create(old)).id)
     session, precedent = await create(old), await old.precedents.publish("Lease", "The tenant shall")
@@ -403,7 +403,8 @@ async def test_the_schedules_go_on_after_a_plain_restore_or_move(old: Store, add
         await scheduled("old.db")
     async with await open_store(address) as new:
         await new.sessions.delete(session.id)
-        await new.database.write("DELETE FROM keys WHERE origin = 'sign_in'")
+        await new.accounts.sign_in("issuer", "bob", name="bob", firm="firm-01", email="")
+        assert not await new.accounts.keys(user.id)
         await scheduled(address)
         await new.precedents.withdraw(precedent.id)
         await scheduled(address)
@@ -480,7 +481,8 @@ async def test_an_early_record_restores_though_it_has_no_uptime(old: Store, earl
 async def test_a_moved_store_that_had_no_id_is_of_its_successors_installation(address: str) -> None:
     async with Store(connect("early.db")) as early:
         await migrate(early.database, MIGRATIONS[:5])
-        await early.accounts.add_key((await early.accounts.add_user("ann", "firm-00")).id, "key")
+        user = await early.accounts.add_user("ann", "firm-00")
+        await early.database.write("INSERT INTO keys (id, user_id, created_at) VALUES ('a', $1, 0)", user.id)
     await backups.move("early.db", address)
     await backups.back_up(address, Path("record"), removals_only=True)
     assert (await backups.restore(Path("early.db"), "last.db", removals="record")).live_keys == 1
@@ -542,7 +544,7 @@ async def test_a_slow_backup_does_not_replace_one_that_overtook_it(
         await old.ledger.append([append(session, 0, [7])])
         await backups.back_up("old.db", Path("backup"))
 
-    drafted(monkeypatch, "backup taken at", overtake)
+    drafted(monkeypatch, "('backup taken at', b", overtake)
     with pytest.raises(StoreError, match="newer backup"):
         await backups.back_up("old.db", Path("backup"))
     await backups.restore(Path("backup"), "new.db", removals=None)

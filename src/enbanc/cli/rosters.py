@@ -90,7 +90,9 @@ def show(
 def add(
     client: Client,
     firms: Annotated[list[str], Argument(help="Firms whose workers are connected.")],
-    weight: Annotated[float, Option(help="Relative to the other firms' weights.")] = 1.0,
+    weight: Annotated[
+        float | None, Option(help="Relative to the other firms'. By default a firm's last weight, or else 1.")
+    ] = None,
     model: Annotated[str | None, Option(help="The fingerprint, if the firm offers several.")] = None,
 ) -> None:
     """Seat firms. With no roster yet, this makes the first."""

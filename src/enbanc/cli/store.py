@@ -20,12 +20,13 @@ from enbanc.replica.config import StoreConfig
 from enbanc.replica.fitness import problems
 from enbanc.replica.node import run
 from enbanc.replica.status import Status, survey
-from enbanc.store import StoreError, backups, copying
+from enbanc.store import StoreError, backups, copying, repair
 from enbanc.store.address import is_replicated
+from enbanc.store.inventory import Loss
 from enbanc.store.postgres.servers import parse_address
 
 app = typer.Typer(
-    no_args_is_help=True, help="Run a node of the replicated store; back up, restore or move a store."
+    no_args_is_help=True, help="Run a node of the replicated store; back up, repair, restore or move a store."
 )
 
 _RENEW_DAYS = 14
@@ -136,6 +137,43 @@ def restore(
         )
     for name in done.unsealed:
         typer.echo(f"{name} is from before 0.3.0 and has no digest, so only its structure could be checked.")
+
+
+@app.command()
+def check(store: _Address) -> None:
+    """Look through a whole store for lost rows, while it serves. Exits with 1 if any is lost."""
+    _conclude(_tidily(repair.check(store)), "Run `enbanc store repair`.")
+
+
+@app.command("repair")
+def repair_(
+    store: _Address,
+    copies: Annotated[
+        list[str] | None,
+        typer.Option("--from", help="A full backup, or the address of a copy. Give the newest first."),
+    ] = None,
+    write_off: Annotated[
+        bool, typer.Option("--write-off", help="Then give up what is still lost, and delete its sessions.")
+    ] = False,
+) -> None:
+    """Bring lost rows back from earlier copies, while the store serves. Nothing deleted comes back."""
+    merges = [_tidily(repair.merge(store, copy)) for copy in [None, *(copies or ())]]
+    typer.echo(f"Losses made good: {sum(each.restored for each in merges):,}.")
+    missing = merges[-1].missing
+    if missing and write_off:
+        for loss in _tidily(repair.write_off(store)):
+            typer.echo(f"Given up: {loss}")
+        missing = _tidily(repair.check(store))
+    _conclude(missing, "Name a copy that has them with --from. If none has, give them up with --write-off.")
+
+
+def _conclude(missing: list[Loss], advice: str) -> None:
+    for loss in missing:
+        typer.echo(f"Lost: {loss}")
+    if any(loss.kind == "database" for loss in missing):
+        advice += " If the database's files stay damaged, restore a backup into a new store."
+    typer.echo(advice if missing else "The store is whole.")
+    raise typer.Exit(1 if missing else 0)
 
 
 @app.command()

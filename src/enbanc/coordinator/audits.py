@@ -18,7 +18,7 @@ from enbanc.coordinator.records import Altered, Record, examine
 from enbanc.domain.session import Session
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
-from enbanc.store import NoSuchSession, Store, Unavailable
+from enbanc.store import Damaged, NoSuchSession, Store, Unavailable
 from enbanc.wire.feed import Finding, Verdict
 
 _AT_ONCE = 4
@@ -87,7 +87,7 @@ class Audits:
             record = await examine(self._store, name)
         except Altered as error:
             return Finding(name, "altered", str(error))
-        except (NoSuchSession, Unavailable) as error:
+        except (Damaged, NoSuchSession, Unavailable) as error:
             return Finding(name, "unavailable", str(error))
         if record.transcript.session.settings.rule not in RULES:
             return Finding(name, "unavailable", "the session follows another version of the decoding rule")

@@ -18,6 +18,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session, Transcript
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store import Store
+from enbanc.store.inventory import apart
 
 _BATCH = 128
 _DAMAGED = "the stored record of this session is damaged"
@@ -68,7 +69,8 @@ class Intake:
 
     async def _load(self, names: list[str]) -> None:
         try:
-            transcripts = await self._store.sessions.read_many(names)
+            # One whose rows are lost is left open, since a repair can bring them back.
+            parts, _ = await apart(self._store.sessions.read_many, names)
         except UNDECODABLE as error:
             if len(names) == 1:
                 self._condemn(names[0], error)
@@ -76,7 +78,7 @@ class Intake:
                 await self._load(names[::2])
                 await self._load(names[1::2])
         else:
-            self.take(transcripts)
+            self.take(each for part in parts for each in part)
 
     def _condemn(self, session: str, error: Exception) -> None:
         reason = str(error) if isinstance(error, Altered) else describe(error)

@@ -17,7 +17,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.session import FinishReason, Session, Span, Transcript
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.domain.turn import Turn
-from enbanc.store import NoSuchSession, Store
+from enbanc.store import Damaged, NoSuchSession, Store
 
 UNDECODABLE = msgspec.DecodeError, struct.error, LookupError, ValueError, ArithmeticError
 """What reading a damaged session can raise."""
@@ -72,6 +72,8 @@ def require_resumable(transcript: Transcript, roster: Roster) -> None:
 async def _read(store: Store, name: str) -> tuple[Transcript, list[Span]]:
     try:
         transcript, spans = await store.sessions.read(name), await store.sessions.provenance(name)
+    except Damaged as error:
+        raise Altered(str(error)) from None
     except UNDECODABLE:
         raise Altered("the stored session cannot be decoded") from None
     if transcript is None:

@@ -65,7 +65,7 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
     except NoSuchSession:
         return no_such_session().response()
     except Damaged as error:
-        structlog.get_logger().error("the store is damaged", lost=str(error))
+        request.app[GATEWAY].damage.note(error)
         return store_damaged().response()
     except RequestError as error:
         return ApiError(400, error.code, str(error), error.param).response()

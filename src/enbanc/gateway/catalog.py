@@ -10,7 +10,8 @@ from enbanc.domain.text import TextStream
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.masking.revealing import readable_stream
 from enbanc.gateway.replies import ApiError
-from enbanc.store import Store, StoreError
+from enbanc.store import Store
+from enbanc.store.inventory import Loss
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -62,8 +63,8 @@ class Catalog:
     async def _load(self, roster_id: str) -> Entry:
         roster = await self._store.rosters.get(roster_id)
         if roster is None:
-            raise StoreError(f"roster {roster_id} is not in the store")
+            raise Loss("rosters", roster_id).error()
         tokenizer = await self.tokenizer(roster.vocabulary.tokenizer)
         if tokenizer is None:
-            raise StoreError(f"tokenizer {roster.vocabulary.tokenizer} is not in the store")
+            raise Loss("tokenizers", roster.vocabulary.tokenizer).error()
         return Entry(roster_id, roster, tokenizer)

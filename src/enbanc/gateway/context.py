@@ -14,14 +14,15 @@ from enbanc.config import GatewayConfig
 from enbanc.domain.request import RequestError, convert, parse_object
 from enbanc.gateway.catalog import Catalog
 from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.damage import DamageWatch
 from enbanc.gateway.history import History
 from enbanc.gateway.hub import Hub
 from enbanc.gateway.intake import Asker, Intake
 from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares, visit
 from enbanc.gateway.metrics import Metrics
-from enbanc.gateway.replies import ApiError, invalid_key
-from enbanc.gateway.revocation import KeyWatch
+from enbanc.gateway.replies import ApiError
+from enbanc.gateway.revocation import KeyWatch, refusal_of_key
 from enbanc.gateway.sessions import Sessions
 from enbanc.store import Store, User
 from enbanc.store.accounts import key_id
@@ -53,7 +54,8 @@ class Gateway:
         self.config = config
         self.store = store
         self.catalog = Catalog(store)
-        self.hub = Hub(store)
+        self.damage = DamageWatch(store)
+        self.hub = Hub(store, self.damage.note)
         self.key_watch = KeyWatch(store)
         self.coordinators = Coordinators(store, self.catalog, self.hub, config)
         self.shares = Shares()
@@ -94,9 +96,9 @@ async def caller(request: web.Request, *, light: bool = False) -> User:
 
 async def _authenticate(request: web.Request) -> User:
     whole = request.content.is_eof()
-    user = await request.app[GATEWAY].store.accounts.authenticate(bearer(request))
-    if user is None:
-        raise invalid_key()
+    accounts = request.app[GATEWAY].store.accounts
+    if (user := await accounts.authenticate(bearer(request))) is None:
+        raise await refusal_of_key(accounts)
     request[_CHECKED] = time.monotonic(), whole
     return user
 

@@ -10,6 +10,7 @@ from enbanc.domain.events import Commit, Done, Paused, Resumed
 from enbanc.domain.text import TextStream
 from enbanc.gateway.hub import Tail
 from enbanc.gateway.masking.revealing import RevealedStream
+from enbanc.gateway.replies import store_damaged
 from enbanc.wire.feeds import Feeds
 
 _MOST_TOKENS = 1024
@@ -59,6 +60,8 @@ async def events(
             unknown = text.unknown_placeholders() if isinstance(text, RevealedStream) else []
             yield Done(finish_reason, start, text.held, tail.failure, unknown)
             return
+        elif tail.damaged:
+            raise store_damaged()
         elif waiting and waiting != said and _is_current(waiting, feeds, time.monotonic() - resumed_at):
             said = waiting
             yield Paused(waiting)

@@ -5,6 +5,7 @@ import contextlib
 import random
 import time
 from collections.abc import AsyncIterator
+from itertools import chain
 from typing import NoReturn
 
 import structlog
@@ -17,6 +18,7 @@ from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.sessions import Sessions
 from enbanc.store import Store, StoreError
+from enbanc.store.inventory import apart
 from enbanc.store.search import Unread
 
 _AT_ONCE = 16
@@ -72,7 +74,8 @@ class History:
         while unread := await self._store.search.unread(last, _AT_ONCE):
             began, last = time.monotonic(), unread[-1]
             by_id, read = {each.session: each for each in unread}, []
-            for transcript in await self._read(list(by_id)):
+            parts, _ = await apart(self._read, list(by_id))
+            for transcript in chain(*parts):
                 session = transcript.session
                 # Another gateway may be able to load its tokenizer.
                 if (output := await self._output(transcript)) is not None:
@@ -96,7 +99,7 @@ class History:
         return hits
 
     async def _read(self, sessions: list[str]) -> list[Transcript]:
-        """All but those whose records are damaged."""
+        """All but those whose records cannot be decoded."""
         try:
             return await self._store.history.read_many(sessions)
         except StoreError:

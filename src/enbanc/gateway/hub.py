@@ -6,14 +6,15 @@ the two into one gapless list for each session, and its readers hold only a posi
 
 import asyncio
 from array import array
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import NoReturn
 
 import structlog
 
 from enbanc.domain.session import FinishReason, Transcript
-from enbanc.store import Store, StoreError
+from enbanc.store import Damaged, Store, StoreError
+from enbanc.store.inventory import apart
 from enbanc.wire.feed import Commit
 
 SWEEP_S = 0.5
@@ -28,6 +29,8 @@ class Tail:
         self.tokens = array("I")
         self.finish_reason: FinishReason | None = None
         self.failure: str | None = None
+        self.damaged = False
+        """Whether the store has lost the rest."""
         self.readers = 0
         self.quiet = False
         """Whether nothing has arrived since the last sweep."""
@@ -50,6 +53,7 @@ class Tail:
         self.wake()
 
     def absorb(self, transcript: Transcript) -> None:
+        self.damaged = False
         self.extend(transcript.start, transcript.tokens)
         if transcript.session.finish_reason is not None:
             self.finish_reason, self.failure = transcript.session.finish_reason, transcript.session.failure
@@ -63,7 +67,7 @@ class Tail:
 
 
 class Hub:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, on_damage: Callable[[Damaged], None]) -> None:
         self.store_reads = 0
         """How often the store had something for a reader that no feed had brought."""
         self.draining = False
@@ -71,6 +75,7 @@ class Hub:
         self.closing = False
         """Once set, all readers leave."""
         self._store = store
+        self._on_damage = on_damage
         self._tails: dict[str, Tail] = {}
         self._doubtful: set[str] = set()
         self._doubt = asyncio.Event()
@@ -133,7 +138,12 @@ class Hub:
             sessions, self._doubtful = list(self._doubtful), set()
             try:
                 for first in range(0, len(sessions), _BATCH):
-                    await self._catch_up(sessions[first : first + _BATCH])
+                    _, damaged = await apart(self._catch_up, sessions[first : first + _BATCH])
+                    for session, loss in damaged.items():
+                        self._on_damage(loss)
+                        if tail := self._tails.get(session):
+                            tail.damaged = True
+                            tail.wake()
             except StoreError as error:
                 structlog.get_logger().debug("streams are waiting for the store", reason=str(error))
                 await asyncio.sleep(_RETRY_S)

@@ -69,6 +69,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.admission.count,
         gateway.key_watch.poll,
         gateway.history.index,
+        gateway.damage.watch,
         partial(retention.count_minutes, store),
         partial(retention.enforce, store),
         return_freed_memory,

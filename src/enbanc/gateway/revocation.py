@@ -5,10 +5,22 @@ import contextlib
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from enbanc.gateway.replies import invalid_key
+from enbanc.gateway.replies import ApiError, invalid_key
 from enbanc.store import Store, StoreError
+from enbanc.store.accounts import Accounts
+from enbanc.store.inventory import apart
 
 _POLL_S = 0.5
+
+
+async def refusal_of_key(accounts: Accounts) -> ApiError:
+    """A 401 makes a client drop its key, which an empty store is no reason for."""
+    if await accounts.has_users():
+        return invalid_key()
+    message = (
+        "the store has no users: the operator must make the first, or restore it, or correct its address"
+    )
+    return ApiError(503, "store_empty", message, retry_after=30)
 
 
 class KeyWatch:
@@ -39,7 +51,8 @@ class KeyWatch:
             if not (asked := set(self._open.values())):
                 continue
             with contextlib.suppress(StoreError):
-                revoked = asked - (await self._store.accounts.holders(list(asked))).keys()
+                valid, damaged = await apart(self._store.accounts.holders, list(asked))
+                revoked = asked.difference(*valid, damaged)
                 for interruption in [each for each, key_id in self._open.items() if key_id in revoked]:
                     del self._open[interruption]
                     interruption.reschedule(0)

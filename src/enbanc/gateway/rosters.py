@@ -30,10 +30,13 @@ _Offers = dict[str, dict[str, Offer]]
 
 
 class Seat(msgspec.Struct, forbid_unknown_fields=True):
-    """Without `model`, a firm keeps its model, and a new firm gets the one that it offers."""
+    """Without `weight`, a firm gets the weight that it last had, or else 1.
+
+    Without `model`, a firm keeps its model, and a new firm gets the one that it offers.
+    """
 
     firm: Name
-    weight: Annotated[float, Meta(gt=0, le=1e12)] = 1.0
+    weight: Annotated[float, Meta(gt=0, le=1e12)] | None = None
     model: Name | None = None
 
 
@@ -72,6 +75,7 @@ class StoredTokenizer(msgspec.Struct):
 async def list_rosters(request: web.Request) -> web.Response:
     gateway = await require_admin(request)
     offers = {firm: sorted(models) for firm, models in sorted((await _offers(gateway)).items())}
+    await gateway.store.sessions.require_open_whole()
     return reply(RosterList(await gateway.store.rosters.all(), offers))
 
 
@@ -173,8 +177,10 @@ async def _compose(gateway: Gateway, new: NewRoster, current: Roster | None) -> 
     )
     chosen = [_choose(seat, sitting.get(seat.firm), offers.get(seat.firm, {})) for seat in seats]
     vocabulary = await _vocabulary(gateway, new, current, [offer.vocabulary for offer in chosen])
+    last = await gateway.store.rosters.last_weights()
     members = tuple(
-        Member(seat.firm, seat.weight, offer.model) for seat, offer in zip(seats, chosen, strict=True)
+        Member(seat.firm, seat.weight or last.get(seat.firm, 1.0), offer.model)
+        for seat, offer in zip(seats, chosen, strict=True)
     )
     try:
         return Roster(members, vocabulary, min(offer.context for offer in chosen))

@@ -10,6 +10,7 @@ import msgspec
 
 from enbanc.store.database import Batch, Database, Row, Statement
 from enbanc.store.errors import KeyRevoked, LastAdminKey, TooManyKeys
+from enbanc.store.inventory import lost, read_whole, require, same, unlisting
 from enbanc.store.lookups import Lookups
 
 Origin = Literal["operator", "user", "sign_in"]
@@ -21,7 +22,7 @@ _LOCK = "keys"
 """Held to make or revoke a key. So a revocation either stops the key that is being made, or sees it."""
 _VALID = "revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)"
 _USER = "users.id, name, firm, admin, email, issuer"
-_KEYS = "keys JOIN users ON users.id = keys.user_id"
+_KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
 
 
 class User(msgspec.Struct, frozen=True):
@@ -90,10 +91,11 @@ class Accounts:
             *(_user_id(issuer, subject), name, firm, email, issuer),
         )
         user = _user(row)
-        await self._database.write(
-            "DELETE FROM keys WHERE user_id = $1 AND origin = 'sign_in' AND expires_at < $2",
-            user.id,
-            time.time(),
+        expired, arguments = "user_id = $1 AND origin = 'sign_in' AND expires_at < $2", (user.id, time.time())
+        await self._database.transact(
+            Statement(f"DELETE FROM keys WHERE {expired}", arguments),
+            unlisting("keys", expired, arguments),
+            lock=_LOCK,
         )
         return user
 
@@ -119,8 +121,10 @@ class Accounts:
             guard=True,
         )
         insert = Statement(
-            """INSERT INTO keys (id, user_id, created_at, origin, label, expires_at)
-               VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING""",
+            """INSERT INTO keys (id, user_id, created_at, origin, label, expires_at, revoked_at)
+               VALUES ($1, $2, $3, $4, $5, $6,
+                       (SELECT revoked_at FROM inventory WHERE kind = 'keys' AND id = $1))
+               ON CONFLICT DO NOTHING""",
             (key_id(key), user, now, origin, label, expires_at),
         )
         if not await self._as(by, *[room] * (origin == "user"), insert):
@@ -156,6 +160,8 @@ class Accounts:
         unrevoked = """SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {batch} CROSS JOIN keys
                        WHERE keys.user_id = batch.id AND revoked_at IS NOT NULL
                        AND NOT EXISTS (SELECT 1 FROM keys AS same WHERE same.id = key_id))"""
+        named = "(i.user_id IN (SELECT id FROM {batch}) OR i.id IN (SELECT key_id FROM {batch}))"
+        await require(self._database, lost("keys", named), batch=batch)
         made = await self._as(
             by,
             Statement(theirs, batch=batch, guard=True),
@@ -171,24 +177,36 @@ class Accounts:
 
     async def holders(self, keys: list[str]) -> dict[str, User]:
         """The user of each of these key ids that is valid."""
-        rows = await self._database.read(
-            f"""SELECT keys.id, {_USER} FROM {_KEYS} WHERE keys.id IN (SELECT id FROM {{batch}})
-                AND {_VALID}""",
+        asked = "IN (SELECT id FROM {batch})"
+        rows = await read_whole(
+            self._database,
+            f"SELECT keys.id, {_USER} FROM {_KEYS} WHERE keys.id {asked} AND {_VALID}",
+            [
+                lost("keys", f"i.id {asked} AND {_VALID}"),
+                lost("users", f"i.id IN (SELECT user_id FROM keys WHERE id {asked} AND {_VALID})"),
+            ],
             time.time(),
             batch=Batch("id TEXT", [(key,) for key in keys]),
         )
         return {row[0]: _user(row[1:]) for row in rows}
 
     async def users(self) -> list[User]:
-        rows = await self._database.read(f"SELECT {_USER} FROM users ORDER BY firm, name")
+        rows = await read_whole(self._database, f"SELECT {_USER} FROM users", [lost("users")], order="3, 2")
         return [_user(row) for row in rows]
+
+    async def has_users(self) -> bool:
+        return bool(await self._database.read("SELECT 1 FROM users LIMIT 1"))
 
     async def keys(self, user: str | None = None) -> list[Key]:
         """Every key ever issued, or one user's, valid or not. Only expired sign-ins are ever dropped."""
-        rows = await self._database.read(
+        hers, she = (same("user_id", "$1"), "i.id = $1") if user else ("TRUE", "TRUE")
+        rows = await read_whole(
+            self._database,
             f"""SELECT keys.id, created_at, revoked_at, origin, label, expires_at, {_USER} FROM {_KEYS}
-                {"WHERE user_id = $1" if user else ""} ORDER BY firm, name, created_at""",
+                WHERE {hers}""",
+            [lost("keys", hers), lost("users", she)],
             *([user] if user else []),
+            order="9, 8, 2",
         )
         return [Key(row[0], _user(row[6:]), *row[1:6]) for row in rows]
 
@@ -204,19 +222,19 @@ class Accounts:
                 (key_or_user_id,),
                 guard=True,
             ),
-            _revocation(named, key_or_user_id),
+            *revocation(named, key_or_user_id),
             lock=_LOCK,
         )
         if results is None:
             raise LastAdminKey("this would leave no admin key; make another first with `enbanc users admin`")
-        return len(results[-1])
+        return len({key for rows in results[1:] for (key,) in rows})
 
     async def end_sign_in(self, key: str) -> int:
         """Revokes the key with this id if it is a valid sign-in's. Anybody may ask, so a guess only reads."""
         if await self._holders.get(key) is None:
             return 0
         results = await self._database.transact(
-            _revocation("id = $1 AND origin = 'sign_in'", key), lock=_LOCK
+            *revocation("id = $1 AND origin = 'sign_in'", key), lock=_LOCK
         )
         return len(results[-1]) if results else 0
 
@@ -232,9 +250,16 @@ class Accounts:
         return False
 
 
-def _revocation(condition: str, name: str) -> Statement:
-    sql = f"UPDATE keys SET revoked_at = coalesce(revoked_at, $2) WHERE {condition} RETURNING 1"
-    return Statement(sql, (name, time.time()))
+def revocation(condition: str, *names: str) -> list[Statement]:
+    """It holds for a key whose row is lost, too."""
+    return [
+        Statement(
+            f"""UPDATE {table} SET revoked_at = coalesce(revoked_at, ${len(names) + 1})
+                WHERE {rows} AND {condition} RETURNING id""",
+            (*names, time.time()),
+        )
+        for table, rows in (("inventory", "kind = 'keys'"), ("keys", "TRUE"))
+    ]
 
 
 def _user_id(*traits: object) -> str:

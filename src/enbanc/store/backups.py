@@ -17,13 +17,15 @@ import msgspec
 
 from enbanc.files import sync_folder
 from enbanc.store import copying, fence, periods, seal, texts
+from enbanc.store.accounts import revocation
 from enbanc.store.address import shown, sqlite_path
 from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term, lost_text
 from enbanc.store.copying import Progress
 from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.drafts import draft_beside, sole_replacer
-from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
+from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.filling import filling
+from enbanc.store.inventory import Loss, lost_entries
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect, snapshot
@@ -66,7 +68,7 @@ class Restored(NamedTuple):
     """The two states had different retention periods in no known order, and the longer was kept."""
 
 
-class _Source(NamedTuple):
+class Source(NamedTuple):
     database: Reader
     """One moment, in the newest schema."""
     stamp: Stamp
@@ -82,7 +84,7 @@ async def back_up(
 ) -> None:
     """Writes one moment of a store that serves to `file`, atomically. It replaces only an older backup.
 
-    If texts are incomplete it raises, but only once it has saved what is left, unless that would lose more.
+    If rows are lost it raises, but only once it has saved what is left, unless that would lose more.
     """
     for tries_left in reversed(range(_TRIES)):
         try:
@@ -107,7 +109,9 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
         async with closing(connect(draft)) as target:
             await migrate(target, migrations)
             stamp = await _take(address, target, migrations, kind, progress)
-            incomplete = await texts.incomplete(target)
+            lacking = [Loss("pages", session) for session in await texts.incomplete(target)]
+            if kind == FULL and "inventory" in layout(migrations):
+                lacking += [Loss(*row) async for rows in lost_entries(target, "kind, id") for row in rows]
         await asyncio.to_thread(seal.seal, draft)
         async with sole_replacer(file):
             if found := await _earlier_backup(file, kind):
@@ -123,11 +127,10 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
                     ) from None
             draft.replace(file)
     sync_folder(file.parent)
-    if incomplete:
-        raise StoreError(
-            f"the store is damaged: text is missing from {len(incomplete):,} sessions, such as "
-            f"{', '.join(incomplete[:10])}. {file} was written without it, so keep your earlier backups. "
-            "Restore one of them, or delete those sessions"
+    if lacking:
+        raise Damaged(
+            f"the store has lost {', '.join(map(str, lacking[:10]))}{', and more' * (len(lacking) > 10)}. "
+            f"{file} was written without it, so keep your earlier backups, and run `enbanc store repair`"
         )
 
 
@@ -135,7 +138,10 @@ async def _name_installation(address: str, stamp: Stamp) -> None:
     """Before version 6 of the schema, a store had no id until it was first copied."""
     if stamp.installation is None and not stamp.closed:
         async with closing(connect(address)) as store:
-            await Registry(store).put_once(INSTALLATION, secrets.token_bytes(16))
+            await store.write(
+                "INSERT INTO documents VALUES ($1, $2) ON CONFLICT DO NOTHING",
+                *(INSTALLATION, secrets.token_bytes(16)),
+            )
 
 
 async def _take(
@@ -173,11 +179,11 @@ async def restore(
     """
     async with contextlib.AsyncExitStack() as stack:
         tables, knows_all = layout(MIGRATIONS), False
-        later = backup = await stack.enter_async_context(_checked(file))
+        later = backup = await stack.enter_async_context(checked(file))
         if backup.stamp.closed not in (FULL, MOVED):
             raise StoreError(f"{file} is not a full backup from `enbanc store backup`")
         if removals:
-            later = await stack.enter_async_context(_checked(removals))
+            later = await stack.enter_async_context(checked(removals))
             knows_all = await _knows_all(later, backup, shown(removals), file)
         is_record, lost_precedents = later.stamp.closed == REMOVALS, 0
         target = await stack.enter_async_context(filling(address))
@@ -186,7 +192,7 @@ async def restore(
         if removals:
             await copying.repeat_removals(later.database, target, tables)
         else:
-            await target.write("UPDATE keys SET revoked_at = coalesce(revoked_at, $1)", time.time())
+            await target.transact(*revocation("TRUE"))
         if not (backup.stamp.counts and later.stamp.inherits_all_of(backup.stamp)):
             await copying.place_deletions(backup.database, target, tables, is_early=not backup.stamp.counts)
         if knows_all:
@@ -244,7 +250,7 @@ async def move(origin: str, address: str, *, progress: Progress = _unwatched) ->
         await target.claim(MIGRATIONS, move_id)
         await _name_installation(origin, stamp)
         await fence.close(path, move_id)
-        async with _checked(origin) as closed:
+        async with checked(origin) as closed:
             await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
         await Scopes(target).erase_orphans()
         lineage = [*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)]
@@ -259,7 +265,7 @@ def _in_use(stamp: Stamp, address: str) -> Stamp:
     return stamp
 
 
-async def _knows_all(later: _Source, backup: _Source, name: str, file: Path) -> bool:
+async def _knows_all(later: Source, backup: Source, name: str, file: Path) -> bool:
     """Whether `later` went on from all that the backup holds. Raises if it cannot tell of later removals."""
     new, old = later.stamp, backup.stamp
     if new.closed and new.closed not in (FULL, REMOVALS, MOVING, MOVED):
@@ -356,7 +362,7 @@ async def _existing(address: str | Path) -> AsyncIterator[Reader]:
 
 
 @contextlib.asynccontextmanager
-async def _checked(address: str | Path) -> AsyncIterator[_Source]:
+async def checked(address: str | Path) -> AsyncIterator[Source]:
     """A store or a backup that is not damaged. One with an older schema is copied, and the copy migrated."""
     path = sqlite_path(address)
     sealed = bool(path and await _is_closed(path) and await asyncio.to_thread(seal.check, path))
@@ -370,4 +376,4 @@ async def _checked(address: str | Path) -> AsyncIterator[_Source]:
             await copying.copy_all(database, copy, layout(migrations), _unwatched)
             await migrate(copy, MIGRATIONS)
             database = copy
-        yield _Source(database, stamp, sealed)
+        yield Source(database, stamp, sealed)

@@ -13,6 +13,7 @@ from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.scopes import matters_of
 from enbanc.store.registry import CHANGE
+from enbanc.store.schema import VERSION
 from enbanc.store.stamps import OWN, document, table_names
 from enbanc.store.terms import choices_in, matter_key
 from enbanc.wire.certificates import revoked_grants
@@ -51,7 +52,7 @@ _ALWAYS = (
 
 async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
     """Names something that only the backup holds, if anything. Each may have any version of the schema."""
-    tables = layout(MIGRATIONS[: len(await backup.read("SELECT version FROM migrations"))])
+    tables = layout(MIGRATIONS[: (await backup.read(VERSION))[0][0]])
     remembered = set(await lost_endings(later))
     for kind in (each for each in (*_ALWAYS, *also) if each.table in tables):
         select = f"SELECT {kind.key} FROM {kind.table} WHERE {kind.where}"

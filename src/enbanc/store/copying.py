@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequenc
 import msgspec
 
 from enbanc.store.database import Batch, Database, Reader, Row, Statement
+from enbanc.store.inventory import lost_entries, unlisting
 from enbanc.store.layout import SESSION_ID, Layout, Table
 from enbanc.store.registry import Registry
 from enbanc.store.stamps import OWN, document
@@ -38,7 +39,10 @@ _SESSIONS_AT_ONCE = 200
 _ROWS_AT_ONCE = 2000
 _BYTES_AT_ONCE = 500_000
 """A write has 15 s, so this much gets through a link of 1 Mbit/s with time to spare."""
-_OUTSIDE_DIRECTORY = ("live", "pages", "sessions", "coordinators", "uptime", "search_words", "search_blocks")
+_OUTSIDE_DIRECTORY = (
+    *("live", "pages", "sessions", "coordinators", "uptime"),
+    *("search_words", "search_blocks", "inventory"),
+)
 _GO_WITH_SESSIONS = ("scopes", "terms", "choice_versions")
 """Their rows go only with sessions, if ever. So a restore keeps one that a later state has lost."""
 _MOVING = ("epoch", "count", "dropped")
@@ -57,6 +61,10 @@ async def copy_all(source: Reader, target: Database, tables: Layout, progress: P
         if table.name not in (*_OUTSIDE_DIRECTORY, "tombstones"):
             await _copy(source, target, table, overrule=table.columns)
     await Uptime(target).advance((await source.read(MINUTES))[0][0])
+    if entries := tables.get("inventory"):  # The target lists what it was given, but not what was lost.
+        columns = list(entries.columns)
+        async for rows in lost_entries(source, ", ".join(columns)):
+            await _write(target, entries, columns, rows, ())
 
 
 async def copy_sessions(
@@ -96,14 +104,14 @@ async def repeat_removals(later: Reader, target: Database, tables: Layout) -> No
     await _copy(later, target, tables["keys"])
     await target.write(
         "UPDATE keys SET revoked_at = batch.revoked_at FROM {batch} WHERE keys.id {is_batch_id}",
-        batch=_batch(
+        batch=batch_of(
             "id TEXT, revoked_at FLOAT",
             await later.read("SELECT id, revoked_at FROM keys WHERE revoked_at IS NOT NULL"),
         ),
     )
     await target.write(  # Updating one would end sessions that had finished in time.
         "DELETE FROM rosters WHERE id IN (SELECT id FROM {batch})",
-        batch=_batch("id TEXT", await later.read("SELECT id FROM rosters")),
+        batch=batch_of("id TEXT", await later.read("SELECT id FROM rosters")),
     )
     await _copy(later, target, tables["rosters"])
     await _copy(later, target, tables["tokenizers"])
@@ -124,7 +132,7 @@ async def _end(target: Database, endings: Sequence[Row]) -> Endings:
     """Ends those of these sessions that are open, and returns the endings that the target still lacks."""
     if not endings:
         return {}
-    batch = _batch("id TEXT, finish_reason TEXT, failure TEXT", endings)
+    batch = batch_of("id TEXT, finish_reason TEXT, failure TEXT", endings)
     await target.write(
         """UPDATE live SET finish_reason = batch.finish_reason, failure = batch.failure
            FROM {batch} WHERE live.id {is_batch_id}""",
@@ -141,17 +149,21 @@ async def _end(target: Database, endings: Sequence[Row]) -> Endings:
 
 async def update_documents(later: Reader, target: Database) -> None:
     """Repeats the deletion of documents, such as a server's cap or dispute."""
-    await target.write(
-        f"DELETE FROM documents WHERE name NOT IN {OWN} AND name NOT IN (SELECT name FROM {{batch}})",
-        batch=_batch("name TEXT", [*await later.read("SELECT name FROM documents"), (_LOST_ENDINGS,)]),
+    kept = batch_of("name TEXT", [*await later.read("SELECT name FROM documents"), (_LOST_ENDINGS,)])
+    others = "NOT IN (SELECT name FROM {batch})"
+    await target.transact(
+        Statement(f"DELETE FROM documents WHERE name NOT IN {OWN} AND name {others}", batch=kept),
+        unlisting("documents", f"i.id {others}", batch=kept),
     )
 
 
 async def update_precedents(later: Reader, target: Database, tables: Layout, *, has_texts: bool) -> int:
     """Repeats withdrawals, and returns how many precedents were published later and cannot be restored."""
     published = await later.read("SELECT id FROM precedents")
-    await target.write(
-        "DELETE FROM precedents WHERE id NOT IN (SELECT id FROM {batch})", batch=_batch("id TEXT", published)
+    kept, withdrawn = batch_of("id TEXT", published), "id NOT IN (SELECT id FROM {batch})"
+    await target.transact(
+        Statement(f"DELETE FROM precedents WHERE {withdrawn}", batch=kept),
+        unlisting("precedents", withdrawn, batch=kept),
     )
     if has_texts:
         await _copy(later, target, tables["precedents"])
@@ -227,11 +239,11 @@ async def _write_sessions(
         Statement(
             f"""INSERT INTO sessions ({names}) SELECT {names} FROM {{batch}} WHERE TRUE ORDER BY number
                 ON CONFLICT (number) DO NOTHING""",
-            batch=_batch(f"{table.declare(fixed)}, {position}, number BIGINT", rows),
+            batch=batch_of(f"{table.declare(fixed)}, {position}, number BIGINT", rows),
         ),
         Statement(
             "INSERT INTO pages SELECT * FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING",
-            batch=_batch("session BIGINT, start INTEGER, stop INTEGER, data {blob}", pages),
+            batch=batch_of("session BIGINT, start INTEGER, stop INTEGER, data {blob}", pages),
         ),
         Statement(
             """UPDATE live SET epoch = batch.epoch + 1, count = batch.count, dropped = batch.dropped,
@@ -294,10 +306,10 @@ async def _write(
               SELECT {", ".join([*columns, *blanks.values()])} FROM {{batch}} WHERE TRUE
               ON CONFLICT ({", ".join(table.key)}) DO {f"UPDATE SET {changes}" if changes else "NOTHING"}"""
     for part in _parts(rows):
-        await target.write(sql, batch=_batch(table.declare(columns), part))
+        await target.write(sql, batch=batch_of(table.declare(columns), part))
 
 
-def _batch(columns: str, rows: Sequence[Row]) -> Batch:
+def batch_of(columns: str, rows: Sequence[Row]) -> Batch:
     """Rows read from either database, fit for writing to either: SQLite returns booleans as numbers."""
     flags = [column.endswith("BOOLEAN") for column in columns.split(",")]
     return Batch(

@@ -72,6 +72,9 @@ class Database(Reader, Protocol):
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         """Changes the schema, completely or not at all. `patience_s` replaces the usual time limit."""
 
+    async def reindex(self, table: str) -> None:
+        """Rids the table's indexes of the entries of lost rows, while it is in use."""
+
     async def read_urgently(self, sql: str) -> Sequence[Row]:
         """As `read`, but a slow store does not make it wait for other reads. Each may take a connection."""
 

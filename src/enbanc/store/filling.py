@@ -104,6 +104,9 @@ class Filling:
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         await self._database.define(statements, patience_s=patience_s)
 
+    async def reindex(self, table: str) -> None:
+        await self._database.reindex(table)
+
     async def close(self) -> None:
         await self._database.close()
 

@@ -55,5 +55,8 @@ class HistoryLane:
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         await self._usual.define(statements, patience_s=patience_s)
 
+    async def reindex(self, table: str) -> None:
+        await self._usual.reindex(table)
+
     async def close(self) -> None:
         await self._own.close()

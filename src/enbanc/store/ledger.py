@@ -11,6 +11,7 @@ from enbanc.domain.session import FinishReason, Session
 from enbanc.store import segments
 from enbanc.store.database import Batch, Database
 from enbanc.store.errors import Unavailable
+from enbanc.store.inventory import apart
 from enbanc.store.sessions import Sessions
 
 DISPUTE = "standing/dispute/"
@@ -136,16 +137,17 @@ class Ledger:
                 await self._database.write(_APPEND, known, batch=batch)
                 # If a dispute refused the repeat, the first write may yet land, and must not.
                 await self._database.write(_FENCE, batch=batch)
-                sessions = await self._sessions.get_many(list(by_session))
+                parts, _ = await apart(self._sessions.get_many, list(by_session))
             except Unavailable:
                 await asyncio.sleep(_RETRY_S)
                 continue
-            return {session.id for session in sessions if _reflects(session, by_session[session.id])}
+            return {each.id for part in parts for each in part if _reflects(each, by_session[each.id])}
 
 
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
                      finish_reason TEXT, failure TEXT, cached INTEGER"""
-_AT_START = "live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start"
+_AT_START = """live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start
+               AND (live.id = batch.id) IS TRUE"""
 _APPEND = f"""
     UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {{blob}}),
                     dropped = live.dropped + batch.dropped,

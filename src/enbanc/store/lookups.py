@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Hashable, Mapping
 from typing import Generic, TypeVar
 
 from enbanc.store.errors import Unavailable
+from enbanc.store.inventory import apart
 
 _ALONE = 2
 _MOST_OVERLAPPING = 6
@@ -52,7 +53,7 @@ class Lookups(Generic[_Key, _Found]):
 
     async def _answer(self, crowd: list[tuple[_Key, asyncio.Future[_Found | None]]]) -> None:
         try:
-            found = await self._fetch(list(dict.fromkeys(key for key, _ in crowd)))
+            parts, damaged = await apart(self._fetch, list(dict.fromkeys(key for key, _ in crowd)))
         except Exception as error:
             if isinstance(error, Unavailable):  # the rest have been waiting out the same outage
                 crowd, self._waiting = crowd + self._waiting, []
@@ -60,6 +61,11 @@ class Lookups(Generic[_Key, _Found]):
                 if not answer.done():
                     answer.set_exception(error)
         else:
+            found = {key: value for part in parts for key, value in part.items()}
             for key, answer in crowd:
-                if not answer.done():
+                if answer.done():
+                    continue
+                if key in damaged:
+                    answer.set_exception(damaged[key])
+                else:
                     answer.set_result(found.get(key))

@@ -7,6 +7,7 @@ import msgspec
 
 from enbanc.domain.search import distinct_words, query_words
 from enbanc.store.database import Database, Statement
+from enbanc.store.inventory import lost, read_whole, same, unlisting
 from enbanc.store.registry import Registry
 
 MOST_PRECEDENTS = 2000
@@ -14,6 +15,7 @@ MOST_CHARACTERS = 10_000_000
 """Of all the texts together. Every coordinator and server holds their tokens."""
 _PREVIEW = 200
 _SUMMARY = "id, title, preview, characters, created_at"
+_NONE_LOST = [lost("precedents")]
 
 
 class PrecedentSummary(msgspec.Struct, frozen=True):
@@ -56,38 +58,44 @@ class Precedents:
     async def withdraw(self, precedent: str) -> None:
         """Only the publication that it has seen, so that it spares a later one if it lands late."""
         for (created_at,) in await self._database.read(
-            "SELECT created_at FROM precedents WHERE id = $1", precedent
+            """SELECT created_at FROM precedents WHERE id = $1
+               UNION SELECT created_at FROM inventory WHERE kind = 'precedents' AND id = $1""",
+            precedent,
         ):
-            await self._database.write(
-                "DELETE FROM precedents WHERE id = $1 AND created_at = $2 RETURNING 1", precedent, created_at
+            seen, arguments = "id = $1 AND created_at = $2", (precedent, created_at)
+            await self._database.transact(
+                Statement(f"DELETE FROM precedents WHERE {seen}", arguments),
+                unlisting("precedents", seen, arguments),
+                lock="precedents",
             )
             await Registry(self._database).note_change()
 
     async def get(self, precedent: str) -> Precedent | None:
-        rows = await self._database.read(
-            f"SELECT {_SUMMARY}, content FROM precedents WHERE id = $1", precedent
-        )
+        sql = f"SELECT {_SUMMARY}, content FROM precedents WHERE {same('id', '$1')}"
+        rows = await read_whole(self._database, sql, [lost("precedents", "i.id = $1")], precedent)
         return Precedent(*rows[0]) if rows else None
 
     async def starting_like(self, text: str) -> list[str]:
         """The texts of those whose preview is a start of `text`."""
-        rows = await self._database.read(
+        rows = await read_whole(
+            self._database,
             "SELECT content FROM precedents WHERE preview = substr($1, 1, length(preview))",
+            _NONE_LOST,
             text[:_PREVIEW].partition("\0")[0],
         )
         return [row[0] for row in rows]
 
     async def ids(self) -> list[str]:
         """The oldest first."""
-        return [
-            row[0] for row in await self._database.read("SELECT id FROM precedents ORDER BY created_at, id")
-        ]
+        sql = "SELECT id, created_at FROM precedents"
+        return [row[0] for row in await read_whole(self._database, sql, _NONE_LOST, order="2, 1")]
 
     async def search(self, query: str = "") -> list[PrecedentSummary]:
         """Those whose title or text has every word of the query, in order of title."""
         words = query_words(query)
         holds = " AND ".join(["TRUE", *(f"{{position}}(words, ${n}) > 0" for n, _ in enumerate(words, 1))])
-        rows = await self._database.read(f"SELECT {_SUMMARY} FROM precedents WHERE {holds}", *words)
+        sql = f"SELECT {_SUMMARY} FROM precedents WHERE {holds}"
+        rows = await read_whole(self._database, sql, _NONE_LOST, *words)
         return sorted(
             (PrecedentSummary(*row) for row in rows), key=lambda each: (each.title.casefold(), each.id)
         )

@@ -4,7 +4,8 @@ import secrets
 
 import msgspec
 
-from enbanc.store.database import Database
+from enbanc.store.database import Database, Statement
+from enbanc.store.inventory import Loss, lost, read_whole, same, unlisting
 from enbanc.wire.credentials import grants_document
 
 CHANGE = "change/"
@@ -49,22 +50,27 @@ class Registry:
     async def put(self, name: str, content: bytes) -> None:
         await self._database.write(
             """INSERT INTO documents (name, content) VALUES ($1, $2)
-               ON CONFLICT (name) DO UPDATE SET content = $2""",
+               ON CONFLICT (name) DO UPDATE SET content = $2 WHERE documents.name || '' = $1""",
             *(name, content),
         )
 
     async def get(self, name: str) -> bytes | None:
-        rows = await self._database.read("SELECT content FROM documents WHERE name = $1", name)
+        sql = f"SELECT content FROM documents WHERE {same('name', '$1')}"
+        rows = await read_whole(self._database, sql, [lost("documents", "i.id = $1")], name)
         return rows[0][0] if rows else None
 
     async def put_once(self, name: str, content: bytes) -> bytes:
         """The first writer wins. Returns what is stored."""
-        [(stored,)] = await self._database.write(
-            """INSERT INTO documents (name, content) VALUES ($1, $2)
-               ON CONFLICT (name) DO UPDATE SET content = documents.content RETURNING content""",
+        rows = await self._database.write(
+            f"""INSERT INTO documents (name, content) SELECT $1, $2
+                WHERE {lost("documents", "i.id = $1")} IS NULL
+                ON CONFLICT (name) DO UPDATE SET content = documents.content
+                WHERE documents.name || '' = $1 RETURNING content""",
             *(name, content),
         )
-        return bytes(stored)
+        if not rows:
+            raise Loss("documents", name).error()
+        return bytes(rows[0][0])
 
     async def replace(self, name: str, old: bytes | None, new: bytes) -> bool:
         """Writes `new` only if the document is still `old`, and returns whether it holds `new` now."""
@@ -86,6 +92,11 @@ class Registry:
         """
         await self.put(CHANGE + secrets.token_hex(8), b"")
 
-    async def delete(self, name: str) -> None:
-        """Backups take the lack of any document but those under `standing/` for a loss."""
-        await self._database.write("DELETE FROM documents WHERE name = $1", name)
+    async def delete(self, name: str, *, content: bytes | None = None) -> None:
+        """With `content`, only if it holds that. Backups let only those under `standing/` go."""
+        unchanged = "content = coalesce($2, content)"
+        await self._database.transact(
+            Statement(f"DELETE FROM documents WHERE {same('name', '$1')} AND {unchanged}", (name, content)),
+            unlisting("documents", f"i.id = $1 AND {unchanged}", (name, content)),
+            lock="documents",
+        )

@@ -7,6 +7,7 @@ import msgspec
 from enbanc.domain.roster import Roster
 from enbanc.store.database import Database, Statement
 from enbanc.store.errors import RosterChanged, RosterRetired
+from enbanc.store.inventory import lost, read_whole, same
 from enbanc.store.lookups import Lookups
 
 
@@ -55,22 +56,32 @@ class Rosters:
 
     async def get(self, roster: str) -> Roster | None:
         """Any roster ever added. Rosters never change, so the answer can be cached."""
-        rows = await self._database.read("SELECT content FROM rosters WHERE id = $1", roster)
+        sql = f"SELECT content FROM rosters WHERE {same('id', '$1')}"
+        rows = await read_whole(self._database, sql, [lost("rosters", "i.id = $1")], roster)
         return _decode(rows[0][0]) if rows else None
 
     async def current(self) -> Roster | None:
         return await self._current.get(None)
 
     async def all(self) -> list[RosterRecord]:
-        rows = await self._database.read(
+        rows = await read_whole(
+            self._database,
             f"""SELECT id, content, id IN ({CURRENT}), created_at, retired_at,
                        (SELECT count(*) FROM live WHERE live.roster = rosters.id)
-                FROM rosters ORDER BY created_at, id"""
+                FROM rosters""",
+            [lost("rosters")],
+            order="4, 1",
         )
         return [
             RosterRecord(name, _decode(content), bool(current), *rest)
             for name, content, current, *rest in rows
         ]
+
+    async def last_weights(self) -> dict[str, float]:
+        """Each firm's weight in the latest roster to be current that seated it."""
+        sql = "SELECT content, adopted FROM rosters WHERE adopted > 0"
+        rows = await read_whole(self._database, sql, [lost("rosters")], order="2")
+        return {member.firm: member.weight for content, _ in rows for member in _decode(content).members}
 
     async def add_tokenizer(self, fingerprint: str, content: bytes) -> None:
         await self._database.write(
@@ -79,7 +90,8 @@ class Rosters:
         )
 
     async def tokenizer(self, fingerprint: str) -> bytes | None:
-        rows = await self._database.read("SELECT content FROM tokenizers WHERE fingerprint = $1", fingerprint)
+        sql = f"SELECT content FROM tokenizers WHERE {same('fingerprint', '$1')}"
+        rows = await read_whole(self._database, sql, [lost("tokenizers", "i.id = $1")], fingerprint)
         return rows[0][0] if rows else None
 
     async def _adopt(self, roster: str, after: int | None, *first: Statement) -> None:
@@ -99,7 +111,9 @@ class Rosters:
             raise RosterChanged("another roster has become current")
 
     async def _read_current(self, _: list[None]) -> dict[None, Roster]:
-        rows = await self._database.read(f"SELECT content FROM rosters WHERE id IN ({CURRENT})")
+        later = "i.retired_at IS NULL AND i.adopted > (SELECT coalesce(max(adopted), 0) FROM found)"
+        sql = f"SELECT content, adopted FROM rosters WHERE {same('id', f'({CURRENT})')}"
+        rows = await read_whole(self._database, sql, [lost("rosters", later)])
         return {None: _decode(rows[0][0])} if rows else {}
 
 

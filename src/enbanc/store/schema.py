@@ -7,6 +7,7 @@ from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.stamps import table_names
 
+VERSION = "SELECT coalesce(max(version), 0) FROM migrations"
 _STEP_PATIENCE_S = 3600.0
 """A migration may rewrite every session."""
 
@@ -36,7 +37,7 @@ async def is_of_earlier_release(database: Reader) -> bool:
 
 async def version(database: Reader, migrations: Sequence[Migration] = MIGRATIONS) -> int:
     """How many migrations the database has run. Raises if that is more than this code knows."""
-    found = len(await database.read("SELECT version FROM migrations"))
+    found = int((await database.read(VERSION))[0][0])
     if found > len(migrations):
         raise StoreError(
             f"the store's schema is version {found}, but this enbanc knows only {len(migrations)}: "

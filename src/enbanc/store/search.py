@@ -12,6 +12,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from enbanc.store.database import Batch, Database, Value
+from enbanc.store.inventory import lost, read_whole, same
 from enbanc.store.sessions import number_of
 
 BLOCK = 64
@@ -62,14 +63,20 @@ class Scan:
             self._before = None
         holds = " AND ".join(f"{{position}}(words, ${n}) > 0" for n, _ in enumerate(self._words, 4))
         arguments: list[Value] = [self._user, self._below, self._matter, *self._words]
-        rows = await self._database.read(
+        reached = f"(SELECT CASE WHEN count(*) < {_ROWS_AT_ONCE} THEN 0 ELSE min(session) END FROM found)"
+        passed = f"i.user_id = $1 AND i.number < $2 AND i.number >= {reached}"
+        rows = await read_whole(
+            self._database,
             f"""SELECT session, CASE WHEN words IS NULL OR {holds} THEN (
-                    SELECT id FROM sessions WHERE number = session AND matter = coalesce($3, matter)) END
+                    SELECT id FROM sessions WHERE {same("number", "session")} AND user_id = $1
+                    AND matter = coalesce($3, matter)) END
                 FROM search_words
                 WHERE user_id = $1 AND session < $2 AND block NOT IN (SELECT block FROM {{batch}})
                 ORDER BY session DESC LIMIT {_ROWS_AT_ONCE}""",
+            [lost("search_words", passed), lost("sessions", passed)],
             *arguments,
             batch=Batch("block BIGINT", self._ruled_out),
+            order="1 DESC",
         )
         self.done = len(rows) < _ROWS_AT_ONCE
         self._below = rows[-1][0] if rows else 0

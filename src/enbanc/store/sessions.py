@@ -5,6 +5,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -13,22 +14,26 @@ from enbanc.domain.session import FinishReason, NewSession, Session, Span, Trans
 from enbanc.store import segments, terms
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
+from enbanc.store.inventory import Loss, lost, read_whole, require, same
 from enbanc.store.lookups import Lookups
 from enbanc.store.rosters import CURRENT
 from enbanc.store.uptime import MINUTES
 
 _COLUMNS = """s.request, s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
-              live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached"""
-_SESSIONS = "sessions AS s LEFT JOIN live ON live.id = s.id"
+              live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached,
+              s.number, live.id"""
+_SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
+_CHOSEN = f"""{{batch}} CROSS JOIN {_SESSIONS} WHERE s.id {{is_batch_id}} AND s.id || '' = batch.id"""
+_NONE_LOST = [lost("sessions", "i.id IN (SELECT id FROM {batch})")]
 _WITH_OUTPUT = f"""
-    SELECT coalesce(live.sealed, s.count), coalesce(live.tail, {{no_bytes}}), {_COLUMNS} FROM {_SESSIONS}
-    WHERE s.id IN (SELECT id FROM {{batch}})
+    SELECT coalesce(live.sealed, s.count), coalesce(live.count, s.count), coalesce(live.tail, {{no_bytes}}),
+           {_COLUMNS} FROM {_CHOSEN}
     UNION ALL
-    SELECT pages.start, pages.data, NULL, s.id {", NULL" * 8} FROM {{batch}}
+    SELECT pages.start, pages.stop, pages.data, NULL, s.id {", NULL" * 10} FROM {{batch}}
     CROSS JOIN sessions AS s CROSS JOIN pages
-    WHERE s.id = batch.id AND pages.session = s.number AND pages.stop > $1
+    WHERE {same("s.id", "batch.id")} AND {same("pages.session", "s.number")} AND pages.stop > $1
 """
-"""Segments and where they start. A session's last row, even if it has no tokens, also holds the session.
+"""Segments, and where they start and stop. A session's last row, even with no tokens, also holds the session.
 It is one statement, since each waits for a standby."""
 
 
@@ -92,7 +97,10 @@ class Sessions:
         changes = terms.referring(session_id, new.user, scopes, conditions.change)
         if await self._database.transact(insert, *changes, lock=_lock(session_id, new.user, scopes, once)):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
-        for session in await self._find("s.id = $1 OR s.once = $2", session_id, once):
+        earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
+        for session in await self._find(
+            earlier, lost("sessions", "(i.id = $1 OR i.once = $2)"), session_id, once
+        ):
             return session, session.id == session_id
         [(unbarred, valid, usable)] = await self._database.read(
             f"SELECT {_UNBARRED}, {_KEY_VALID}, EXISTS (SELECT 1 FROM rosters WHERE {roster})", *checked
@@ -115,7 +123,8 @@ class Sessions:
         await self._database.transact(Statement(sql, (session, now)), *_burying([session]), lock=lock)
 
     async def get(self, session: str) -> Session | None:
-        return next(iter(await self._find("s.id = $1", session)), None)
+        source = f"{_SESSIONS} WHERE {same('s.id', '$1')}"
+        return next(iter(await self._find(source, lost("sessions", "i.id = $1"), session)), None)
 
     async def by_idempotency_key(self, user: str, key: str) -> Session | None:
         return (await self.under_key(user, key))[0]
@@ -129,19 +138,23 @@ class Sessions:
         """Whether her history can go on from this session, which may have been deleted. 0 is no place."""
         sql = """SELECT 1 FROM sessions WHERE id = $1 AND user_id = $2
                  UNION ALL SELECT 1 FROM tombstones WHERE id = $1 AND number > 0"""
-        return bool(await self._database.read(sql, session, user))
+        proofs = [lost(table, "i.id = $1") for table in ("sessions", "tombstones")]
+        return bool(await read_whole(self._database, sql, proofs, session, user))
 
     async def get_many(self, sessions: Sequence[str]) -> list[Session]:
-        return await self._find("s.id IN (SELECT id FROM {batch})", batch=_ids(sessions))
+        return await self._find(_CHOSEN, *_NONE_LOST, batch=_ids(sessions))
 
     async def progress(self, sessions: Sequence[str]) -> dict[str, tuple[int, FinishReason | None]]:
         """Each session's count of tokens and finish reason: much lighter than `get_many`."""
-        rows = await self._database.read(
-            """SELECT s.id, coalesce(live.count, s.count), s.finish_reason
-               FROM sessions AS s LEFT JOIN live ON live.id = s.id WHERE s.id IN (SELECT id FROM {batch})""",
-            batch=_ids(sessions),
-        )
-        return {session: (count, finish_reason) for session, count, finish_reason in rows}
+        sql = f"SELECT s.id, coalesce(live.count, s.count), s.finish_reason, live.id FROM {_CHOSEN}"
+        rows = await read_whole(self._database, sql, _NONE_LOST, batch=_ids(sessions))
+        for session, _, finish_reason, live in rows:
+            _require_live(session, finish_reason, live)
+        return {session: (count, finish_reason) for session, count, finish_reason, _ in rows}
+
+    async def require_open_whole(self) -> None:
+        """For an answer that counts the open sessions."""
+        await require(self._database, lost("live", "i.finish_reason IS NULL"))
 
     async def open_by_user(self) -> dict[str, int]:
         """How many open sessions each user has."""
@@ -180,28 +193,31 @@ class Sessions:
         matter: str | None = None,
     ) -> list[Session]:
         """A user's sessions, newest first. `before` is the id of the previous page's last one."""
-        conditions: list[tuple[str, Value]] = [("s.user_id = ?", user)]
-        if before is not None:
-            conditions.append((f"s.number < {number_of('?')}", before))
+        arguments: list[Value] = [limit, user, *([] if before is None else [before])]
+        below = "" if before is None else f"AND {{0}}.number < {number_of('$3')}"
+        where = f"{same('s.user_id', '$2')} {below.format('s')}"
         if matter is not None:
-            conditions.append(("s.matter = ?", matter))
-        where = " AND ".join(sql.replace("?", f"${n}") for n, (sql, _) in enumerate(conditions, 2))
+            arguments.append(matter)
+            where += f" AND {same('s.matter', f'${len(arguments)}')}"
+        reached = "(SELECT CASE WHEN count(*) < $1 THEN 0 ELSE min(number) END FROM found)"
         return await self._find(
-            f"{where} ORDER BY s.number DESC LIMIT $1", limit, *(value for _, value in conditions)
+            f"{_SESSIONS} WHERE {where} ORDER BY s.number DESC LIMIT $1",
+            lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}"),
+            *arguments,
         )
 
     async def matters(self, user: str) -> list[str]:
         """The last 10,000 labels that a user has used, the latest first."""
-        rows = await self._database.read(
-            """SELECT matter FROM sessions WHERE user_id = $1 AND matter <> ''
-               GROUP BY matter ORDER BY max(number) DESC LIMIT 10000""",
-            user,
+        sql = f"""SELECT matter, max(number) FROM sessions WHERE {same("user_id", "$1")} AND matter <> ''
+                  GROUP BY matter ORDER BY 2 DESC LIMIT 10000"""
+        rows = await read_whole(
+            self._database, sql, [lost("sessions", "i.user_id = $1")], user, order="2 DESC"
         )
-        return [matter for (matter,) in rows]
+        return [matter for matter, _ in rows]
 
     async def cancel(self, session: str) -> Session | None:
         """Ends the session if it is open, whoever owns it."""
-        sql = f"UPDATE live SET finish_reason = 'cancelled' WHERE id = $1 {EVEN_IF_LATE}"
+        sql = f"UPDATE live SET finish_reason = 'cancelled' WHERE {same('id', '$1')} {EVEN_IF_LATE}"
         await self._database.write(sql, session)
         return await self.get(session)
 
@@ -210,12 +226,21 @@ class Sessions:
 
         It is one write, so no reader finds the session merely cancelled.
         """
-        return bool(await self._erase("id = $1", session)) or await self.deleted_at(session) is not None
+        if await self._erase(same("id", "$1"), session):
+            return True
+        await self._database.write(  # Its row may be lost.
+            f"""INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $2
+                FROM inventory WHERE kind = 'sessions' AND {same("id", "$1")} ON CONFLICT DO NOTHING""",
+            *(session, time.time()),
+        )
+        return await self.deleted_at(session) is not None
 
     async def delete_older(self, minute: int, *, limit: int = 200) -> int:
         """Erases up to `limit` ended sessions that began before this minute of uptime, and says how many."""
         return await self._erase(
-            "minute < $1 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $2", minute, limit
+            "minute < $1 AND minute + 0 < $1 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $2",
+            minute,
+            limit,
         )
 
     async def _erase(self, where: str, *arguments: Value) -> int:
@@ -231,7 +256,8 @@ class Sessions:
         return erased
 
     async def deleted_at(self, session: str) -> float | None:
-        rows = await self._database.read("SELECT deleted_at FROM tombstones WHERE id = $1", session)
+        sql = f"SELECT deleted_at FROM tombstones WHERE {same('id', '$1')}"
+        rows = await read_whole(self._database, sql, [lost("tombstones", "i.id = $1")], session)
         return rows[0][0] if rows else None
 
     async def deleted_since(self, moment: float, *, limit: int) -> list[str]:
@@ -242,10 +268,12 @@ class Sessions:
         return [session for (session,) in rows]
 
     async def _ids_by_digest(self, digests: list[bytes]) -> dict[bytes, tuple[str | None, int]]:
-        rows = await self._database.read(
-            """SELECT digest, (SELECT id FROM sessions WHERE once = digest AND once IS NOT NULL),
-                      (SELECT count(*) FROM tombstones WHERE once = digest AND once IS NOT NULL)
-               FROM {batch}""",
+        rows = await read_whole(
+            self._database,
+            f"""SELECT digest, (SELECT id FROM sessions WHERE {same("once", "digest")} AND once IS NOT NULL),
+                       (SELECT count(*) FROM tombstones WHERE once = digest AND once IS NOT NULL)
+                FROM {{batch}}""",
+            [lost("sessions", "i.once IN (SELECT digest FROM {batch}) AND i.once IS NOT NULL")],
             batch=Batch("digest {blob}", [(digest,) for digest in digests]),
         )
         return {row[0]: (row[1], row[2]) for row in rows}
@@ -253,23 +281,42 @@ class Sessions:
     async def _transcripts(self, sessions: list[str]) -> dict[str, Transcript]:
         return {transcript.session.id: transcript for transcript in await self.read_many(sessions)}
 
-    async def _find(self, where: str, *arguments: Value, batch: Batch | None = None) -> list[Session]:
-        sql = f"SELECT {_COLUMNS} FROM {_SESSIONS} WHERE {where}"
-        return [_session(row) for row in await self._database.read(sql, *arguments, batch=batch)]
+    async def _find(
+        self, source: str, proof: str, *arguments: Value, batch: Batch | None = None
+    ) -> list[Session]:
+        """The newest first."""
+        sql = f"SELECT {_COLUMNS} FROM {source}"
+        rows = await read_whole(self._database, sql, [proof], *arguments, batch=batch)
+        return [_session(row) for row in sorted(rows, key=lambda row: -row[-2])]
 
     async def _with_output(self, sessions: Sequence[str], after: int) -> list[tuple[Session, int, bytes]]:
         """Each session, a position at or before `after`, and its segments from there."""
         pages: defaultdict[str, list[Row]] = defaultdict(list)
-        for row in await self._database.read(_WITH_OUTPUT, after, batch=_ids(sessions)) if sessions else ():
-            pages[row[3]].append(row)
-        ordered = (sorted(rows, key=lambda row: row[0]) for rows in pages.values())
-        return [(_session(rows[-1][2:]), rows[0][0], b"".join(row[1] for row in rows)) for rows in ordered]
+        if sessions:
+            for row in await read_whole(
+                self._database, _WITH_OUTPUT, _NONE_LOST, after, batch=_ids(sessions)
+            ):
+                pages[row[4]].append(row)
+        return [_joined(rows, after) for rows in pages.values()]
+
+
+def _joined(rows: list[Row], after: int) -> tuple[Session, int, bytes]:
+    rows.sort(key=lambda row: (row[3] is not None, row[0]))
+    session = _session(rows[-1][3:])
+    if rows[0][0] > after or any(one[1] != following[0] for one, following in pairwise(rows)):
+        raise Loss("pages", session.id).error()
+    return session, rows[0][0], b"".join(row[2] for row in rows)
+
+
+def _require_live(session: str, finish_reason: str | None, live: str | None) -> None:
+    if finish_reason is None and live is None:
+        raise Loss("live", session).error()
 
 
 def number_of(session: str) -> str:
     """SQL for the place in history of the session, deleted or not, whose id is the SQL `session`."""
-    return f"""(SELECT number FROM sessions WHERE id = {session}
-                UNION ALL SELECT number FROM tombstones WHERE id = {session} LIMIT 1)"""
+    return f"""(SELECT number FROM sessions WHERE {same("id", session)}
+                UNION ALL SELECT number FROM tombstones WHERE {same("id", session)} LIMIT 1)"""
 
 
 def new_id() -> str:
@@ -319,7 +366,8 @@ _decode = msgspec.msgpack.Decoder(NewSession).decode
 
 
 def _session(row: Row) -> Session:
-    request, *progress = row
+    request, *progress, _, live = row
+    _require_live(row[1], row[7], live)
     return Session(**msgspec.structs.asdict(_decode(request)), **dict(zip(_PROGRESS, progress, strict=True)))
 
 

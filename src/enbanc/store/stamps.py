@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from enbanc.store.database import Reader
+from enbanc.store.uptime import MINUTES
 
 CLOSED = "closed"
 """The document that says why a database must not be served. Releases tell the reasons by their words."""
@@ -21,12 +22,14 @@ MOVE = "move"
 """The id of the move that closed a file. It is also in the mark on that move's target."""
 WHOLE = "whole"
 """In a move's target: the mark of the run that has filled it, a NUL, and the old file's path."""
-OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE)
+DAMAGE = "damage"
+"""What the store was last found to have lost, a line for each."""
+OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE, DAMAGE)
 """The documents that describe one database, and are never copied to another."""
 
 HIGHEST_NUMBER = """SELECT coalesce(max(number), 0) FROM (
     SELECT max(number) AS number FROM sessions UNION ALL SELECT max(number) FROM tombstones) AS either"""
-_COUNTS = f"SELECT ({HIGHEST_NUMBER}), (SELECT minutes FROM uptime)"
+_COUNTS = f"SELECT ({HIGHEST_NUMBER}), ({MINUTES})"
 _SIGNS_OF_LIFE = """SELECT (SELECT created_at FROM sessions ORDER BY number DESC LIMIT 1),
     (SELECT max(deleted_at) FROM tombstones), max(created_at), max(revoked_at) FROM keys"""
 

@@ -6,9 +6,14 @@ from typing import NamedTuple
 import msgspec
 
 from enbanc.store.base import Store
+from enbanc.store.inventory import lost, proven, proving
 from enbanc.store.ledger import DISPUTE
 
 _CAP, _SETTLED = "standing/cap/", "settled/"
+_STANDING = proving(
+    "SELECT name, content FROM documents WHERE name LIKE 'standing/%' AND name || '' LIKE 'standing/%'",
+    [lost("documents", "i.id LIKE 'standing/%'")],
+)
 
 
 class ServerId(NamedTuple):
@@ -42,8 +47,7 @@ class Standings:
     async def read(self, *, urgent: bool = False) -> Standing:
         standing = Standing({}, {})
         read = self._store.database.read_urgently if urgent else self._store.database.read
-        rows = await read("SELECT name, content FROM documents WHERE name LIKE 'standing/%'")
-        for name, content in rows:
+        for name, content in proven(await read(_STANDING)):
             firm, _, number = name.split("/", 2)[2].rpartition("/")
             server = ServerId(firm, int(number))
             if name.startswith(DISPUTE):
@@ -82,9 +86,7 @@ class Standings:
         for other in set(disputes.split(b"\0")[1::2]):
             if await registry.get(f"{_SETTLED}{server}/{int(other)}") is None:
                 return
-        await self._store.database.write(
-            "DELETE FROM documents WHERE name = $1 AND content = $2", name, disputes
-        )
+        await registry.delete(name, content=disputes)
         await registry.note_change()
 
     async def note_cap(self, server: ServerId, cap: Cap) -> None:

@@ -2,7 +2,8 @@
 
 from enbanc.store.database import Database
 
-MINUTES = "SELECT minutes FROM uptime WHERE id = 0"
+MINUTES = "SELECT coalesce((SELECT minutes FROM uptime WHERE id = 0), (SELECT max(minute) FROM sessions), 0)"
+"""If its row is lost, the count goes on from the newest session's, so none is deleted early."""
 
 
 class Uptime:
@@ -14,4 +15,8 @@ class Uptime:
 
     async def advance(self, minutes: int) -> None:
         """Raises the count to `minutes`. It never falls, so nodes that time the same minute count it once."""
-        await self._database.write("UPDATE uptime SET minutes = $1 WHERE id = 0 AND minutes < $1", minutes)
+        await self._database.write(
+            """INSERT INTO uptime VALUES (0, $1)
+               ON CONFLICT (id) DO UPDATE SET minutes = $1 WHERE uptime.minutes < $1""",
+            minutes,
+        )

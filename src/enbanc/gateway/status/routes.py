@@ -11,13 +11,14 @@ from msgspec.structs import replace
 
 from enbanc.chores import persist
 from enbanc.gateway.context import GATEWAY, Gateway, require_admin, whole_number
+from enbanc.gateway.damage import problem
 from enbanc.gateway.replies import ApiError, reply
 from enbanc.gateway.status import certificates, servers
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import other_versions, report
 from enbanc.gateway.status.store import StoreWatch
 from enbanc.gateway.views import Deleted
-from enbanc.store import StoreError, Unavailable
+from enbanc.store import Damaged, StoreError, Unavailable
 from enbanc.store.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
@@ -40,9 +41,12 @@ async def status(request: web.Request) -> web.Response:
         async with asyncio.timeout(_STORE_WAIT_S):
             await require_admin(request)
             statuses = gateway.coordinators.feeds.statuses
-            roster, (expected, missed, expiries) = await asyncio.gather(
-                gateway.store.rosters.current(), _noted(gateway, statuses)
+            roster, (expected, missed, expiries), damage = await asyncio.gather(
+                gateway.store.rosters.current(), _noted(gateway, statuses), gateway.damage.problems()
             )
+    except Damaged as error:
+        gateway.damage.note(error)
+        raise ApiError(503, "store_damaged", problem([str(error)]), retry_after=60) from None
     except (TimeoutError, Unavailable):
         causes = " ".join([f"The store did not answer within {_STORE_WAIT_S:g} s.", *watch.problems()])
         raise ApiError(503, "store_unavailable", causes, retry_after=5) from None
@@ -54,7 +58,7 @@ async def status(request: web.Request) -> web.Response:
     ]
     problems += certificates.warnings(expiries.items(), time.time())
     problems += other_versions(gateway.coordinators.feeds.other_versions.recent, statuses)
-    return reply(replace(found, problems=problems + watch.problems() + found.problems))
+    return reply(replace(found, problems=damage + problems + watch.problems() + found.problems))
 
 
 @routes.delete("/v1/admin/servers/{firm}/{number}")

@@ -11,6 +11,7 @@ from enbanc.store.migrations import (
     choices,
     initial,
     installation,
+    inventory,
     prefix_cache,
     scopes,
     search,
@@ -26,6 +27,6 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
-    (*scopes.STEPS,),
+    (*scopes.STEPS, *inventory.STEPS),
     # The next one goes above this line.
 )

@@ -11,6 +11,7 @@ import asyncpg
 
 from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Step, Value
 from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
+from enbanc.store.inventory import Loss
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, fetch
@@ -46,6 +47,7 @@ _SLOWEST_BYTES_PER_S = 100_000
 _SNAPSHOT = """BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
     SET LOCAL idle_in_transaction_session_timeout = '12h'; SELECT 1"""
 _SNAPSHOT_PATIENCE_S = 120.0
+_REINDEX_PATIENCE_S = 3600.0
 _OWN_SCHEMA = "DO $$ BEGIN IF to_regnamespace('enbanc') IS NULL THEN CREATE SCHEMA enbanc; END IF; END $$"
 """IF NOT EXISTS would need the right to create schemas even when an administrator has made this one."""
 
@@ -99,6 +101,13 @@ class PostgresDatabase:
             return []
 
         await self._run(work, self._writers, repeatable=True, patience_s=patience_s)
+
+    async def reindex(self, table: str) -> None:
+        async def work(connection: Connection) -> Sequence[Row]:
+            await connection.execute(f"REINDEX TABLE CONCURRENTLY {table}")
+            return []
+
+        await self._run(work, self._writers, repeatable=True, patience_s=_REINDEX_PATIENCE_S)
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self._ask(_query(sql, arguments, batch), self._readers, repeatable=True)
@@ -298,11 +307,14 @@ def _losing_snapshot() -> Iterator[None]:
 
 
 async def _heeding_warnings(work: _Work, connection: Connection) -> Sequence[Row]:
-    """If an administrator cancels a commit's wait for a standby, a warning is the only sign."""
+    """If an administrator cancels a commit's wait for a standby, a warning is the only sign.
+
+    It has no code of its own, and its words may be translated, so it is known by where it was raised.
+    """
     warnings = []
 
     def hear(_: Connection, message: asyncpg.PostgresLogMessage) -> None:
-        if message.severity_en == "WARNING":
+        if message.severity_en == "WARNING" and message.server_source_filename in ("syncrep.c", None):
             warnings.append(message.message)
 
     connection.add_log_listener(hear)
@@ -329,6 +341,8 @@ def _judge(error: Exception, repeatable: bool) -> str:
     reason = str(error.message or type(error).__name__)  # the rest of an error can quote a prompt
     if error.sqlstate.startswith("40"):  # a deadlock, rolled back
         return reason
+    if error.sqlstate in ("XX001", "XX002"):
+        raise Loss("database", reason).error()
     raise (Unavailable if error.sqlstate.startswith(("53", "58")) else StoreError)(reason)
 
 

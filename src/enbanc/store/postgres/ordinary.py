@@ -35,8 +35,10 @@ _IS_OURS = "(SELECT source = 'client' FROM pg_settings WHERE name = 'search_path
 _SURVEY = f"SELECT has_table_privilege('pg_stat_activity', 'SELECT'), {_IS_OURS}, " + ", ".join(
     f"current_setting('{name}')" for name in _REQUIRED
 )
-_EXPIRE = "SELECT set_config(name, '{}s', false) FROM pg_settings WHERE name = 'idle_session_timeout'"
-"""Does nothing before PostgreSQL 14, which lacks the setting."""
+_TIMEOUTS = """SELECT count(set_config(
+        name, CASE name WHEN 'transaction_timeout' THEN '0' ELSE '{}s' END, false))
+    FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')"""
+"""They came with PostgreSQL 14 and 17, and an earlier server would refuse a connection that named them."""
 _ABANDONED_S = 150
 """Longer than any node waits for a statement that has values."""
 _END_ABANDONED = """SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
@@ -66,7 +68,7 @@ class OrdinaryServers(Nodes):
         try:
             sees_activity, *settings = await glance(connection, _SURVEY, self._timeout_s)
             self._judge(*settings)
-            await glance(connection, _EXPIRE.format(_UNUSED_S), self._timeout_s)
+            await glance(connection, _TIMEOUTS.format(_UNUSED_S), self._timeout_s)
             if sees_activity and time.monotonic() >= self._sweep_at:  # A dial may hold a coordinator's place.
                 self._sweep_at = time.monotonic() + _ABANDONED_S / 10
                 with contextlib.suppress(asyncpg.InsufficientPrivilegeError):
@@ -86,6 +88,13 @@ class OrdinaryServers(Nodes):
         """Standbys come and go, and the setting can change, while a connection lives."""
         if self._promotes != "none":
             self._judge_standbys(*(await fetch(connection, self._standbys))[0])
+
+    async def timeline(self, connection: Connection) -> int:
+        """A managed service may keep its log to itself. Its old primary then has to drop our connections."""
+        try:
+            return await super().timeline(connection)
+        except asyncpg.PostgresError:
+            return int(not (await glance(connection, "SELECT pg_is_in_recovery()", self._timeout_s))[0])
 
     async def _connect(self, host: libpq.Host) -> Connection:
         uri = f"postgresql://?{urlencode(self._settings.for_host(host), quote_via=quote)}"

@@ -52,6 +52,7 @@ _SETTINGS = {
     "client_min_messages": "warning",
     # Every statement is a look-up by key. Plans must stay so when a table grows after being analysed.
     "enable_seqscan": "off",
+    "enable_indexonlyscan": "off",  # An index still lists the rows of a blank page.
     "jit": "off",
 }
 
@@ -258,6 +259,11 @@ class Nodes(abc.ABC):
     async def vouch(self, connection: Connection) -> None:  # noqa: B027
         """Raises `Unfit` unless what has just been committed would outlast a failover."""
 
+    async def timeline(self, connection: Connection) -> int:
+        """0 for a standby."""
+        question = f"SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE {TIMELINE} END"
+        return int((await glance(connection, question, _CONNECT_S))[0])
+
     def report(self) -> str:
         return "; ".join(f"{node}: {trouble}" for node, trouble in self._troubles.items())
 
@@ -281,13 +287,12 @@ class Nodes(abc.ABC):
                     search.exception()
 
     async def _await_primary(self, node: str, newer_than: int, dial: Dial) -> Primary:
-        question = f"SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE {TIMELINE} END"
         while True:
             connection, pause_s = None, 2 * _POLL_S
             try:
                 connection = await dial(node)
                 while True:
-                    [timeline] = await glance(connection, question, _CONNECT_S)
+                    timeline = await self.timeline(connection)
                     self._troubles[node] = "the primary" if timeline else "a standby"
                     if timeline > newer_than:
                         return Primary(node, timeline)

@@ -22,7 +22,7 @@ from enbanc.store.database import (
     Step,
     Value,
 )
-from enbanc.store.errors import StoreError, Unavailable
+from enbanc.store.errors import Damaged, StoreError, Unavailable
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.executor import Reply
 
@@ -68,6 +68,9 @@ class SqliteDatabase:
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         reader = min(self._readers, key=lambda child: len(child.waiting))
         return _last(await reader.ask(_statements(sql, arguments, batch)))
+
+    async def reindex(self, table: str) -> None:
+        """SQLite reports a blank page, and never uses it again."""
 
     async def read_urgently(self, sql: str) -> Sequence[Row]:
         return await self.read(sql)
@@ -133,6 +136,8 @@ class _Child(asyncio.Protocol):
                 outcome, content = await reply
         except TimeoutError:
             raise Unavailable(f"{self._path}: no answer in {patience_s:g} s") from None
+        if outcome == "damaged":
+            raise Damaged(f"{self._path}: {content}")
         if outcome != "rows":
             raise (Unavailable if outcome == "unavailable" else StoreError)(f"{self._path}: {content}")
         results: Results = content

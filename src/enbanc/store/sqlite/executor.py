@@ -26,7 +26,7 @@ MOVED = 2
 Statement = tuple[str, Sequence[Any], bool]
 """SQL, its arguments, and whether they are many rows of arguments."""
 Reply = tuple[str, Any]
-"""("rows", what `perform` returned), ("refused", why) or ("unavailable", why)."""
+"""("rows", what `perform` returned), or "refused", "damaged" or "unavailable" and why."""
 GUARD: Statement = ("", (), False)
 """Undoes its request unless the statement before it returned a row."""
 LATE: Statement = ("SELECT 'late'", (), False)
@@ -173,7 +173,7 @@ def perform(connection: sqlite3.Connection, request: Sequence[Statement]) -> lis
 def _failure(error: Exception) -> Reply:
     code = getattr(error, "sqlite_errorname", "_").split("_")[1]
     transient = code in _TRANSIENT or isinstance(error, OSError)
-    return "unavailable" if transient else "refused", str(error)
+    return "unavailable" if transient else "damaged" if code == "CORRUPT" else "refused", str(error)
 
 
 def _arrivals() -> Iterator[list[Sequence[Statement]]]:

@@ -1,0 +1,131 @@
+"""How a read proves that it is whole. A database may answer without a blank page's rows, and say nothing.
+
+The table `inventory` has an entry for each row that should exist, written in the row's own transaction.
+A read looks there, in the same statement, for an entry in its range whose row is gone. So a lost row is an
+error, and a lost entry changes no answer. Tokens need no entries: a text's pages must meet, up to its count.
+"""
+
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import NamedTuple, TypeVar
+
+from enbanc.store.database import Batch, Reader, Row, Statement, Value
+from enbanc.store.errors import Damaged
+from enbanc.store.migrations.inventory import LISTED
+
+_AT_ONCE = 2000
+_Key = TypeVar("_Key")
+_Found = TypeVar("_Found")
+_NOUNS = {
+    "sessions": "session",
+    "pages": "part of the text of session",
+    "live": "the newest tokens of session",
+    "search_words": "the search entry of session",
+    "tombstones": "the tombstone of session",
+    "inventory": "the inventory's entry for",
+    "database": "part of its files:",
+}
+
+
+class Loss(NamedTuple):
+    kind: str
+    """The table, or "database" for damage that the database itself reports."""
+    id: str
+
+    def __str__(self) -> str:
+        return f"{_NOUNS.get(self.kind) or self.kind.removesuffix('s')} {self.id}"
+
+    def error(self) -> Damaged:
+        return Damaged(f"the store has lost {self}")
+
+
+def same(column: str, value: str) -> str:
+    """SQL that compares the row itself, and not only its index.
+
+    Once PostgreSQL has used a blank page again, the entries of its indexes point at other rows.
+    """
+    return f"{column} = {value} AND ({column} = {value}) IS TRUE"
+
+
+def absent(table: str) -> str:
+    """SQL for whether the row of the entry `i` is gone. In this form it is always a look-up by key."""
+    if table == "search_words":
+        match = same("r.session", "i.number")
+    else:
+        match = same("r.id" if table == "live" else f"r.{LISTED[table].key}", "i.id")
+    return f"(SELECT 1 FROM {table} AS r WHERE {match} LIMIT 1) IS NULL"
+
+
+def lost(table: str, where: str = "TRUE") -> str:
+    """SQL that names one lost row among the entries `i` that meet the condition, or else is NULL."""
+    kind = table if table in LISTED else "sessions"
+    return f"""(SELECT '{table} ' || i.id FROM inventory AS i
+                WHERE {same("i.kind", repr(kind))} AND {where} AND {absent(table)} LIMIT 1)"""
+
+
+async def read_whole(
+    database: Reader,
+    sql: str,
+    proofs: Sequence[str],
+    *arguments: Value,
+    batch: Batch | None = None,
+    order: str = "",
+) -> list[Row]:
+    """The rows of `sql`, whose first column is never NULL. Raises `Damaged` if a proof names a loss.
+
+    The proofs come from `lost`, and can see those rows as the table `found`. `order` is by position.
+    """
+    rows = await database.read(proving(sql, proofs, order), *arguments, batch=batch)
+    return proven(rows)
+
+
+def proving(sql: str, proofs: Sequence[str], order: str = "") -> str:
+    return f"""WITH found AS ({sql}) SELECT found.*, coalesce({", ".join(proofs)}, NULL)
+               FROM (SELECT 1) AS one LEFT JOIN found ON TRUE {order and "ORDER BY"} {order}"""
+
+
+def proven(rows: Sequence[Row]) -> list[Row]:
+    if named := rows[0][-1]:
+        raise Loss(*named.split(" ", 1)).error()
+    return [row[:-1] for row in rows if row[0] is not None]
+
+
+async def require(database: Reader, proof: str, *arguments: Value, batch: Batch | None = None) -> None:
+    await read_whole(database, "SELECT 1", [proof], *arguments, batch=batch)
+
+
+async def lost_entries(database: Reader, columns: str) -> AsyncIterator[Sequence[Row]]:
+    """Those columns of every entry whose row is gone."""
+    gone = " ".join(f"WHEN '{table}' THEN {absent(table)}" for table in LISTED)
+    sql = f"SELECT {columns} FROM inventory AS i WHERE i.id > $1 AND i.id <= $2 AND CASE i.kind {gone} END"
+    async for ends in ranges(database, "inventory", "id"):
+        yield await database.read(sql, *ends)
+
+
+async def ranges(database: Reader, table: str, key: str) -> AsyncIterator[tuple[str, str]]:
+    """Cuts a table's keys into ranges for one short statement each. A range holds its end, not its start."""
+    some = f"SELECT {key} FROM {table} WHERE {key} > $1 AND {key} || '' > $1 ORDER BY {key} LIMIT {_AT_ONCE}"
+    after = ""
+    while last := (await database.read(f"SELECT max({key}) FROM ({some}) AS part", after))[0][0]:
+        yield after, last
+        after = last
+
+
+def unlisting(
+    table: str, where: str, arguments: Sequence[Value] = (), batch: Batch | None = None
+) -> Statement:
+    """Follows a deletion that is meant, in a transaction that holds the lock named after the table."""
+    sql = f"DELETE FROM inventory AS i WHERE i.kind = '{table}' AND {where} AND {absent(table)}"
+    return Statement(sql, arguments, batch)
+
+
+async def apart(
+    fetch: Callable[[list[_Key]], Awaitable[_Found]], keys: list[_Key]
+) -> tuple[list[_Found], dict[_Key, Damaged]]:
+    """Fetches many at once so that a damaged one spoils no other: the answers, and the damaged keys."""
+    try:
+        return [await fetch(keys)], {}
+    except Damaged as error:
+        if len(keys) <= 1:
+            return [], dict.fromkeys(keys, error)
+    (some, damaged), (others, more) = await apart(fetch, keys[::2]), await apart(fetch, keys[1::2])
+    return some + others, damaged | more

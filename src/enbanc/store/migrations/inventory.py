@@ -1,0 +1,95 @@
+"""Part of version 7: the inventory, which `store/inventory.py` explains.
+
+No trigger follows a DELETE, so that a row which a stray statement removes counts as lost.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from enbanc.store.database import Definition, DropTrigger, Migration, Trigger
+
+
+class Listing(NamedTuple):
+    key: str
+    kept: tuple[str, ...] = ()
+    """The columns that the inventory repeats: those that change, and those by which a row is sought."""
+    where: str = "TRUE"
+
+
+LISTED = {
+    "users": Listing("id", ("name", "firm", "email")),
+    "keys": Listing("id", ("user_id", "origin", "expires_at", "revoked_at")),
+    "tokenizers": Listing("fingerprint"),
+    "rosters": Listing("id", ("adopted", "retired_at")),
+    "precedents": Listing("id", ("created_at",)),
+    "documents": Listing(
+        "name",
+        ("content",),
+        "NEW.name NOT IN ('closed', 'backup taken at', 'backup counts', 'move', 'whole', 'damage')",
+    ),
+    "tombstones": Listing("id", ("number", "once", "deleted_at")),
+    "sessions": Listing("id", ("user_id", "number", "once", "count", "dropped", "finish_reason", "failure")),
+}
+"""By table. A later version that lists more must leave this one's steps as they are."""
+
+
+def _listing(table: str, listing: Listing) -> Iterator[Definition]:
+    key, kept, where = listing
+    into = f"INSERT INTO inventory ({', '.join(('kind', 'id', *kept))})"
+    values = ", ".join((f"'{table}'", *(f"NEW.{name}" for name in (key, *kept))))
+    yield f"{into} SELECT {values} FROM {table} AS NEW WHERE {where}"
+    if kept and table != "sessions":  # A session's entry follows `live`.
+        changes = ", ".join(f"{name} = excluded.{name}" for name in kept)
+        body = f"""{into} VALUES ({values})
+                   ON CONFLICT (id, kind) DO UPDATE SET {changes} WHERE inventory.id || '' = excluded.id;"""
+        yield Trigger(f"relist_{table}", f"UPDATE ON {table}", where, body)
+    else:
+        body = f"{into} VALUES ({values}) ON CONFLICT DO NOTHING;"
+    yield Trigger(f"list_{table}", f"INSERT ON {table}", where, body)
+
+
+_THIS = "id = NEW.id AND id || '' = NEW.id"
+_ENTRY = f"kind = 'sessions' AND {_THIS}"
+_NUMBER = f"""coalesce((SELECT number FROM inventory WHERE {_ENTRY}),
+                       (SELECT number FROM sessions WHERE {_THIS}))"""
+
+STEPS: Migration = (
+    """CREATE TABLE inventory (
+        id TEXT NOT NULL, kind TEXT NOT NULL, user_id TEXT, number BIGINT, once {blob},
+        count INTEGER, dropped FLOAT, finish_reason TEXT, failure TEXT, deleted_at FLOAT,
+        name TEXT, firm TEXT, email TEXT, origin TEXT, expires_at FLOAT, revoked_at FLOAT,
+        adopted INTEGER, retired_at FLOAT, created_at FLOAT, content {blob}, PRIMARY KEY (id, kind))""",
+    *(step for table, listing in LISTED.items() for step in _listing(table, listing)),
+    "CREATE INDEX inventory_by_user ON inventory (kind, user_id, number)",
+    "CREATE INDEX inventory_once ON inventory (once) WHERE once IS NOT NULL",
+    "CREATE INDEX inventory_open ON inventory (number) WHERE kind = 'sessions' AND finish_reason IS NULL",
+    # Both lock `live`, then the entry. So they wait for a repair, and then see the rows that it put back.
+    DropTrigger("end_session"),
+    Trigger(
+        "end_session",
+        after="UPDATE OF finish_reason ON live",
+        when="NEW.finish_reason IS NOT NULL",
+        body=f"""UPDATE inventory SET count = NEW.count, dropped = NEW.dropped,
+                     finish_reason = NEW.finish_reason, failure = NEW.failure
+                 WHERE {_ENTRY};
+                 INSERT INTO pages
+                 SELECT NEW.number, NEW.sealed, NEW.count, NEW.tail WHERE NEW.count > NEW.sealed;
+                 UPDATE sessions SET owner = NULL, epoch = NEW.epoch, count = NEW.count,
+                     dropped = NEW.dropped, finish_reason = NEW.finish_reason, failure = NEW.failure
+                 WHERE number = NEW.number AND number + 0 = NEW.number;
+                 DELETE FROM live WHERE {_THIS};""",
+    ),
+    DropTrigger("erase_session"),
+    Trigger(
+        "erase_session",
+        after="INSERT ON tombstones",
+        when="TRUE",
+        body=f"""DELETE FROM live WHERE {_THIS};
+                 UPDATE inventory SET failure = NULL WHERE {_ENTRY};
+                 DELETE FROM live WHERE {_THIS};
+                 DELETE FROM pages WHERE session = {_NUMBER} AND session + 0 = {_NUMBER};
+                 DELETE FROM search_words WHERE session = {_NUMBER};
+                 DELETE FROM sessions WHERE {_THIS};
+                 DELETE FROM inventory WHERE {_ENTRY};""",
+    ),
+)

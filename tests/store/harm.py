@@ -1,0 +1,36 @@
+"""Losing rows as a disk does: no trigger fires, and no foreign key objects."""
+
+import contextlib
+import sqlite3
+from collections.abc import Sequence
+
+from enbanc.store import Store
+from enbanc.store.address import sqlite_path
+from enbanc.store.database import Statement, Value
+
+
+async def lose(store: Store, address: str, table: str, where: str = "TRUE", *arguments: Value) -> None:
+    delete = f"DELETE FROM {table} WHERE {where}"
+    if path := sqlite_path(address):
+        with contextlib.closing(sqlite3.connect(path, 30, isolation_level=None)) as file:
+            file.execute("BEGIN IMMEDIATE")
+            triggers = "SELECT name, sql FROM sqlite_master WHERE type = 'trigger' AND tbl_name = ?"
+            found = file.execute(triggers, [table]).fetchall()
+            for name, _ in found:
+                file.execute(f"DROP TRIGGER {name}")
+            assert file.execute(delete.replace("$", "?"), arguments).rowcount
+            for _, definition in found:
+                file.execute(definition)
+            file.execute("COMMIT")
+        return
+    if table == "users":
+        await store.database.define(["ALTER TABLE keys DROP CONSTRAINT IF EXISTS keys_user_id_fkey"])
+    assert await store.database.transact(
+        Statement(f"ALTER TABLE {table} DISABLE TRIGGER USER"),
+        Statement(f"{delete} RETURNING 1", arguments, guard=True),
+        Statement(f"ALTER TABLE {table} ENABLE TRIGGER USER"),
+    )
+
+
+def by_key(columns: Sequence[str]) -> str:
+    return " AND ".join(f"{name} = ${place}" for place, name in enumerate(columns, 1))
