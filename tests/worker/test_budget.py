@@ -41,6 +41,11 @@ def test_a_pass_reads_more_when_prompts_pile_up():
     assert sum(reads) == 1000
 
 
+def test_the_prompt_that_has_waited_longest_gets_a_share_however_long_it_is():
+    reads, _ = fit(used_to(100), [*[(1, 100, 2**17)] * 50, (1, 128_000, 2**17.5)])
+    assert (reads[-1], sum(reads)) == (sum(reads) // 4, 133_000 // 33)
+
+
 def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
     meter, rng = Meter(), np.random.default_rng(0)
     for number, tokens in enumerate(rng.integers(1000, 4000, 48)):

@@ -17,6 +17,9 @@ _PASSES = 32
 _MOST_HURRIED = 2
 """A pass reads half of the queued prompts, up to this multiple of its usual reading. A slow server spends
 nearly half of its time on prompts anyway, and would otherwise take seconds to clear those of one stall."""
+_LONG_WAIT, _ELDEST_SHARE = 4096, 1 / 4
+"""From this urgency, which a first token has after about 2 s, the most urgent prompt gets this share of each
+pass's reading. By urgency for each token alone, a long prompt's wait would have no bound."""
 
 
 class Budget:
@@ -42,6 +45,15 @@ class Budget:
         budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading, allowance + reserved)
         if queued == allowance and unread.sum() + nodes.sum() <= budget:
             return unread, np.ones(len(nodes), np.bool_)
+        waited, own = urgency * (prompts > 0), np.zeros_like(unread)
+        if waited[eldest := waited.argmax()] >= _LONG_WAIT:
+            own[eldest] = share = min(int(prompts[eldest]), int(_ELDEST_SHARE * allowance))
+            unread, prompts, allowance, budget = (
+                unread - own,
+                prompts - own,
+                allowance - share,
+                budget - share,
+            )
         order = np.argsort(-urgency / (nodes + unread + tuning.session_tokens), kind="stable")
         read = (
             np.diff(np.minimum(np.cumsum(prompts[order]), allowance), prepend=0) + (unread - prompts)[order]
@@ -51,4 +63,4 @@ class Budget:
         left[going] = np.maximum(left[going], reserved - (np.cumsum(used[going]) - used[going]))
         reads, served = np.empty_like(unread), np.empty(len(nodes), np.bool_)
         reads[order], served[order] = np.clip(left, 0, read), left > 0
-        return reads, served
+        return reads + own, served
