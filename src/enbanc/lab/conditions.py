@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
@@ -16,6 +17,8 @@ from enbanc.errors import Explained
 _Content = TypeVar("_Content")
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
 _Amount = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+_STATE_KIB, _LAN_GBIT_S = 128, 25
+"""Of a model of 8 billion parameters in 16 bits, and of a rack."""
 
 
 class ConditionsError(Explained, ValueError):
@@ -35,10 +38,21 @@ class Firm(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
     stalls_per_s: _Amount = 0
     servers: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
     """How many it runs, whatever `--servers-per-firm` says."""
+    state_kib: _Amount | None = None
+    """The size of one token's model state."""
+    lan_gbit_s: _Amount | None = None
+    """The rate of each server's port on the firm's own network. At 0 they cannot reach each other."""
 
     def __post_init__(self) -> None:
         if self.stall_ms[0] > self.stall_ms[1]:
             raise ValueError("stall_ms is [shortest, longest]")
+
+    @property
+    def state_us(self) -> float:
+        """For how long one token's state occupies a port. Where reading takes time, state is never free."""
+        kib = _STATE_KIB * bool(self.position_us) if self.state_kib is None else self.state_kib
+        gbit_s = _LAN_GBIT_S if self.lan_gbit_s is None else self.lan_gbit_s
+        return kib * 1024 * 8 / (gbit_s * 1e3) if gbit_s else math.inf
 
 
 class Drafter(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -103,6 +117,7 @@ NAMED: dict[str, Callable[[], Conditions]] = {
     "small-drafter": lambda: replace(reference(), drafter=_SMALL_DRAFTER),
     "full-drafter": lambda: replace(reference(), drafter=Drafter("public", pass_ms=20, position_us=10)),
     "large-models": _varied(lambda _, firm: replace(firm, position_us=60, servers=4), drafter=_SMALL_DRAFTER),
+    "two-servers": _varied(lambda _, firm: replace(firm, position_us=60, servers=2), drafter=_SMALL_DRAFTER),
 }
 
 
