@@ -39,7 +39,7 @@ async def test_she_sees_a_key_that_the_operator_issued_and_then_revoked(rig: Rig
 
 async def test_an_expired_key_opens_nothing(rig: Rig) -> None:
     user = (await rig.user.get("/v1/me"))["id"]
-    for lifetime_s, status in [(600, 200), (-1, 401)]:
+    for lifetime_s, status in [(-1, 401), (600, 200)]:
         key = await rig.store.accounts.add_key(user, origin="sign_in", expires_at=time.time() + lifetime_s)
         await Client(rig.http, rig.url, key).get("/v1/me", status)
 

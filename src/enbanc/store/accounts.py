@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from enbanc.store.database import Batch, Database, Row, Statement
-from enbanc.store.errors import KeyRevoked, LastAdminKey, TooManyKeys
+from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys
 from enbanc.store.inventory import lost, read_whole, require, same, unlisting
 from enbanc.store.lookups import Lookups
 
@@ -112,6 +112,7 @@ class Accounts:
         """Gives a user one more key, a fresh one by default. A revoked key stays revoked.
 
         `by` is the id of the key that asks, which must be valid still. Raises `KeyRevoked` or `TooManyKeys`.
+        A sign-in's key expires a fixed time after its login, and must be her latest. Raises `LoginSpent`.
         """
         key, now = key or new_key(), time.time()
         room = Statement(
@@ -127,7 +128,15 @@ class Accounts:
                ON CONFLICT DO NOTHING""",
             (key_id(key), user, now, origin, label, expires_at),
         )
-        if not await self._as(by, *[room] * (origin == "user"), insert):
+        unspent = Statement(
+            """SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM keys
+               WHERE user_id = $1 AND origin = 'sign_in' AND expires_at >= $2 AND id <> $3)""",
+            (user, expires_at, key_id(key)),
+            guard=True,
+        )
+        if not await self._as(by, *{"user": [room], "sign_in": [unspent]}.get(origin, []), insert):
+            if origin == "sign_in":
+                raise LoginSpent("this login has been used")
             raise TooManyKeys(f"you have made {MOST_OWN_KEYS} keys; revoke one first")
         return key
 

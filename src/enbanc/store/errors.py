@@ -35,6 +35,10 @@ class TooManyKeys(StoreError):
     """The user has made as many keys as she may."""
 
 
+class LoginSpent(StoreError):
+    """This login at the user's provider, or a later one, has been given its key already."""
+
+
 class LastAdminKey(StoreError):
     """The revocation would leave no admin key."""
 

@@ -1,7 +1,9 @@
 """A release on the page takes back no Hide that she has made since she chose it."""
 
+import asyncio
+
 import pytest
-from playwright.async_api import Page, expect
+from playwright.async_api import Page, Route, expect
 
 from tests.gateway.page.browser import NEEDS_BROWSER, button, hold, press, previewed, sign_in
 from tests.gateway.page.test_previews import NAME, drafts, sent
@@ -92,15 +94,16 @@ async def test_she_can_release_again_once_she_has_seen_the_later_hide(page: Page
     assert await sent(rig, await press(page, "Start drafting")) == TEXT
 
 
-async def test_another_seed_that_waited_for_a_stop_takes_back_no_hide(page: Page, rig: Rig) -> None:
+async def test_another_seed_that_is_held_up_takes_back_no_hide(page: Page, rig: Rig) -> None:
     parent = await rig.user.create(NAME, matter="Sale", mask=True)
     draft = await rig.user.create(TEXT, parent=parent, mask={"release": [NAME]})
     await sign_in(page, f"{rig.url}/#/draft/{draft}", rig.user.key)
-    slow = await hold(page, "POST", "**/cancel")
+    starts: asyncio.Queue[Route] = asyncio.Queue()
+    await page.route("**/v1/sessions", lambda route: starts.put_nowait(route))
     await button(page, "Try another seed").click()
-    await slow.reached.wait()
+    unsent = await starts.get()
     await rig.user.create(NAME, matter="Sale", mask={"hide": [NAME]})
     async with page.expect_response("**/v1/sessions") as answer:
-        slow.arrive()
+        await unsent.continue_()
     assert (await answer.value).status == 409
     await expect(page.locator("#would-get")).to_have_text("[Party 1] shall pay")

@@ -175,6 +175,23 @@ async def test_a_reload_in_an_outage_keeps_the_tabs_key(
         assert not await page.evaluate("window.old")
 
 
+async def test_another_seed_stops_a_draft_only_once_it_has_started(page: Page, rig: Rig) -> None:
+    await type_opening(page, rig, "The Licensee")
+    paused = await press(page, "Start drafting")
+    rig.puppet.report(["firm-01"])
+    await expect(page.locator("#draft-state")).to_have_text("Paused")
+    await button(page, "Try another seed").click()
+    await expect(page.locator("#draft-problem")).to_contain_text("no answer from firm-01")
+    assert (await rig.store.sessions.get(paused)).open and await drafts(rig) == 1
+    rig.puppet.report([])
+    await press(page, "Try another seed")
+
+    async def stopped() -> bool:
+        return (await rig.store.sessions.get(paused)).finish_reason == "cancelled"
+
+    await until(stopped)
+
+
 async def test_an_alternative_that_starts_anew_is_not_called_unsent(page: Page, rig: Rig) -> None:
     async def lose_the_second_answer(route: Route) -> None:
         if route.request.headers.get("idempotency-key", "").endswith("-1"):

@@ -25,7 +25,7 @@ class Careless:
         self.claims: dict[str, object] = {"name": "Jo Li", "groups": "lawyers"}
         self.user_info: dict[str, object] = {}
         self.refusal: dict[str, str] | None = None
-        self.login_age_s: int | None = None
+        self.login_age_s: float | None = 0
         self._rig, self._key = rig, ECKey.generate_key()
 
     async def start(self, folder: Path, more: str = "") -> Self:
@@ -55,7 +55,7 @@ class Careless:
                 return web.json_response(self.refusal, status=401)
             case "/token_endpoint":
                 claims = {"iss": self._issuer, "aud": "c", "sub": "jo", "iat": now, "exp": now + 60}
-                claims |= {} if self.login_age_s is None else {"auth_time": now - self.login_age_s}
+                claims |= {} if self.login_age_s is None else {"auth_time": time.time() - self.login_age_s}
                 claims |= {"nonce": (await request.post())["code"], **self.claims}
                 token = jwt.encode({"alg": "ES256"}, claims, self._key)
                 return web.json_response({"id_token": token, "access_token": "t"})

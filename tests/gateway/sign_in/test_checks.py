@@ -1,5 +1,6 @@
 """What no honest provider sends, and what an operator may mistype."""
 
+import asyncio
 import time
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from joserfc import jwt
 from joserfc.jwk import ECKey, KeySet, OctKey
+from yarl import URL
 
 from enbanc.errors import ConfigError
 from enbanc.gateway.replies import ApiError
@@ -18,10 +20,6 @@ from tests.gateway.sign_in.careless import Careless
 
 PROVIDER = providers.Provider("https://id.firm.test", "enbanc")
 KEY, OTHER_KEY, SHARED = ECKey.generate_key(), ECKey.generate_key(), OctKey.generate_key()
-
-TRUSTS_IAT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a login's age is counted from `iat`"
-)
 
 
 def check(key: ECKey | OctKey = KEY, **changes: object) -> str:
@@ -105,27 +103,57 @@ async def test_user_info_about_somebody_else_admits_nobody(careless: Careless) -
         await careless.finish(status)
 
 
-@pytest.mark.parametrize("backdated_s", [0, pytest.param(300, marks=TRUSTS_IAT)])
-async def test_a_login_from_before_the_sign_out_is_refused(careless: Careless, backdated_s: int) -> None:
-    assert (await careless.finish(401, max_age=60))["error"]["code"] == "login_unconfirmed"
-    now = int(time.time())
-    careless.claims |= {"auth_time": now - 3600, "iat": now - backdated_s}
-    assert (await careless.finish(401, max_age=3500))["error"]["code"] == "still_signed_in"
-    await careless.finish(201, max_age=3700)
+async def refusal(careless: Careless, **more: object) -> str:
+    return (await careless.finish(401, **more))["error"]["code"]
 
 
-async def test_a_token_that_is_dated_before_its_login_does_not_make_that_look_new(careless: Careless) -> None:
-    now = int(time.time())
-    careless.claims |= {"auth_time": now - 200, "iat": now - 300}
-    assert (await careless.finish(401, max_age=190))["error"]["code"] == "still_signed_in"
-    await careless.finish(201, max_age=290)
+async def test_the_gateway_has_the_provider_ask(rig: Rig, careless: Careless) -> None:
+    query = URL((await Client(rig.http, careless.site, "").call("POST", "/v1/sign-in/a"))["url"]).query
+    assert (query["prompt"], query["max_age"]) == ("login", "0")
+
+
+@pytest.mark.parametrize("asked", [{}, {"max_age": 86_400}])
+@pytest.mark.parametrize("backdated_s", [0, 300])
+async def test_an_old_login_is_refused_whatever_the_caller_asks(
+    careless: Careless, backdated_s: int, asked: dict
+) -> None:
+    careless.claims["iat"] = int(time.time()) - backdated_s
+    for careless.login_age_s in (3600, 301, 200, 121):
+        assert await refusal(careless, **asked) == "still_signed_in"
+    careless.login_age_s = 60
+    await careless.finish(201, **asked)
+
+
+@pytest.mark.parametrize("auth_time", [None, "now", 1e15, 10**400, float("nan")], ids=range(5))
+async def test_a_login_with_no_credible_time_is_refused(careless: Careless, auth_time: object) -> None:
+    careless.login_age_s = None
+    careless.claims |= {} if auth_time is None else {"auth_time": auth_time}
+    assert await refusal(careless) in ("login_unconfirmed", "sign_in_failed")
+
+
+async def test_a_login_gives_one_key_even_after_its_sign_out(rig: Rig, careless: Careless) -> None:
+    careless.claims["auth_time"] = at = int(time.time()) - 10
+    tries = await asyncio.gather(*(careless.finish(201) for _ in range(4)), return_exceptions=True)
+    [issued] = [each for each in tries if isinstance(each, dict)]
+    await Client(rig.http, rig.url, issued["key"]).call("POST", "/v1/sign-out")
+    for careless.claims["auth_time"] in (at, at - 1):
+        assert await refusal(careless) == "still_signed_in"
+    careless.claims["auth_time"] = at + 1
+    await careless.finish(201)
+    careless.claims["sub"] = "bob"
+    await careless.finish(201)
+
+
+async def test_an_operator_can_allow_a_slow_provider_longer(rig: Rig, tmp_path: Path) -> None:
+    slow = await Careless(rig).start(tmp_path, "login_within_s = 400")
+    for slow.login_age_s, status in (401, 401), (300, 201):
+        await slow.finish(status)
 
 
 async def test_an_operator_can_vouch_only_for_a_login_with_no_time(rig: Rig, tmp_path: Path) -> None:
     silent = await Careless(rig).start(tmp_path, "always_asks = true")
-    await silent.finish(201, max_age=60)
-    silent.claims["auth_time"] = int(time.time()) - 3600
-    assert (await silent.finish(401, max_age=60))["error"]["code"] == "still_signed_in"
+    for silent.login_age_s, status in (3600, 401), (None, 201), (None, 201):
+        await silent.finish(status)
 
 
 async def test_a_keys_id_ends_a_sign_in_and_nothing_else(rig: Rig, careless: Careless) -> None:

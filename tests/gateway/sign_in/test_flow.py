@@ -25,7 +25,14 @@ async def arrival(nobody: Client, firm: str, login: str) -> dict[str, str]:
     return {"code": answer["code"], "verifier": departure["verifier"]}
 
 
+async def next_second() -> None:
+    """The provider dates logins in whole seconds, so one user's two in the same second are one login."""
+    began = int(time.time())
+    await until(lambda: int(time.time()) > began)
+
+
 async def enter(rig: Rig, site: str, firm: str, login: str, finish_at: str | None = None) -> Client:
+    await next_second()
     body = await arrival(Client(rig.http, site, ""), firm, login)
     issued = await Client(rig.http, finish_at or site, "").call(
         "POST", f"/v1/sign-in/{firm}/finish", 201, json=body
@@ -61,6 +68,21 @@ async def test_the_admin_key_cannot_reach_her_drafts(rig: Rig, site: str) -> Non
         await outsider.get(f"/v1/sessions/{draft}", 404)
     own = await jo.call("POST", "/v1/keys", 201, json={})
     assert own["expires_at"] == pytest.approx(time.time() + 90 * 86_400, abs=600)
+
+
+async def test_taking_the_demand_out_of_the_address_does_not_reuse_her_login(rig: Rig, site: str) -> None:
+    nobody = Client(rig.http, site, "")
+    async with aiohttp.ClientSession(cookie_jar=aiohttp.CookieJar(unsafe=True)) as browser:
+        for status in (201, 401):
+            departure = await nobody.call("POST", "/v1/sign-in/north")
+            url = URL(departure["url"], encoded=True)
+            if status == 201:
+                back = await browser.get((await browser.get(url)).url.with_query(login="jo"))
+            else:  # The provider has her cookie, and shows no form.
+                back = await browser.get(url.without_query_params("prompt", "max_age"))
+            code = URL(back.history[-1].headers["Location"].removeprefix("../#")).query["code"]
+            body = {"code": code, "verifier": departure["verifier"]}
+            await nobody.call("POST", "/v1/sign-in/north/finish", status, json=body)
 
 
 async def test_a_code_works_once_for_its_own_browser_firm_and_group(rig: Rig, site: str) -> None:

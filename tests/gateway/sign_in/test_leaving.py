@@ -7,15 +7,17 @@ import pytest
 from playwright.async_api import Page, expect
 
 from tests.client.line import line_to
-from tests.gateway.page.browser import NEEDS_BROWSER, button, settled, sign_in
+from tests.gateway.page.browser import ANSWERED, NEEDS_BROWSER, button, hold, settled, sign_in
 from tests.gateway.rig import Rig, until
 from tests.gateway.sign_in.careless import Careless
+from tests.gateway.sign_in.test_flow import next_second
 
 pytestmark = NEEDS_BROWSER
-JO, NOT_ASKED, TOO_SLOW = "Jo Li · a", "still signed in at your firm's", "Too much time"
+JO, NOT_ASKED = "Jo Li · a", "too old, or has been used"
 
 
 async def enter(page: Page, site: str) -> None:
+    await next_second()
     await page.goto(site)
     await button(page, "Continue with your firm").click()
     await page.get_by_label("Login").fill("jo")
@@ -88,103 +90,61 @@ async def test_signing_out_offline_revokes_every_tabs_key_later(
     await until(revoked)
 
 
-async def stop_the_clock(page: Page, site: str) -> None:
-    """Opens the page with a clock that only `passes` moves, so that a busy machine changes no outcome."""
-    await page.add_init_script("""{
-      Date.now = () => Number(localStorage.clock ?? 1e12);
-      const restamped = location.href.replace(/returned_at=\\d+/, `returned_at=${Date.now()}`);
-      if (restamped !== location.href) history.replaceState(null, "", restamped);
-    }""")
-    await page.goto(site)
-
-
-async def passes(page: Page, seconds: int) -> None:
-    await page.evaluate("(s) => { localStorage.clock = Date.now() + s * 1000; }", seconds)
-
-
-async def tries(page: Page, careless: Careless, login_age_s: int, taking_s: int = 0) -> str:
+async def tries(page: Page) -> str:
     """Her name, or the refusal, once she is back from the provider."""
-    careless.login_age_s = login_age_s
-    await passes(page, taking_s)
-    await page.evaluate("(s) => { const then = Date.now() - s * 1000; Date.now = () => then; }", taking_s)
     async with page.expect_response("**/finish"):
         await button(page, "Continue with your firm").click()
     return await page.locator("#sign-in-problem, #who").filter(has_text=re.compile(".")).inner_text()
 
 
-async def test_a_provider_that_does_not_ask_admits_only_a_login_made_since(
-    page: Page, careless: Careless
-) -> None:
-    await stop_the_clock(page, careless.site)
-    assert NOT_ASKED in await tries(page, careless, 3600)
-    assert await tries(page, careless, 0) == JO
-    await button(page, "Sign out").click()
-    await expect(page.get_by_role("status")).to_contain_text("sign out there too")
-    assert NOT_ASKED in await tries(page, careless, 5)
-
-
-@pytest.mark.parametrize(("taking_s", "refusal"), [(0, NOT_ASKED), (60, TOO_SLOW)], ids=["quick", "slow"])
-async def test_a_refused_try_does_not_admit_a_login_made_before_the_next(
-    page: Page, careless: Careless, taking_s: int, refusal: str
-) -> None:
-    await stop_the_clock(page, careless.site)
-    assert refusal in await tries(page, careless, 3600, taking_s)
-    await passes(page, 200)
-    assert NOT_ASKED in await tries(page, careless, 100)  # She has logged in for another tab, and gone.
-
-
-async def test_a_slow_provider_that_does_not_ask_admits_her_once_she_signs_out_there(
-    page: Page, careless: Careless
-) -> None:
-    await stop_the_clock(page, careless.site)
-    assert TOO_SLOW in await tries(page, careless, 40, 60)
-    assert NOT_ASKED in await tries(page, careless, 45)
-    assert await tries(page, careless, 40, 60) == JO
-
-
-async def test_a_slow_try_in_another_tab_does_not_end_the_longer_wait(page: Page, careless: Careless) -> None:
-    for tab in page, await page.context.new_page():
-        await stop_the_clock(tab, careless.site)
-        assert TOO_SLOW in await tries(tab, careless, 40, 60)
-    await page.wait_for_function("() => Date.now() === 1e12 + 120_000")
-    assert await tries(page, careless, 40, 60) == JO
-
-
-@pytest.mark.parametrize("end", ["time", "sign-in", "sign-out"])
-async def test_the_longer_wait_ends(page: Page, rig: Rig, careless: Careless, end: str) -> None:
-    await stop_the_clock(page, careless.site)
-    assert TOO_SLOW in await tries(page, careless, 40, 60)
-    other = await page.context.new_page()
-    if end == "time":
-        await passes(page, 601)
-    elif end == "sign-in":
-        await stop_the_clock(other, careless.site)
-        assert await tries(other, careless, 0) == JO
-    else:
-        await sign_in(other, careless.site, rig.user.key)
-        await button(other, "Sign out").click()
-        await expect(other.locator("#sign-in")).to_be_visible()
-    await page.wait_for_function("(end) => end === 'time' || !localStorage['enbanc.slow-sign-in']", arg=end)
-    assert TOO_SLOW in await tries(page, careless, 40, 60)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a login that she left behind")
-async def test_her_own_login_admits_her_though_it_is_dated_before_her_press(
-    page: Page, careless: Careless
-) -> None:
-    await stop_the_clock(page, careless.site)
-    assert await tries(page, careless, 20, 5) == JO or await tries(page, careless, 20, 5) == JO
-
-
-async def test_a_provider_that_reports_no_login_admits_nobody_on_any_try(
+async def test_a_provider_that_does_not_ask_admits_each_fresh_login_once(
     page: Page, careless: Careless
 ) -> None:
     await page.goto(careless.site)
-    for _ in range(3):
-        async with page.expect_response("**/finish") as answer:
-            await button(page, "Continue with your firm").click()
-        assert (await answer.value).status == 401
-        await expect(page.get_by_role("alert")).to_contain_text("does not say whether it asked")
+    careless.claims["auth_time"] = time.time() - 3600
+    assert NOT_ASKED in await tries(page)
+    careless.claims["auth_time"] = time.time() - 20  # At its portal, before she pressed the button.
+    assert await tries(page) == JO
+    await button(page, "Sign out").click()
+    await expect(page.get_by_role("status")).to_contain_text("sign out there too")
+    assert NOT_ASKED in await tries(page)
+
+
+@pytest.mark.parametrize("key_is", ["pasted", "being checked"])
+async def test_a_key_in_another_tabs_form_does_not_outlive_her_sign_out(
+    page: Page, rig: Rig, key_is: str
+) -> None:
+    other = await page.context.new_page()
+    await other.goto(rig.url)
+    await other.get_by_label("Your key").fill(rig.user.key)
+    await sign_in(page, rig.url, rig.user.key)
+    held = await hold(other, "GET", "**/v1/me")
+    if key_is == "being checked":
+        await button(other, "Sign in").press("Enter")
+        await until(held.reached.is_set)
+    stays = await hold(other, "GET", f"{rig.url}/")  # So the answer still finds the page that asked.
+    await button(page, "Sign out").click()
+    await expect(other.locator("body")).to_have_text("You are signed out.")
+    held.arrive()
+    if key_is == "being checked":
+        await other.wait_for_function(ANSWERED, arg="v1/me")
+    assert "enb-" not in await other.evaluate("JSON.stringify([sessionStorage, localStorage])")
+    stays.arrive()
+    await expect(other.get_by_label("Your key")).to_have_value("")
+
+
+async def test_signing_out_with_a_dead_key_asks_before_it_erases_her_text(page: Page, rig: Rig) -> None:
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("Opening words").fill("Unsent words")
+    await rig.admin.call("POST", f"/v1/admin/users/{(await rig.user.get('/v1/me'))['id']}/revoke")
+    await page.get_by_label("Opening words").fill("Unsent words, and more")
+    await expect(page.locator("#revoked")).to_be_visible()
+    await button(page, "Sign out").click()  # With no listener, the question is declined.
+    assert "and more" in await page.evaluate("JSON.stringify(sessionStorage)")
+    page.once("dialog", lambda dialog: dialog.accept())
+    await button(page, "Sign out").click()
+    await expect(button(page, "Sign in")).to_be_visible()
+    assert "Unsent" not in await page.evaluate("JSON.stringify(sessionStorage)")
 
 
 @pytest.mark.parametrize("traces", ["kept", "cleared"])

@@ -29,8 +29,6 @@ _Answer = TypeVar("_Answer")
 
 _ALGORITHMS = [f"{family}{bits}" for family in ("RS", "PS", "ES") for bits in (256, 384, 512)]
 _CLOCK_SKEW_S = 120
-_ROUNDING_S = 2
-"""A token's times are whole seconds, and it is issued a moment after the page asks."""
 _DISCOVER_EVERY_S = 600
 _MOST_BYTES = 1 << 20
 
@@ -69,21 +67,18 @@ class RelyingParty:
             nonce=nonce(verifier),
             code_challenge=create_s256_code_challenge(verifier),
             code_challenge_method="S256",
+            prompt="login",  # Nothing shows whether the person whom the provider remembers is still here.
+            max_age=0,
         )
         return str(url)
 
-    async def redeem(self, code: str, verifier: str, max_age: float | None = None) -> Claims:
-        """The claims of the person who was given this code, if she may enter.
-
-        With `max_age`, she must have logged in at the provider within that many seconds.
-        """
-        asked_at = time.time()
+    async def redeem(self, code: str, verifier: str) -> Claims:
+        """The claims of the person who was given this code, if she has just logged in and may enter."""
         provider, metadata = self.provider, await self._discover()
         tokens = await self._exchange(metadata, code, verifier)
         keys = await self._ask(metadata.jwks_uri, Claims)  # Never cached, so a rotation needs no handling.
         claims = verified(tokens.id_token, keys, provider, verifier)
-        if max_age is not None and ("auth_time" in claims or not provider.always_asks):
-            _require_login(claims, max_age, asked_at)
+        claims["auth_time"] = _fresh_login(claims, provider)
         if metadata.userinfo_endpoint and not claims.keys() >= {"name", *provider.claims}:
             bearer = {"Authorization": f"Bearer {tokens.access_token}"}
             more = await self._ask(metadata.userinfo_endpoint, Claims, headers=bearer)
@@ -178,18 +173,28 @@ def one_line(value: object, most: int) -> str:
     return "".join(character if character.isprintable() else " " for character in text)
 
 
-def _require_login(claims: Claims, max_age: float, asked_at: float) -> None:
-    """Some providers ignore `prompt=login`. Both times are taken to be by one clock of the provider's."""
-    if not isinstance(logged_in_at := claims.get("auth_time"), int | float):
-        message = "your firm's sign-in service does not say whether it asked who you are; tell the operator"
+def not_asked() -> ApiError:
+    message = (
+        "that login is too old, or has been used; try again, and if your firm's sign-in service "
+        "does not ask who you are, sign out there first"
+    )
+    return ApiError(401, "still_signed_in", message)
+
+
+def _fresh_login(claims: Claims, provider: Provider) -> float:
+    """When she logged in. A caller can take `prompt=login` out of the address, and some providers ignore it.
+
+    The age is by our own clock, since some providers backdate `iat`.
+    """
+    now = time.time()
+    logged_in_at = claims.get("auth_time", now if provider.always_asks else None)
+    if not isinstance(logged_in_at, int | float) or not logged_in_at <= now + _CLOCK_SKEW_S:
+        message = "your firm's sign-in service does not say when it asked who you are; tell the operator"
         raise ApiError(401, "login_unconfirmed", message)
-    is_backdated = claims["iat"] + _ROUNDING_S < logged_in_at  # Then only our own clock can tell the age.
-    if (asked_at if is_backdated else claims["iat"]) - logged_in_at > max_age + _ROUNDING_S:
-        message = (
-            "somebody is still signed in at your firm's sign-in service, which did not ask "
-            "who you are; sign out there, and then try again"
-        )
-        raise ApiError(401, "still_signed_in", message)
+    if logged_in_at < now - provider.login_within_s:
+        structlog.get_logger().info("a login was too old", issuer=provider.issuer, at=logged_in_at, now=now)
+        raise not_asked()
+    return logged_in_at
 
 
 def _stated(body: bytearray) -> Claims:

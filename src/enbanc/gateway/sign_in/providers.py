@@ -20,8 +20,14 @@ class Provider(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     scope: str = "openid profile email"
     claims: dict[str, str] = {}
     """Who may enter: each of these claims must have this value, or be a list that holds it."""
+    login_within_s: Annotated[int, msgspec.Meta(ge=10, le=900)] = 120
+    """The age up to which a login admits whoever brings it first."""
     always_asks: bool = False
-    """The operator has seen it obey `prompt=login`, so it may leave out the time of the login."""
+    """Admits tokens that leave out the time of the login. It is off since such a login cannot be checked.
+
+    Turn it on only if the provider cannot send `auth_time`, and obeys `prompt=login`. See
+    journal/fresh-logins.md.
+    """
 
     def __post_init__(self) -> None:
         if not is_private(self.issuer):

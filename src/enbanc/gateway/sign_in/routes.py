@@ -1,7 +1,6 @@
 """The routes that need no key, because they are how a lawyer gets one, or ends one that she has erased."""
 
 import secrets
-import time
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Annotated
@@ -16,8 +15,9 @@ from enbanc.gateway import keys
 from enbanc.gateway.context import GATEWAY, ID, body
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, reply
-from enbanc.gateway.sign_in.oidc import Claims, RelyingParty, one_line
+from enbanc.gateway.sign_in.oidc import Claims, RelyingParty, not_asked, one_line
 from enbanc.gateway.sign_in.providers import Providers
+from enbanc.store.errors import LoginSpent
 
 routes = web.RouteTableDef()
 
@@ -40,11 +40,9 @@ class Departure(msgspec.Struct):
     verifier: str
 
 
-class Arrival(msgspec.Struct, forbid_unknown_fields=True):
+class Arrival(msgspec.Struct):
     code: str
     verifier: Annotated[str, msgspec.Meta(pattern=r"^[0-9A-Za-z_-]{43,128}$")]
-    max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    """A login that is older than this many seconds is refused."""
 
 
 def mount(app: web.Application, providers: Providers) -> None:
@@ -80,10 +78,7 @@ async def come_back(request: web.Request) -> web.Response:
     """The provider sends the browser here. The page gets the answer in a fragment, which no log records."""
     if "error" in request.query and (party := request.app[_PARTIES].get(request.match_info["firm"])):
         party.log_refusal(request.query)
-    answer = {name: request.query.get(name, "") for name in ("code", "state", "error", "returned_at")}
-    # A page cannot see who began its navigation. These are the browser's words, which no provider can set.
-    answer["pressed"] = request.headers.get("Sec-Fetch-User", "")
-    answer["from"] = request.headers.get("Sec-Fetch-Site", "")
+    answer = {name: request.query.get(name, "") for name in ("code", "state", "error")}
     fragment = urlencode({"firm": request.match_info["firm"], **answer}, errors="replace")
     return web.Response(status=303, headers={"Location": f"../#sign-in?{fragment}"})
 
@@ -92,7 +87,7 @@ async def come_back(request: web.Request) -> web.Response:
 async def finish(request: web.Request) -> web.Response:
     gateway, firm, party = request.app[GATEWAY], request.match_info["firm"], _party(request)
     arrival = await body(request, Arrival, _MAX_BODY)
-    claims = await party.redeem(arrival.code, arrival.verifier, arrival.max_age)
+    claims = await party.redeem(arrival.code, arrival.verifier)
     enrol = partial(
         gateway.store.accounts.sign_in,
         party.provider.issuer,
@@ -103,7 +98,11 @@ async def finish(request: web.Request) -> web.Response:
     )
     # A code works once, so the handler must not be run again from its start.
     user = await outwait(enrol, gateway.config.store_wait_s)
-    issued = await keys.issue(gateway, user, origin="sign_in", expires_at=time.time() + _SIGNED_IN_S)
+    expires_at = claims["auth_time"] + _SIGNED_IN_S  # From her login, so that the store knows it again.
+    try:
+        issued = await keys.issue(gateway, user, origin="sign_in", expires_at=expires_at)
+    except LoginSpent:
+        raise not_asked() from None
     structlog.get_logger().info("signed in", firm=firm, user=user.id)
     return reply(issued, 201)
 

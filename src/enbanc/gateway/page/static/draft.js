@@ -165,9 +165,9 @@ export class Draft {
       if (masking && !session.matter) body.mask = masking.terms;
       const now = masking && (await preview(this.#api, body));
       if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
-      await stop(this.#api, session, signal, this.#problem);
       if (signal.aborted || this.#deleting === signal) return;
       await this.#await(start(this.#api, formSlot("again", id), { body, read: now, count }), signal);
+      await stop(this.#api, session, signal, this.#problem); // Not before, since the start may be refused.
     } catch (error) {
       if (signal.aborted) throw error;
       if (error.code === "preview_changed") return this.#reseed(session, count, parent);

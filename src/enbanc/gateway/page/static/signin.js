@@ -1,17 +1,18 @@
-// Signing in and out. The key lasts as long as the tab shows this page, unless its owner asks for longer.
+// Signing in and out. The key lasts as long as the tab shows this page (see tab.js), unless its owner asks for longer.
 
 import { ALWAYS, Api, persist } from "./api.js";
 import { byId, element, say } from "./dom.js";
 import { dropAll, holdsWork, keep, recall } from "./kept.js";
 import { mountKeys } from "./keys.js";
-import { beganBefore, startWorker } from "./navigation.js";
 import { retrying } from "./refusals.js";
-import { endSso, finishSso, offerSso, revokeEnded } from "./sso.js";
+import { abandonSso, endSso, finishSso, isReturn, offerSso, revokeEnded } from "./sso.js";
 
 const SLOW_MS = 1000;
 const ERASES =
   "This tab holds unsent text from another account, which this one may not see. Sign in and erase that text? " +
   "To keep it, cancel, and sign in with a key of the account that wrote it.";
+const ERASES_HERS =
+  "Signing out erases the text that you have not sent. To keep it, cancel, and choose “sign in again”. Sign out?";
 
 /** Wait for a key of the right kind, then show the application. Returns `{api, me}`. */
 export async function signIn({ admin }) {
@@ -21,8 +22,6 @@ export async function signIn({ admin }) {
   const mark = `${slot}.mark`;
   /** The name of whoever asked to stay signed in. */
   const owner = `${slot}.owner`;
-  /** When this tab last left the page. */
-  const left = `${slot}.left`;
   const signedOut = () => !localStorage.getItem(mark) || sessionStorage.getItem(mark) !== localStorage.getItem(mark);
   const stored = () => sessionStorage.getItem(slot) ?? localStorage.getItem(slot);
   const form = byId("sign-in");
@@ -54,29 +53,42 @@ export async function signIn({ admin }) {
     if (localStorage.getItem(slot) === key) for (const item of [slot, owner]) localStorage.removeItem(item);
   }
 
-  function takeOver({ id }) {
+  /** From her first touch of the form on, the next sign-out ends whatever this tab has or is waiting for. */
+  function takeMark() {
+    if (sessionStorage.getItem(mark)) return;
     localStorage.setItem(mark, localStorage.getItem(mark) ?? crypto.getRandomValues(new Uint32Array(2)));
     sessionStorage.setItem(mark, localStorage.getItem(mark));
+  }
+
+  function takeOver({ id }) {
+    takeMark();
     if (admin || recall("user") === id) return;
     dropAll();
     keep("user", id);
   }
 
-  /** The stored key's user. There is no form meanwhile, since its answer would be taken for this one. */
-  async function resume(key) {
-    const name = !sessionStorage.getItem(slot) && localStorage.getItem(owner);
-    byId("resuming-who").textContent = name ? `${name} is signed in on this computer.` : "You are still signed in.";
+  /** What `work` gives, if it is not refused. There is no form meanwhile, since its answer would be taken for this one. */
+  async function waitFor(work, message) {
+    byId("resuming-who").textContent = message;
     const slow = setTimeout(() => (byId("resuming").hidden = false), SLOW_MS);
-    const waiting = retrying(byId("resuming-note"));
-    const me = await persist(() => check(key), ALWAYS, waiting).catch(refuse);
+    const result = await work.catch(refuse);
     clearTimeout(slow);
     byId("resuming").hidden = true;
+    return result;
+  }
+
+  /** The stored key's user. */
+  async function resume(key) {
+    const name = !sessionStorage.getItem(slot) && localStorage.getItem(owner);
+    const checking = persist(() => check(key), ALWAYS, retrying(byId("resuming-note")));
+    const me = await waitFor(checking, name ? `${name} is signed in on this computer.` : "You are still signed in.");
     if (!me) forget(key);
     return key === stored() ? me : null; // Or somebody signed out while this waited.
   }
 
   async function askForKey() {
     form.hidden = false;
+    form.oninput = form.onclick = takeMark;
     if (!admin) offerSso(form, refuse);
     for (;;) {
       form.elements.key.focus();
@@ -87,7 +99,7 @@ export async function signIn({ admin }) {
       form.elements.key.readOnly = true;
       const me = await check(key).catch(refuse);
       form.elements.key.readOnly = false;
-      if (!me) continue;
+      if (!me || signedOut()) continue;
       say(problem);
       if (!mayEnter(me)) continue;
       store(key, me, remember);
@@ -96,8 +108,10 @@ export async function signIn({ admin }) {
   }
 
   function clearTab(options) {
-    for (const name of [slot, mark, left]) sessionStorage.removeItem(name);
-    if (!admin) dropAll(options);
+    for (const name of [slot, mark]) sessionStorage.removeItem(name);
+    if (admin) return;
+    abandonSso();
+    dropAll(options);
   }
 
   async function leave() {
@@ -116,21 +130,18 @@ export async function signIn({ admin }) {
     leave();
   }
 
-  // A browser gives a closed tab its storage back when anybody reopens it. A reload differs in that it begins
-  // before the old page goes. A tab that the browser only put to sleep was never closed.
-  const reloaded = beganBefore(sessionStorage.getItem(left));
-  if (!reloaded && !document.wasDiscarded) sessionStorage.removeItem(slot);
-  const noteLeaving = () => sessionStorage.getItem(slot) && sessionStorage.setItem(left, Date.now());
-  addEventListener("pagehide", noteLeaving, { once: true });
-  addEventListener("pageshow", (event) => event.persisted && sessionStorage.removeItem(left));
-
   if (signedOut()) clearTab();
   revokeEnded();
-  startWorker();
   addEventListener("storage", () => sessionStorage.getItem(mark) && signedOut() && leave());
-  byId("sign-out").onclick = byId("stop-resuming").onclick = signOut;
-  const arrival = !admin && (await finishSso().catch(refuse));
-  if (arrival && mayEnter(arrival)) {
+  let keyRefused = false;
+  addEventListener("key-refused", () => (keyRefused = true));
+  // With a dead key she signs out in order to sign in again, and not to leave.
+  byId("sign-out").onclick = () => {
+    if (!keyRefused || admin || !holdsWork() || confirm(ERASES_HERS)) signOut();
+  };
+  byId("stop-resuming").onclick = signOut;
+  const arrival = !admin && isReturn() && (await waitFor(finishSso(), "Signing you in…"));
+  if (arrival && !signedOut() && mayEnter(arrival)) {
     store(arrival.key, arrival, arrival.remember);
     takeOver(arrival);
   }

@@ -1,34 +1,17 @@
-"""Chromium imitates what Firefox 153 was seen to do."""
+"""A reload keeps a tab's key, and nothing else does. For Firefox's clock, Chromium imitates version 153."""
 
 import time
 
 import pytest
-from aiohttp import web
 from playwright.async_api import Page, expect
 
 from enbanc.gateway.page import assets
-from tests.gateway.page.browser import NEEDS_BROWSER, bad_gateway, button, settled, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, bad_gateway, settled, sign_in
 from tests.gateway.rig import Rig
-from tests.gateway.sign_in import test_unfinished
-from tests.gateway.sign_in.careless import Careless
-from tests.gateway.sign_in.test_unfinished import (
-    STOPPED_CLOCKS,
-    depart_and_stay,
-    is_kept_out,
-    open_site,
-    outcome,
-    returns,
-)
+from tests.gateway.sign_in.test_unfinished import outcome
 
 pytestmark = NEEDS_BROWSER
 HOUR_MS = 3_600_000
-
-
-@pytest.fixture
-def _unnamed_reloads(monkeypatch: pytest.MonkeyPatch) -> None:
-    script, tag = assets._files()["worker.js"]
-    lacking = b"delete Request.prototype.isReloadNavigation;\n" + script
-    monkeypatch.setitem(assets._files(), "worker.js", (lacking, tag))
 
 
 async def misses_a_step(page: Page, step_ms: int) -> None:
@@ -44,41 +27,6 @@ async def she_goes(page: Page) -> None:
 async def signs_in_with_a_key(page: Page, rig: Rig) -> None:
     await sign_in(page, rig.url, rig.user.key)
     await expect(page.locator("#who")).to_contain_text("Ada")
-
-
-@pytest.mark.usefixtures("_unnamed_reloads")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holding it in Firefox lets a colleague in")
-async def test_a_reload_that_the_browser_does_not_name_waits_out_an_outage(
-    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    await signs_in_with_a_key(page, rig)
-    await settled(page)
-    await page.evaluate("navigator.serviceWorker.ready.then(() => true)")
-    serve, failures = assets._serve, iter([bad_gateway])
-
-    def away_once(request: web.Request, *rest: object) -> object:
-        return (next(failures, serve) if request.path == "/" else serve)(request, *rest)
-
-    monkeypatch.setattr(assets, "_serve", away_once)
-    assert (await page.reload()).ok
-    assert await outcome(page) == "app"
-
-
-@pytest.mark.usefixtures("_unnamed_reloads")
-async def test_a_return_by_such_a_reload_does_not_wait(
-    page: Page, careless: Careless, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    await test_unfinished.test_a_waiting_pages_return_does_not_wait_out_an_outage(page, careless, monkeypatch)
-
-
-async def test_an_open_tab_signs_in_after_the_clock_steps_back(page: Page, careless: Careless) -> None:
-    careless.login_age_s = 0
-    await page.add_init_script(STOPPED_CLOCKS)
-    await misses_a_step(page, -HOUR_MS)
-    await open_site(page, careless)
-    async with page.expect_event("domcontentloaded"):
-        await button(page, "Continue with your firm").click()
-    assert await outcome(page) == "app"
 
 
 async def test_a_reload_keeps_the_key_after_the_clock_steps_back(page: Page, rig: Rig) -> None:
@@ -101,18 +49,17 @@ async def test_a_tab_that_she_left_has_no_key_though_the_clock_steps(page: Page,
     assert await outcome(page) == "sign-in"
 
 
-async def test_an_error_page_finishes_no_return_after_the_clock_steps_forward(
-    page: Page, rig: Rig, careless: Careless, monkeypatch: pytest.MonkeyPatch
+async def test_reloading_the_error_page_of_a_later_visit_gives_no_key(
+    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    await misses_a_step(page, HOUR_MS)
-    provider = await depart_and_stay(page, careless)
+    await signs_in_with_a_key(page, rig)
+    await page.goto(f"{rig.url}/health")
+    await she_goes(page)
     with monkeypatch.context() as outage:
         outage.setattr(assets, "_serve", bad_gateway)
-        await returns(page, provider)
-        await expect(page.locator("body")).to_contain_text("Away")
-    await she_goes(page)
-    await page.evaluate("location.reload()")
-    await is_kept_out(page, rig)
+        await page.goto(rig.url)
+    await page.reload()
+    assert await outcome(page) == "sign-in"
 
 
 async def test_a_page_that_back_brings_from_the_cache_keeps_no_key_whatever_the_clock_shows(
@@ -128,7 +75,6 @@ async def test_a_page_that_back_brings_from_the_cache_keeps_no_key_whatever_the_
     assert await outcome(page) == "sign-in"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the clock tells a reload")
 async def test_a_load_that_waits_while_the_clock_repeats_her_leaving_has_no_key(page: Page, rig: Rig) -> None:
     await signs_in_with_a_key(page, rig)
     await page.goto(f"{rig.url}/health")
@@ -137,7 +83,6 @@ async def test_a_load_that_waits_while_the_clock_repeats_her_leaving_has_no_key(
     assert await outcome(page) == "sign-in"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a page with no scripts notes no leaving")
 async def test_a_second_reload_before_the_scripts_have_run_keeps_the_key(
     page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
