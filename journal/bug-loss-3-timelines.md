@@ -19,6 +19,9 @@ each node makes no promise and takes the next number until it is upgraded. Witho
 a lost commit), which a test demands; with it, 30,000 passed. They model only 0.2.0's numbering, not its rewinds. A number that only a lost disk knew
 may be reused in them, and an old disk comes back only if all its log was confirmed, as in the earlier model: the rest is this bug, which 0.2.0 has.
 
+**That rule is gone.** It cost a third vote, in every later release, whenever a new primary failed before a standby had followed it. Without it the model passed 100,000 schedules,
+and still failed 206 of 3,000 with nodes of 0.2.0 among them, one by a lost commit. So an upgrade from 0.2.0 now stops all three nodes, and the model's upgrades went with the rule.
+
 **Cost.** One flush on each voter, while Patroni is still leaving the old primary. A node whose disk takes no write at all cannot vote.
 
 **Considered and dropped.** Giving each node its own numbers makes them unique, but does not order them.

@@ -25,8 +25,6 @@ class Rules(NamedTuple):
     """A node whose rewind was interrupted."""
     promises: bool = True
     deposed_may_lead: bool = False
-    upgrading: bool = False
-    """Whether each node numbers timelines as 0.2.0 did, with no promise, until it is upgraded."""
 
     def __str__(self) -> str:
         return ",".join(f"{k}={v}" for k, v in self._asdict().items() if v != self._field_defaults[k])
@@ -63,14 +61,13 @@ class Model:
         self.shelf: list[tuple[int, Disk]] = []
         self.copies: dict[int, Log] = {}
         """What rewinds and copies that are under way will leave."""
-        self.term = Term("", False, 0, 0, 1)
+        self.term = Term("", False, 0, 1)
         self.deposed: int | None = None
         """A former primary that has not heard of its successor."""
         self.acknowledged: Log = [(1, 0.0)]
         self.numbers = {1}
         self.followed: dict[int, Position] = {}
         """How far each node has been as a standby since it started."""
-        self.outdated = {0, 1, 2} if rules.upgrading else set()
 
     def write(self, node: int) -> None:
         if (writer := node if node == self.deposed else self.term.primary) is not None:
@@ -121,10 +118,6 @@ class Model:
         if node == self.term.primary:
             self._call_recess(0)
 
-    def upgrade(self, node: int) -> None:
-        self.restart(node)
-        self.outdated.discard(node)
-
     def cut_power(self, _: int) -> None:
         for node in range(3):
             self.restart(node)
@@ -135,14 +128,9 @@ class Model:
             followed = self.followed.get(node, EMPTY)
             self.restart(node)
             old = [disk for owner, disk in self.shelf if owner == node]
-            if self.rules.upgrading:
-                # 0.2.0 reuses a number that only a lost disk knew, so such a disk must not come back.
-                old = [disk for disk in old if disk.log == self.acknowledged[: len(disk.log)]] or [Disk()]
             damaged = Disk(promise=self.disks[node].promise, damaged=True, followed=followed)
             choices = Disk(), damaged, self.rng.choice(old)
             self.disks[node], self.unsound = copy.deepcopy(self.rng.choice(choices)), node
-            if self.rules.upgrading:
-                self.numbers &= {number for disk in self.disks for number, _ in disk.log}
 
     def elect(self, _: int, voters: int = 0) -> None:
         nodes = self.rng.sample(range(3), voters or self.rng.choice([2, 3, 3]))
@@ -150,7 +138,7 @@ class Model:
             self.deposed = self.term.primary
         self.deposed = None if self.deposed in nodes else self.deposed
         self._call_recess(0)
-        promising = [self.disks[node] for node in nodes if node not in self.outdated]
+        promising = [self.disks[node] for node in nodes]
         for disk in promising:
             if not disk.knows.allows(self.term):
                 self._call_recess(disk.knows.number)
@@ -169,11 +157,11 @@ class Model:
         if disk.log[: len(self.acknowledged)] != self.acknowledged:
             raise Fault("a commit is lost")
         own = disk.position.timeline
-        number = self.term.number if self.rules.promises and node not in self.outdated else own + 1
+        number = self.term.number if self.rules.promises else own + 1
         if number in self.numbers:
             raise Fault("two histories share a number")
         self.numbers.add(number)
-        self.term = Term("", False, node, own, 0 if node in self.outdated else self.term.number)
+        self.term = Term("", False, node, self.term.number)
         disk.log.append((number, self.rng.random()))
         self._prove(node)
 
@@ -186,9 +174,7 @@ class Model:
 
     def _call_recess(self, promised: int) -> None:
         term, self.copies = self.term, {}
-        self.term = Term(
-            str(self.rng.random()), True, term.appointee, term.timeline, max(term.number, promised) + 1
-        )
+        self.term = Term(str(self.rng.random()), True, term.appointee, max(term.number, promised) + 1)
 
     def _acknowledge(self, standby: Log, primary: Log) -> None:
         if standby[-1][0] == primary[-1][0] and standby != self.acknowledged[: len(standby)]:
@@ -205,8 +191,6 @@ def first_fault(seed: int, rules: Rules) -> str | None:
     model = Model(seed, rules)
     steps = {model.write: 3, model.follow: 7, model.finish: 2, model.elect: 4, model.retake: 1}
     steps |= {model.restart: 0.5, model.cut_power: 0.3, model.lose: 1.5}
-    if rules.upgrading:
-        steps[model.upgrade] = 0.7
     try:
         for step in model.rng.choices(list(steps), list(steps.values()), k=100):
             step(model.rng.randrange(3))

@@ -6,7 +6,7 @@ from enbanc.replica import election
 from enbanc.replica.election import EMPTY, Position, Term, Vote, all_empty, winners
 from tests.replica.model import Rules, first_fault
 
-RECESS = Term("now", True, appointee=0, timeline=1)
+RECESS = Term("now", True, appointee=0)
 
 
 def vote(timeline: int, lsn: int, *, proven: bool = True, recess: str = "now", system: str = "a") -> Vote:
@@ -22,7 +22,7 @@ def vote(timeline: int, lsn: int, *, proven: bool = True, recess: str = "now", s
         ({1: vote(2, 10), 2: None}, set()),
         ({1: vote(2, 10), 2: vote(2, 20, recess="earlier")}, set()),
         ({0: vote(2, 5, proven=False), 1: vote(2, 10)}, set()),
-        ({1: vote(1, 10), 2: vote(1, 10)}, set()),
+        ({1: vote(1, 10), 2: vote(1, 10)}, {1, 2}),
         ({0: vote(1, 10), 2: vote(1, 9)}, {0}),
         ({n: vote(2, n, proven=False) for n in range(3)}, {2}),
         ({n: vote(2, n, system=str(n)) for n in range(3)}, set()),
@@ -67,24 +67,11 @@ def test_a_database_that_was_given_up_is_no_lost_disk_and_no_new_one() -> None:
     assert not all_empty(RECESS, {0: empty, 1: empty, 2: surplus})
 
 
-SEEDS, UPGRADES = range(3000), range(1000)
+SEEDS = range(3000)
 
 
 def test_no_schedule_loses_a_commit_or_fails_to_heal() -> None:
     assert {first_fault(seed, Rules()) for seed in SEEDS} == {None}
-
-
-def test_nor_does_one_while_nodes_are_upgraded() -> None:
-    assert {first_fault(seed, Rules(upgrading=True)) for seed in UPGRADES} == {None}
-
-
-def test_the_model_catches_a_majority_that_ignores_unseen_timelines(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(
-        election, "_majority_suffices", lambda _, votes, __: sum(each.proven for each in votes.values()) > 1
-    )
-    assert any(
-        first_fault(seed, Rules(upgrading=True)) == "two histories share a number" for seed in UPGRADES
-    )
 
 
 @pytest.mark.parametrize(

@@ -13,8 +13,10 @@ from tests.upgrade.releases import unpack
 pytestmark = pytest.mark.heavy
 
 
-@pytest.mark.parametrize("release", ["4306bb9", "e57d2b1"])
-@pytest.mark.parametrize("order", ["standbys first", "all at once"])
+@pytest.mark.parametrize(
+    ("release", "order"),
+    [("4306bb9", "all at once"), ("e57d2b1", "all at once"), ("e57d2b1", "standbys first")],
+)
 async def test_folders_of_earlier_releases_open_whole(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, order: str, release: str
 ) -> None:

@@ -30,8 +30,6 @@ class Term(msgspec.Struct, frozen=True):
     in_recess: bool
     appointee: int | None = None
     """The node that was last made primary."""
-    timeline: int = 0
-    """The appointee's timeline before its promotion."""
     number: int = 0
     """The timeline that the winner of this recess begins."""
 
@@ -79,7 +77,8 @@ def winners(recess: Term, ballots: Mapping[int, Vote | None]) -> set[int]:
     if not votes or rival_databases(recess, ballots):
         return set()
     best = max(vote.position for vote in votes.values())
-    if best == EMPTY or not (len(votes) == NODES or _majority_suffices(recess, votes, best)):
+    proven = sum(vote.proven for vote in votes.values())
+    if best == EMPTY or not (len(votes) == NODES or proven > NODES // 2):
         return set()
     return {node for node, vote in votes.items() if vote.position == best}
 
@@ -96,16 +95,6 @@ def all_lost(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
 
 def rival_databases(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
     return len({vote.system for vote in _counted(recess, ballots).values() if vote.system}) > 1
-
-
-def _majority_suffices(recess: Term, votes: Mapping[int, Vote], best: Position) -> bool:
-    """Two proven nodes do, unless the absent one may have begun a timeline that neither has seen.
-
-    It may have done so without a promise, if it runs 0.2.0 during an upgrade, and the winner would then
-    number its own timeline the same.
-    """
-    proven = {node for node, vote in votes.items() if vote.proven}
-    return len(proven) > NODES // 2 and (recess.appointee in proven or best.timeline > recess.timeline)
 
 
 def too_much_damage(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:

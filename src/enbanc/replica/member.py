@@ -260,7 +260,7 @@ class Member:
             await self._etcd.call_recess(record, max(promised))
         elif self._vote and self._config.index in winners and self._may_claim(winners):
             index, own = self._config.index, self._vote.position.timeline
-            reign = Term(f"{term.id}+{index}", False, index, own, term.number)
+            reign = Term(f"{term.id}+{index}", False, index, term.number)
             self._disk.skip_timelines(own, term.number)
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
