@@ -20,6 +20,7 @@ It replaces a test that had only the primary in that state, and only read its lo
 Recovering as a primary would lengthen the log, which the election cannot allow. The first version looked for "subxid overflowed", where PostgreSQL 15 prints "subxid ovf". Only 15 was run.
 
 **PostgreSQL 17 and later** begin each checkpoint with a record, `CHECKPOINT_REDO`, which was taken for a complete list, so the store stayed down. Only the three kinds of record that matter are now read.
+The same scene then failed on 18, for a reason that every version has: `pg_waldump` learns the size of a file from the first that the folder lists, and gives up if that is a blank spare. It is now given the files by name.
 Deleting the module, and forbidding other programs to write, was weighed: a rule in the manual would not bring the store back after someone's session in `psql`.
 
 **Left open.** The earlier checkpoint's log may be gone, if the transaction has lasted for a gigabyte of it. `test_a_database_opens_though_savepoints_have_outlasted_its_log` removes that log from a real node, and is an expected failure.

@@ -1,6 +1,7 @@
 """enbanc makes no subtransactions in PostgreSQL, but another client of its database may."""
 
 import contextlib
+import os
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
 
@@ -8,11 +9,24 @@ import asyncpg
 import pytest
 
 from enbanc.replica.savepoints import shut_out
+from enbanc.replica.timelines import file_name
 from enbanc.store.postgres.servers import dial
 from tests.replica.load import loaded
 from tests.replica.test_blank_outcomes import administrator, condemned_since, restartpoint
 from tests.replica.test_rejoining import superuser
 from tests.replica.trio import Trio
+
+
+def put_a_blank_file_first(log: Path) -> None:
+    """A spare for later log, which the folder lists before every used file, if its order allows that."""
+    files = [path for path in log.iterdir() if len(path.name) == 24]
+    for later in range(1 << 20, 1 << 20 | 2000):
+        (spare := log / file_name(int(max(files).name[:8], 16), later << 24)).touch(0o600)
+        if next(path for path in log.iterdir() if len(path.name) == 24) == spare:
+            os.truncate(spare, 1 << 24)
+            os.chown(spare, log.stat().st_uid, -1)
+            return
+        spare.unlink()
 
 
 @pytest.mark.parametrize(("listed", "shut"), [("; subxid overflowed", True), ("", False)])
@@ -47,6 +61,8 @@ async def test_the_store_opens_after_a_power_cut_amid_savepoints(trio: Trio, sav
         await load.advance()
         trio.kill()
         outsider.terminate()
+        for node in range(3):
+            put_a_blank_file_first(trio.folder(node) / "postgres/pg_wal")
         trio.start()
         primary, *_ = await trio.healthy()
     owner = await dial(trio.nodes[primary], trio.identity)

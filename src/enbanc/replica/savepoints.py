@@ -23,7 +23,10 @@ async def shut_out(programs: Programs, data: Path, control: str) -> bool:
     """Whether replay from the last checkpoint meets only incomplete lists. `control` is pg_controldata's."""
     if not (last := _LAST.search(control)) or (data / "backup_label").exists():
         return False
-    records = await _records(programs, "-p", data / "pg_wal", "-s", last[1], "-t", last[2])
+    # Given only the folder, pg_waldump fails if the first file that it meets there is a blank spare.
+    first = data / "pg_wal" / file_name(int(last[2]), parse_lsn(last[1]))
+    newest = max(first.parent.glob(first.name[:8] + "?" * 16), default=first)
+    records = await _records(programs, "-s", last[1], first, newest)
     lists = [text for _, kind, text in records if kind != "CHECKPOINT_ONLINE"]
     return bool(lists) and all(_INCOMPLETE in text for text in lists)
 
