@@ -126,7 +126,6 @@ async def test_a_reference_to_a_masked_response_is_masked(rig: Rig, monkeypatch:
     assert "Heron" not in rig.puppet.tokenizer.decode(later["prompt_token_ids"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response's id is its session's")
 async def test_a_turn_stays_masked_in_langchains_old_format(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -51,6 +51,7 @@ BODIES = {
     "/v1/admin/tokenizers": {"content": "YQ=="},
     "/v1/admin/precedents": {"title": "Lease", "text": "The Tenant"},
     "/v1/admin/evaluations": {"documents": ["The Licensee"], "roster": "0123456789abcdef"},
+    "/v1/admin/masking": {"firm": "f", "always": False},
     "/v1/admin/retention": {"days": 5},
 }
 

@@ -40,6 +40,7 @@ class Request:
     hide: set[str]
     release: set[str]
     seen: set[Hide]
+    adoptions: int
     restores: int
 
 
@@ -48,6 +49,8 @@ class Model:
     hides: list[Hide] = field(default_factory=list)
     places: dict[str, list[str]] = field(default_factory=dict)
     """Each session's matter or family, and those that it descends from."""
+    adoptions: int = 0
+    """How often a matter has inherited a Hide. One in a new spelling is a new Hide there."""
     restores: int = 0
 
     def land(self, request: Request, session: str, clear: set[str]) -> None:
@@ -66,11 +69,13 @@ class Model:
         ]
         must_hide = {each.term for each in standing}
         assert not clear & must_hide, "a Hide was taken back unseen"
-        if request.seen >= set(self.hides) and request.restores == self.restores:
+        nothing_since = (request.adoptions, request.restores) == (self.adoptions, self.restores)
+        if nothing_since and request.seen >= set(self.hides):
             assert request.release <= clear, "an up-to-date release was ignored"
         if not any(each.place in places for each in self.hides):
             assert clear == set(SPELLINGS), "a Hide came from a place that it does not descend from"
         if matter:  # It keeps what it has had to hide.
+            self.adoptions += any(each.place != own for each in standing)
             kept = {each.term for each in standing if each.place == own}
             self.hides += [Hide(term, own) for term in set(SPELLINGS) - clear - kept]
         is_stored = matter or own in theirs or request.hide or request.release
@@ -94,7 +99,7 @@ async def play(rig: Rig, model: Model, pending: list[Request], draw: random.Rand
             draw.choice([None, *model.places][-5:]),
         )
         body = {"prompt": PROMPT, "matter": matter, "parent": parent, "mask": mask}
-        pending.append(Request(body, hide, release, set(model.hides), model.restores))
+        pending.append(Request(body, hide, release, set(model.hides), model.adoptions, model.restores))
         if model.places and draw.random() < 0.3:
             model.delete(gone := draw.choice(list(model.places)))
             await rig.user.call("DELETE", f"/v1/sessions/{gone}")

@@ -22,12 +22,14 @@ from enbanc.cli.sheets import Person, inert, read_people
 from enbanc.client import Client, ClientError
 from enbanc.gateway.admin import Account, Accounts, IssuedKeys, NewUser, NewUsers
 from enbanc.gateway.keys import Issued, KeyView, Revoked
+from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
 from enbanc.store import open_store
 from enbanc.store.accounts import enrolled_id, new_key
 
 app = typer.Typer(help="Create, list and revoke users and their keys.", no_args_is_help=True)
 
 _USERS = "/v1/admin/users"
+_MASKING = "/v1/admin/masking"
 _BATCH = 500
 
 
@@ -114,6 +116,27 @@ def revoke(
         raise ClientError("no user or key has this name or id; `enbanc users list` shows them")
     path = f"{_USERS}/{user.id}" if user else f"/v1/admin/keys/{quote(who)}"
     typer.echo(f"Keys revoked: {client.call('POST', f'{path}/revoke', Revoked).keys}")
+
+
+@app.command()
+@as_admin
+def mask(
+    client: Client,
+    who: Annotated[str | None, Argument(help="A user's name, email or id.")] = None,
+    firm: Annotated[str | None, Option(help="All of this firm's users, present and future.")] = None,
+    off: Annotated[bool, Option("--off", help="Take the rule away again.")] = False,
+) -> None:
+    """Mask every request of a user or a firm, whatever it asks for. Then list whose are."""
+    users = {user.id: user for user in _accounts(client)}
+    if who or firm or off:
+        if (user := _find(client, who) if who else None) is None and who:
+            raise ClientError("no user has this name or id; `enbanc users list` shows them")
+        if firm and all(each.firm != firm for each in users.values()):
+            remote.note("no user has this firm yet; it must be spelt as in `enbanc users list`")
+        client.call("PUT", _MASKING, AlwaysMasked, MaskingRule(not off, user.id if user else None, firm))
+    listed = client.call("GET", _MASKING, AlwaysMasked)
+    rows = [[user.name, user.firm, user.id] for user in users.values() if user.id in listed.users]
+    table(["Always masked", "Firm", "User id"], [*(["everybody", each, ""] for each in listed.firms), *rows])
 
 
 @app.command()

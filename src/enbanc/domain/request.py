@@ -83,6 +83,7 @@ class SessionRequest(Sampling, frozen=True, kw_only=True):
     """What to write. A field that is absent or null takes its default."""
 
     default_max_tokens: ClassVar[int] = _DEFAULTS.max_tokens
+    id_prefix: ClassVar[str] = ""
     prompt: Annotated[str, Meta(min_length=1)] | Annotated[list[int], Meta(min_length=1)] = msgspec.field(
         default_factory=str
     )
@@ -112,6 +113,8 @@ class ResponseSessionRequest(SessionRequest, frozen=True, kw_only=True):
     """What a request to the Responses API becomes. Its clients take a cut-off text for a failure."""
 
     default_max_tokens: ClassVar[int] = sys.maxsize
+    id_prefix: ClassVar[str] = "resp_"
+    """Without it LangChain's old format passes a response's text back with no id, and so unmasked."""
     instructions_length: int | None = None
     referred: tuple[str, ...] = ()
     """The sessions whose texts it holds. What any of them hid stays hidden."""

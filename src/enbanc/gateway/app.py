@@ -9,6 +9,7 @@ from enbanc.gateway import admin, cors, evaluations, keys, monitoring, native, p
 from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
 from enbanc.gateway.isolation import Interrupted
 from enbanc.gateway.limits import bounds
+from enbanc.gateway.masking import always
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.outage import outwait
@@ -35,7 +36,7 @@ def build(gateway: Gateway) -> web.Application:
         handler_args={"max_line_size": _LONGEST_URL},
     )
     app[GATEWAY] = gateway
-    operators = admin, rosters, evaluations, monitoring, status
+    operators = admin, always, rosters, evaluations, monitoring, status
     for module in (native, openai, keys, precedents, *operators, openapi):
         app.add_routes(module.routes)
     page.mount(app)

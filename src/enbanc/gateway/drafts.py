@@ -59,6 +59,8 @@ class Drafts:
 
     async def context(self, user: User, request: SessionRequest) -> Context | None:
         """None if the request is not masked."""
+        if user.always_masked and not request.mask:
+            request = replace(request, mask=True)
         sources = await self._sources(user, request)
         if not (request.mask or (sources.masked and request.mask is None)):
             return None

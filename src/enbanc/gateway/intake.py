@@ -190,7 +190,7 @@ class Intake:
         affinity = self._coordinators.affinities.of(new)
         owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
-        session_id = new_id()
+        session_id = draft.request.id_prefix + new_id()
         async with self._turn(new, change):
             while True:
                 new, change = await draft.finish()

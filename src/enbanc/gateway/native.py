@@ -118,8 +118,8 @@ async def me(request: web.Request) -> web.Response:
         if roster is None
         else views.Panel(roster.id, roster.firms, roster.context, roster.vocabulary.chat)
     )
-    days = (await retention.load(gateway.store)).days
-    return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, gateway.intake.limits))
+    days, limits = (await retention.load(gateway.store)).days, gateway.intake.limits
+    return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, limits, user.always_masked))
 
 
 async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:

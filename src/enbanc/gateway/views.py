@@ -107,6 +107,7 @@ class Me(msgspec.Struct):
     retention_days: int | None
     roster: Panel | None
     limits: Limits
+    always_masked: bool
 
 
 class Scorer(msgspec.Struct):

@@ -17,12 +17,19 @@ Origin = Literal["operator", "user", "sign_in"]
 """Who made a key: the operator, its user, or the gateway when she signed in through her firm."""
 
 MOST_OWN_KEYS = 20
+ALWAYS_MASKED = "always masked/"
+"""Followed by `user/ID` or `firm/NAME`, it names a document that is not empty while that rule holds."""
 
 _LOCK = "keys"
 """Held to make or revoke a key. So a revocation either stops the key that is being made, or sees it."""
 _VALID = "revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)"
 _USER = "users.id, name, firm, admin, email, issuer"
 _KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
+_HER_RULES = f"('{ALWAYS_MASKED}user/' || users.id, '{ALWAYS_MASKED}firm/' || users.firm)"
+_IS_MASKED = f"""EXISTS (SELECT 1 FROM documents AS d WHERE d.name IN {_HER_RULES} AND length(d.content) > 0
+    UNION ALL SELECT 1 FROM inventory AS i
+    WHERE i.id IN {_HER_RULES} AND i.kind = 'documents' AND length(i.content) > 0)"""
+"""The inventory repeats each document, so a rule outlasts the loss of either row."""
 
 
 class User(msgspec.Struct, frozen=True):
@@ -34,6 +41,8 @@ class User(msgspec.Struct, frozen=True):
     """It tells namesakes apart for the operator, and gives access to nothing."""
     issuer: str | None = None
     """The OpenID provider through which she signs in, if any."""
+    always_masked: bool = False
+    """It is read only with her key."""
 
 
 class Key(msgspec.Struct, frozen=True):
@@ -189,7 +198,7 @@ class Accounts:
         asked = "IN (SELECT id FROM {batch})"
         rows = await read_whole(
             self._database,
-            f"SELECT keys.id, {_USER} FROM {_KEYS} WHERE keys.id {asked} AND {_VALID}",
+            f"SELECT keys.id, {_USER}, {_IS_MASKED} FROM {_KEYS} WHERE keys.id {asked} AND {_VALID}",
             [
                 lost("keys", f"i.id {asked} AND {_VALID}"),
                 lost("users", f"i.id IN (SELECT user_id FROM keys WHERE id {asked} AND {_VALID})"),
@@ -205,6 +214,12 @@ class Accounts:
 
     async def has_users(self) -> bool:
         return bool(await self._database.read("SELECT 1 FROM users LIMIT 1"))
+
+    async def always_masked(self) -> list[str]:
+        """The rules that hold, as `user/ID` or `firm/NAME`."""
+        sql = f"SELECT name FROM documents WHERE name LIKE '{ALWAYS_MASKED}%' AND length(content) > 0"
+        rows = await read_whole(self._database, sql, [lost("documents", f"i.id LIKE '{ALWAYS_MASKED}%'")])
+        return sorted(name.removeprefix(ALWAYS_MASKED) for (name,) in rows)
 
     async def keys(self, user: str | None = None) -> list[Key]:
         """Every key ever issued, or one user's, valid or not. Only expired sign-ins are ever dropped."""
@@ -276,4 +291,4 @@ def _user_id(*traits: object) -> str:
 
 
 def _user(row: Row) -> User:
-    return User(row[0], row[1], row[2], bool(row[3]), row[4], row[5])
+    return User(row[0], row[1], row[2], bool(row[3]), row[4], row[5], any(row[6:]))

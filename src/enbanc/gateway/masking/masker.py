@@ -99,7 +99,7 @@ class Masker:
     async def detect(self, new: NewSession, request: SessionRequest) -> tuple[dict[str, str], list[int]]:
         """The terms in its texts, and how many characters at the start of each are published."""
         if not isinstance(request.prompt, str):
-            raise RequestError("a prompt of token ids cannot be masked; send text, or mask: false", "mask")
+            raise RequestError("this request must be masked, which token ids cannot be; send text", "mask")
         texts, at = _texts(new), precedent_at(new.messages)  # Only the layout's own words come before it.
         public = shared_lines(texts[at], await self._store.precedents.starting_like(texts[at]))
         # Each is read alone, or a name or an address would run on into the next.

@@ -197,7 +197,7 @@ class ResponseStream:
 
 def session_of_item(item_id: str) -> str | None:
     """None if it cannot be the id of a response's output."""
-    found = re.fullmatch("msg_([0-9a-f]{1,64})", item_id)
+    found = re.fullmatch("msg_((?:resp_)?[0-9a-f]{1,64})", item_id)
     return found[1] if found else None
 
 

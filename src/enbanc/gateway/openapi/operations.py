@@ -8,6 +8,7 @@ from enbanc.domain.health import Report
 from enbanc.domain.request import SessionRequest
 from enbanc.gateway import admin, keys, precedents, rosters, views
 from enbanc.gateway.evaluations import NewEvaluation
+from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
 from enbanc.gateway.masking.previews import Preview
 from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
@@ -177,6 +178,8 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("POST /v1/admin/sessions/{id}/audit", "Replay a session through the live firms.", Finding),
         Operation("POST /v1/admin/evaluations", "Measure a roster's loss.", Evaluation, NewEvaluation),
         Operation("DELETE /v1/admin/sessions/{id}", "Erase anybody's session for good.", views.Deleted),
+        Operation("GET /v1/admin/masking", "See whose requests are all masked.", AlwaysMasked),
+        Operation("PUT /v1/admin/masking", "Mask all of a user's or a firm's.", AlwaysMasked, MaskingRule),
         Operation("GET /v1/admin/retention", "See how long sessions are kept.", Retention),
         Operation("PUT /v1/admin/retention", "Set how long sessions are kept.", Retention, Retention),
         Operation("GET /v1/admin/status", "See each firm's health, and the load.", Report),

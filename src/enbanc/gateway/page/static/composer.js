@@ -49,6 +49,7 @@ export class Composer {
     [this.#api, this.#onStarted] = [api, onStarted];
     byId("disclosure-text").textContent = disclosure(me);
     this.#chat = Boolean(me.roster?.chat);
+    this.#fields.masked.disabled = me.always_masked;
     for (const [name, words] of LENGTHS) {
       const tokens = Math.min(Math.round(words * TOKENS_A_WORD), me.limits.output_tokens);
       const label = `${name}, about ${number(tokens / TOKENS_A_WORD)} words`;
@@ -92,6 +93,7 @@ export class Composer {
     }
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
+    this.#fields.masked.checked ||= this.#fields.masked.disabled;
     const outcome = awaited(this.#slot)?.outcome;
     const maybeSent = outcome || inDoubt(this.#slot) || recall(partlySent(this.#slot));
     byId("unsent").hidden = Boolean(maybeSent) || JSON.stringify(this.#values) === fresh;
