@@ -62,3 +62,24 @@ The requests of 0.1 have no digest, and cannot be given one: what was stored doe
 
 `tests/store/test_choice_orders.py` plays seeded requests that come late, twice and after a restore, over two matters and any number of families, with deletions.
 Its model has no versions: a release holds the set of Hides that existed when she chose it.
+
+It passed on 60 seeds; three are kept. One seed first failed by a fault of the model, which took a release for up to date although the matter had since adopted
+a new spelling of the term. With one spelling a term that seed passed, and the model now counts adoptions. Four faults were put in, one at a time:
+
+| Fault | Seeds of 3 that failed |
+| --- | --- |
+| `seen` is taken on arrival, as at e57d2b1 | 3 |
+| A repeated Hide makes no new version | 3 |
+| A matter adopts nothing | 3 |
+| A version from before the restore counts | 1 |
+
+`tests/upgrade/test_choices.py` has two releases store choices, and compares what is sent after the upgrade and after a restore.
+
+## LangChain's old format
+
+With `output_version="v0"` it passes an output's id back only if the response's id starts with `resp_`, so the next turn referred to nothing and went unmasked.
+A prefix had been turned down because a response's id is promised to be its session's. The way out is to put the prefix in the session's own id.
+With `langchain-openai` 1.8.11 on a running cluster, the second turn was masked in all three formats, whether the first was streamed or not.
+
+No id helps text that is copied without one, as in a chat. So the operator can have all of a user's or a firm's requests masked. The rule is read in the statement
+that checks her key, so it costs no round trip and holds at every gateway at once. `mask: false` is overruled and not refused, so that her programs go on working.

@@ -96,6 +96,14 @@ class Database(Reader, Protocol):
     async def close(self) -> None: ...
 
 
+def same(column: str, value: str) -> str:
+    """SQL that compares the row itself, and not only its index.
+
+    Once PostgreSQL has used a blank page again, the entries of its indexes point at other rows.
+    """
+    return f"{column} = {value} AND ({column} = {value}) IS TRUE"
+
+
 @contextlib.asynccontextmanager
 async def closing(database: Database) -> AsyncIterator[Database]:
     try:

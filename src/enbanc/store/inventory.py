@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import NamedTuple, TypeVar
 
 from enbanc.store.database import Batch, Reader, Row, Statement, Value
+from enbanc.store.database import same as same
 from enbanc.store.errors import Damaged
 from enbanc.store.migrations.inventory import LISTED
 
@@ -36,14 +37,6 @@ class Loss(NamedTuple):
 
     def error(self) -> Damaged:
         return Damaged(f"the store has lost {self}")
-
-
-def same(column: str, value: str) -> str:
-    """SQL that compares the row itself, and not only its index.
-
-    Once PostgreSQL has used a blank page again, the entries of its indexes point at other rows.
-    """
-    return f"{column} = {value} AND ({column} = {value}) IS TRUE"
 
 
 def absent(table: str) -> str:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import label_key
-from enbanc.store.database import Batch, Database, Reader, Statement
+from enbanc.store.database import Batch, Database, Reader, Statement, same
 from enbanc.store.errors import Damaged
 from enbanc.store.stamps import LINEAGE
 
@@ -30,7 +30,7 @@ _COUNT = """(SELECT coalesce(max(version), 0) FROM (SELECT version FROM choice_v
             UNION ALL SELECT max(revision) FROM scopes WHERE user_id = $1) AS either)"""
 _WITNESSED = "(SELECT max(revision) FROM session_scopes AS w WHERE w.user_id = $1 AND w.scope = batch.id)"
 _IN_MATTER = "SELECT 1 FROM sessions AS m WHERE m.user_id = $1 AND m.matter_key = batch.id AND m.matter <> ''"
-_JOINED = "{batch} LEFT JOIN scopes AS s ON s.user_id = $1 AND s.scope = batch.id"
+_JOINED = f"{{batch}} LEFT JOIN scopes AS s ON {same('s.user_id', '$1')} AND {same('s.scope', 'batch.id')}"
 
 
 class Choice(msgspec.Struct, frozen=True, array_like=True):
@@ -111,7 +111,7 @@ class Scopes:
 
     async def of(self, sessions: Collection[str]) -> dict[str, list[str]]:
         """The scopes of each that exists, nearest first."""
-        sql = "SELECT id, scopes FROM sessions WHERE id IN (SELECT id FROM {batch})"
+        sql = f"SELECT s.id, scopes FROM {{batch}} CROSS JOIN sessions AS s WHERE {same('s.id', 'batch.id')}"
         rows = await self._database.read(sql, batch=_ids(sessions)) if sessions else ()
         return {session: scopes.split(",") if scopes else [] for session, scopes in rows}
 
@@ -125,7 +125,8 @@ class Scopes:
                 UNION ALL SELECT 1, '', {_COUNT}, 0, 0, '', '',
                                  (SELECT content FROM documents WHERE name = '{LINEAGE}')
                 UNION ALL SELECT 2, batch.id, 0, 0, 0, term, kind, NULL FROM {{batch}} CROSS JOIN terms
-                WHERE batch.detected AND terms.user_id = $1 AND terms.matter = batch.id""",
+                WHERE batch.detected AND {same("terms.user_id", "$1")}
+                AND {same("terms.matter", "batch.id")}""",
             user,
             batch=Batch("id TEXT, detected BOOLEAN", [(each, each in detected_in) for each in scopes]),
         )
