@@ -6,9 +6,9 @@
 
 **Cause.** `join` keeps every address that the firm listed, and compares them as text.
 
-**Fix.** None.
+**Fix.** None in 0.3.0. Since then a coordinator [says who it is](one-address.md), and drops a second link quietly.
 
-**Test.** One case of `test_joining_again_keeps_the_coordinators_that_the_firm_added`, an expected failure.
+**Test.** `test_two_spellings_of_one_coordinator_give_one_link_and_no_complaint`.
 
 **Cost.** None.
 
