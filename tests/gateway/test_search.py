@@ -86,6 +86,8 @@ async def test_pages_have_no_gap_and_no_repeat(rig: Rig, query: str) -> None:
         ("a Cafe\u0301 bar", "café", Match("a ", "Cafe\u0301", " bar")),
         ("x" * 99 + "㍿y", "会", Match("x" * 80, "㍿", "y")),
         ("a loan", "lease", None),
+        ("A contract. An Act of God.", "act of god", Match("A contract. An ", "Act of God", ".")),
+        ("A release of a lease, in time", "in lease", Match("A release of a ", "lease", ", in time")),
     ],
 )
 def test_a_match_shows_the_text_as_it_was_written(text: str, query: str, match: Match | None) -> None:

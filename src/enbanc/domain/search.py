@@ -53,11 +53,12 @@ def distinct_words(text: str) -> str:
 
 
 def first_match(text: str, words: list[str]) -> Match | None:
-    """Where `text` first holds the first of `words` that it holds at all."""
-    folded = fold(text)
-    for word in words:
-        if (at := folded.find(word)) >= 0:
-            start, stop = _unfolded(text, at), _unfolded(text, at + len(word))
+    """Where `text` first holds `words` as a phrase, or else the longest. A word's start is preferred."""
+    folded, each = fold(text), [re.escape(word) for word in sorted(words, key=len, reverse=True)]
+    wanted = [r"\W{1,8}+".join(map(re.escape, words)), *each]
+    for pattern in [rf"(?<!\w){one}" for one in wanted] + wanted:
+        if found := re.search(pattern, folded):
+            start, stop = _unfolded(text, found.start()), _unfolded(text, found.end())
             stop = max(stop, start + 1)  # the word may be part of what one character folds to
             return Match(
                 text[max(0, start - _CONTEXT) : start], text[start:stop], text[stop : stop + _CONTEXT]

@@ -154,6 +154,10 @@ async def test_a_file_that_is_being_read_holds_the_start_and_waits_in_its_form(
     await page.get_by_label("Another name or phrase to hide").fill("Half a na")
     await page.reload()
     await expect(page.locator("#file-remarks")).to_contain_text("Struck-out text is left out")
+    await page.locator("[name=precedent]").press("x")
+    await expect(page.locator("#file-remarks")).to_be_visible()
+    await page.locator("[name=precedent]").fill("Another text altogether")
+    await expect(page.locator("#file-remarks")).to_be_hidden()
     await expect(page.get_by_label("Another name or phrase to hide")).to_have_value("Half a na")
     assert await drafts(rig) == 1
 

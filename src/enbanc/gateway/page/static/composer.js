@@ -66,6 +66,10 @@ export class Composer {
     offerPublished(api, (precedent) => this.#replace({ precedent }));
     byId("open-file").onclick = () => byId("file").click();
     byId("file").onchange = () => this.#readFile();
+    // A Word file's remarks go with its text.
+    this.#fields.precedent.onbeforeinput = ({ target: { value, selectionStart, selectionEnd } }) => {
+      if (!(value.slice(0, selectionStart) + value.slice(selectionEnd)).trim()) this.#fields.remarks.value = "";
+    };
     this.#form.oninput = () => this.#changed();
     this.#form.onsubmit = ({ submitter }) => this.#submit(Number(submitter?.value || 1));
     this.#form.onkeydown = (event) => {
@@ -167,6 +171,7 @@ export class Composer {
   }
 
   #changed() {
+    if (!hasWords(this.#fields.precedent.value)) this.#fields.remarks.value = "";
     if (this.#problem.dataset.tone === "error") this.#sayDoubt();
     byId("unsent").hidden = true;
     if (!this.#earlier?.deleted) keep(this.#slot, this.#values);

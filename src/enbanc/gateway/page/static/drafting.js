@@ -37,7 +37,7 @@ function started(sessions, signal, note = "") {
 
 function deleted({ detail: id }) {
   const { view, ids } = address();
-  history.reload();
+  history.remove(id);
   composer.orphan(id);
   draft.orphan(id);
   if (view === "compare" && ids.includes(id)) location.replace(`#/compare/${ids.filter((other) => other !== id)}`);

@@ -11,6 +11,7 @@ const PAGE = 40;
 const TYPING_MS = 200;
 const LEAD = 24;
 const POLL_MS = 5000;
+const IDLE_POLL_MS = 60_000;
 
 /** A row has two lines, and the word that was found must be in them. */
 const lastWords = (text) => (text.length > LEAD ? `…${text.slice(-LEAD).replace(/^\S*\s/, "").toWellFormed()}` : text);
@@ -18,6 +19,8 @@ const lastWords = (text) => (text.length > LEAD ? `…${text.slice(-LEAD).replac
 export class History {
   #api;
   #rows = new Map();
+  /** An answer that is on its way may still list them. */
+  #deleted = new Set();
   #next = null;
   #current = [];
   #request = new AbortController();
@@ -35,12 +38,24 @@ export class History {
       this.#fetch();
     };
     byId("older").onclick = () => this.#fetch(this.#next);
-    setInterval(() => this.#poll(), POLL_MS);
+    // Drafts go on being written while another is on screen, and a start that has no answer may land at any time.
+    setInterval(() => (anyInDoubt() || [...this.#rows.values()].some((row) => row.open)) && this.#poll(), POLL_MS);
+    // She also makes drafts in other tabs and programs.
+    setInterval(() => this.#poll(), IDLE_POLL_MS);
+    addEventListener("focus", () => this.#poll());
   }
 
   async reload() {
     await this.#fetch();
     await this.#fetchMatters();
+  }
+
+  /** The other rows stay, and so does her place among them. */
+  remove(id) {
+    this.#deleted.add(id);
+    this.#rows.get(id)?.link.parentElement.remove();
+    this.#rows.delete(id);
+    return this.#rows.size ? this.#fetchMatters() : this.reload();
   }
 
   /** Mark the drafts that are on screen. */
@@ -81,7 +96,7 @@ export class History {
       this.#rows.clear();
       byId("drafts").replaceChildren();
     }
-    byId("drafts").append(...page.data.map((session) => this.#row(session)));
+    byId("drafts").append(...this.#unlisted(page.data).map((session) => this.#row(session)));
     this.#next = page.next;
     byId("older").hidden = !page.next;
     const filtered = byId("search").value.trim() || byId("matter-filter").value;
@@ -101,13 +116,30 @@ export class History {
     byId("matters").replaceChildren(...options(matters.data));
   }
 
-  /** Drafts go on being written while another is on screen, and a start that has no answer may land at any time. */
+  #unlisted(sessions) {
+    return sessions.filter(({ id }) => !this.#rows.has(id) && !this.#deleted.has(id));
+  }
+
+  /** Put the drafts that the list lacks above it. If they would not join up with its rows, it starts again. */
+  #addNewer({ data }) {
+    const last = data.findLastIndex(({ id }) => this.#rows.has(id));
+    const newer = this.#unlisted(last < 0 ? data : data.slice(0, last));
+    if (!newer.length) return;
+    if (last < 0) return this.reload();
+    for (const session of newer.toReversed()) {
+      const older = data.slice(data.indexOf(session)).find(({ id }) => this.#rows.has(id));
+      this.#rows.get(older.id).link.parentElement.before(this.#row(session));
+    }
+    this.select(this.#current);
+    this.#fetchMatters();
+  }
+
   async #poll() {
-    const [expecting, { signal }] = [anyInDoubt(), this.#request];
-    if (document.hidden || !(expecting || [...this.#rows.values()].some((row) => row.open))) return;
+    const { signal } = this.#request;
+    if (document.hidden) return;
     const page = await this.#api.read(this.#path()).catch(() => null);
     if (!page) return;
-    if (expecting && !signal.aborted && page.data.some(({ id }) => !this.#rows.has(id))) return this.reload();
+    if (!signal.aborted) this.#addNewer(page);
     page.data.forEach((session) => this.update(session));
     for (const [id, { open }] of [...this.#rows]) {
       if (!open || page.data.some((session) => session.id === id)) continue;
