@@ -61,6 +61,8 @@ class SessionView(Overview, kw_only=True):
     text: str
     unknown_placeholders: list[str]
     """Those in `text` that the models made up, and that no name could replace."""
+    carried_placeholders: list[str]
+    """Likewise in the opening of a continuation, which holds its parent's text."""
 
 
 class Summary(Overview, kw_only=True):
@@ -127,6 +129,11 @@ class Provenance(msgspec.Struct):
     spans: list[SpanView]
 
 
+def _carried_placeholders(session: Session) -> list[str]:
+    opening = session.prompt_text[session.clause_start :]
+    return session.masking.unknown_placeholders(opening) if session.masking and session.parent else []
+
+
 def session_view(
     session: Session, waiting_for: list[str], place: int | None, tokens: list[int], text: str
 ) -> SessionView:
@@ -140,6 +147,7 @@ def session_view(
         tokens=tokens,
         text=text,
         unknown_placeholders=session.masking.unknown_placeholders(text) if session.masking else [],
+        carried_placeholders=_carried_placeholders(session),
     )
 
 

@@ -3,7 +3,7 @@
 import pytest
 from playwright.async_api import Page, expect
 
-from tests.gateway.page.browser import NEEDS_BROWSER, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, button, press, sign_in
 from tests.gateway.page.test_drafts import exported
 from tests.gateway.rig import Rig
 
@@ -43,7 +43,7 @@ async def test_the_page_points_it_out(page: Page, rig: Rig, by: str) -> None:
     await sign_in(page, f"{rig.url}/#/draft/{session}", rig.user.key)
     await expect(page.locator("#stop")).to_be_visible()
     await finish(rig, session, MADE_UP)
-    warning = page.get_by_text("The models made up [Party 2-1].").locator("visible=true")
+    warning = page.get_by_text("No name or detail is known for [Party 2-1].").locator("visible=true")
     await expect(warning).to_have_count(1)
     assert await page.evaluate(MARKED) == ["[Party 2-1]"]
 
@@ -53,3 +53,9 @@ async def test_the_page_points_it_out(page: Page, rig: Rig, by: str) -> None:
     await page.goto(f"{rig.url}/#/compare/{session},{sound}")
     await expect(warning).to_have_count(1)
     assert await page.evaluate(MARKED) == ["[Party 2-1]"]
+
+    await page.goto(f"{rig.url}/#/draft/{session}")
+    await button(page, "Edit and continue").click()
+    await finish(rig, await press(page, "Continue drafting"), "It is due now.")
+    await expect(page.locator("#clause:visible")).to_contain_text("It is due now.")
+    assert (await warning.count(), await page.evaluate(MARKED)) == (1, ["[Party 2-1]"])

@@ -67,7 +67,7 @@ function card(session, number, choose) {
     text.appendData(added);
     markState(badge, session);
     say(note, ...(["length", "cancelled"].includes(session.finish_reason) ? [] : notice(session)));
-    pointOut(session, text, madeUp);
+    pointOut(session, clause, madeUp);
     if (fresh && session.finish_reason) clause.scrollTop = opening.offsetHeight - NEAR_END_PX;
     else if (following) clause.scrollTop = clause.scrollHeight;
   }

@@ -110,7 +110,7 @@ export class Draft {
     byId("stop").hidden = Boolean(session.finish_reason);
     byId("draft-words").textContent = counted(countWords(byId("clause").textContent), "word");
     say(byId("draft-notice"), ...notice(session));
-    pointOut(session, this.#text, byId("made-up"));
+    pointOut(session, byId("clause"), byId("made-up"));
     if (following) scrollBy(0, Math.max(0, endHidden()));
     this.#sources.refresh();
     this.#on.changed(session);
