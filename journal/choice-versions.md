@@ -55,6 +55,7 @@ call sends no `seen` unless the caller gives one. A Hide that lands between the 
 Schema 7 has the first step in Python. It reads the old version, and its writes run in the same transaction as the rest, so there is no half-converted store.
 A Hide stands unless every one of its stamps was taken back by a release that was not refused. An old session's copies that its matter does not speak for become
 a scope of that session's name. Stored requests are not rewritten. Matters' keys are now given there too, and no longer on each masked request.
+On SQLite and a busy machine, one run of all of schema 7 took 55 s for 100,000 made-up sessions of 7 KB, each with 10 choices.
 
 The requests of 0.1 have no digest, and cannot be given one: what was stored does not say whether the seed was asked for. `idempotency.py` still compares them field by field.
 
