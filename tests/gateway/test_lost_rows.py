@@ -56,7 +56,7 @@ async def populate(rig: Rig) -> list[Read]:
     other = await rig.client("Bob")
     await store.accounts.revoke((await other.get("/v1/me"))["id"])
     hidden = {"matter": "Nest", "mask": {"hide": ["heron"]}}
-    keyed = {"prompt": "The heron pays", "max_tokens": 900, "seed": 1, **hidden}
+    keyed = {"prompt": "The heron pays Quillon Widgets Ltd", "max_tokens": 900, "seed": 1, **hidden}
     made = await user.call("POST", "/v1/sessions", 201, json=keyed, headers={"Idempotency-Key": "once"})
     ended, deleted = made["id"], await user.create()
     running = await user.create("The Landlord", max_tokens=900, matter="Loft")
@@ -80,7 +80,7 @@ async def populate(rig: Rig) -> list[Read]:
         (other, "/v1/me", None),
         (admin, f"/v1/admin/sessions/{deleted}/audit", {}),
         (user, "/v1/sessions", keyed),
-        (user, "/v1/masks", {"prompt": "The heron pays", "matter": "Nest"}),
+        (user, "/v1/masks", {"prompt": "The heron pays quillon widgets ltd", "matter": "Nest"}),
         (user, "/v1/masks", {"prompt": "The heron pays", "parent": ended}),
     ]
 
@@ -109,12 +109,7 @@ async def test_no_lost_row_changes_an_answer_and_each_comes_back(
         await backups.back_up(address, tmp_path / "backup")
         async with backups.checked(tmp_path / "backup") as backup:
             for table in layout(MIGRATIONS).values():
-                if table.name in (
-                    "coordinators",
-                    "terms",
-                    "scopes",
-                    "session_scopes",
-                ):  # Each heartbeat writes the row again.
+                if table.name == "coordinators":  # Each heartbeat writes the row again.
                     continue
                 for key in await database.read(f"SELECT {', '.join(table.key)} FROM {table.name}"):
                     lost = f"{table.name} {tuple(key)}"
@@ -130,11 +125,30 @@ async def test_no_lost_row_changes_an_answer_and_each_comes_back(
                         await rig.store.ledger.transfer(rig.puppet.name, [lease])
                     assert await answers(reads) == right, f"after the repair of {lost}"
         assert refusing >= {"sessions", "pages", "live", "users", "keys", "rosters", "precedents"}
+        assert refusing >= {"scopes", "terms", "tombstones", "documents"}
         assert "inventory" not in refusing
 
 
 def _status(rig: Rig) -> Read:
     return rig.admin, "/v1/admin/status", None
+
+
+async def test_hides_come_back_only_from_a_copy_that_has_the_last(rig: Rig, tmp_path: Path) -> None:
+    """The session that made the last Hide is deleted, so no other is a witness to it."""
+    address, asked = str(tmp_path / "store.db"), {"prompt": "The heron and the stork", "matter": "Nest"}
+    await rig.user.create(**asked, mask={"hide": ["heron"]})
+    await backups.back_up(address, tmp_path / "monday")
+    await rig.store.sessions.delete(await rig.user.create(**asked, mask={"hide": ["stork"]}))
+    await backups.back_up(address, tmp_path / "tuesday")
+    right = await answer(rig.user, "/v1/masks", asked)
+    await lose(rig.store, address, "scopes")
+    assert (await repair.merge(address, tmp_path / "monday")).missing
+    assert is_refusal(*await answer(rig.user, "/v1/masks", asked))
+    assert not (await repair.merge(address, tmp_path / "tuesday")).missing
+    assert await answer(rig.user, "/v1/masks", asked) == right
+    await lose(rig.store, address, "scopes")
+    assert [loss.kind for loss in await repair.write_off(address)] == ["scopes"]
+    await rig.user.create(**asked, mask=True)
 
 
 async def test_a_stream_whose_rest_is_lost_stops_without_an_end_and_spares_the_others(

@@ -163,6 +163,8 @@ def repair_(
     if missing and write_off:
         for loss in _tidily(repair.write_off(store)):
             typer.echo(f"Given up: {loss}")
+        if any(loss.kind == "scopes" for loss in missing):
+            typer.echo("Tell those users: a forgotten term is sent to the firms until it is hidden again.")
         missing = _tidily(repair.check(store))
     _conclude(missing, "Name a copy that has them with --from. If none has, give them up with --write-off.")
 

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from enbanc.files import sync_folder
-from enbanc.store import copying, fence, periods, seal, texts
+from enbanc.store import checking, copying, fence, periods, seal, texts
 from enbanc.store.accounts import revocation
 from enbanc.store.address import shown, sqlite_path
 from enbanc.store.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term, lost_text
@@ -25,7 +25,7 @@ from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.drafts import draft_beside, sole_replacer
 from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.filling import filling
-from enbanc.store.inventory import Loss, lost_entries
+from enbanc.store.inventory import Loss
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect, snapshot
@@ -109,9 +109,10 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
         async with closing(connect(draft)) as target:
             await migrate(target, migrations)
             stamp = await _take(address, target, migrations, kind, progress)
-            lacking = [Loss("pages", session) for session in await texts.incomplete(target)]
-            if kind == FULL and "inventory" in layout(migrations):
-                lacking += [Loss(*row) async for rows in lost_entries(target, "kind, id") for row in rows]
+            if kind == FULL and len(migrations) == len(MIGRATIONS):
+                lacking = await checking.losses(target)
+            else:
+                lacking = [Loss("pages", session) for session in await texts.incomplete(target)]
         await asyncio.to_thread(seal.seal, draft)
         async with sole_replacer(file):
             if found := await _earlier_backup(file, kind):

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Sequence
 
+from enbanc.store import lost_scopes
 from enbanc.store.database import Database, Reader
 from enbanc.store.errors import Damaged
 from enbanc.store.inventory import Loss, absent, lost_entries, ranges, same
@@ -50,6 +51,8 @@ async def _parts(database: Reader) -> AsyncIterator[list[Loss]]:
         yield [Loss(*row) for row in rows]
     async for ends in ranges(database, "sessions", "id"):
         yield [Loss(*row) for row in await database.read(_SESSIONS, *ends)]
+    async for some in lost_scopes.losses(database):
+        yield some
     for table, (key, _, _) in LISTED.items():
         sql = f"SELECT {key} FROM {unlisted(table)} AND {key} > $1 AND {key} <= $2"
         async for ends in ranges(database, table, key):

@@ -22,6 +22,8 @@ _NOUNS = {
     "live": "the newest tokens of session",
     "search_words": "the search entry of session",
     "tombstones": "the tombstone of session",
+    "scopes": "the hidden terms of one matter or draft of user",
+    "session_scopes": "the reference to the hidden terms of session",
     "inventory": "the inventory's entry for",
     "database": "part of its files:",
 }
@@ -33,7 +35,8 @@ class Loss(NamedTuple):
     id: str
 
     def __str__(self) -> str:
-        return f"{_NOUNS.get(self.kind) or self.kind.removesuffix('s')} {self.id}"
+        name = self.id.partition(" ")[0] if self.kind == "scopes" else self.id
+        return f"{_NOUNS.get(self.kind) or self.kind.removesuffix('s')} {name}"
 
     def error(self) -> Damaged:
         return Damaged(f"the store has lost {self}")

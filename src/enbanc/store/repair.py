@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.store import backups, checking
+from enbanc.store import backups, checking, lost_scopes
 from enbanc.store.copying import batch_of
 from enbanc.store.database import Batch, Database, Reader, Statement
 from enbanc.store.errors import StoreError
@@ -26,6 +26,8 @@ _LATER_EPOCH = 1 << 16
 _ENTRY = f"inventory AS i WHERE {same('i.id', '$1')} AND i.kind = 'sessions'"
 _HOLD = Statement(f"SELECT 1 FROM {_ENTRY} {{for_share}}", guard=True)
 """Keeps the session from being ended or deleted meanwhile."""
+_BESIDE = {"live": "pages", "scopes": "terms"}
+"""The other table that a loss of this kind may be in."""
 _SEALED = "(SELECT coalesce(max(stop), 0) FROM pages WHERE session = s.number)"
 
 
@@ -68,7 +70,16 @@ async def merge_from(database: Database, copy: Reader | None) -> Merged:
         seen.update(fresh)
         for table in _tables_of(fresh):
             await database.reindex(table)
-        order = ["inventory", *LISTED, "live", "pages", "search_words", "database"]
+        order = [
+            "inventory",
+            *LISTED,
+            "live",
+            "pages",
+            "search_words",
+            "session_scopes",
+            "scopes",
+            "database",
+        ]
         for loss in sorted(fresh, key=lambda each: order.index(each.kind)):
             await _mend(database, copy, loss)
         missing = await checking.losses(database)
@@ -89,6 +100,8 @@ async def write_off(address: str | Path) -> list[Loss]:
                 await _reopen(database, name, 0, None, b"", 0.0)
             elif kind in ("sessions", "pages"):
                 await Sessions(database).delete(name)
+            elif kind == "scopes":
+                await lost_scopes.give_up(database, name)
             elif kind in LISTED:
                 await database.transact(unlisting(kind, "i.id = $1", (name,)), lock=kind)
         left = (await merge_from(database, None)).missing
@@ -97,7 +110,7 @@ async def write_off(address: str | Path) -> list[Loss]:
 
 def _tables_of(losses: Sequence[Loss]) -> set[str]:
     kinds = {loss.kind for loss in losses}
-    return set(_TABLES) if "database" in kinds else kinds | ({"pages"} if "live" in kinds else set())
+    return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
 
 
 async def _installation(database: Reader) -> bytes | None:
@@ -115,6 +128,10 @@ async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
         await _list_again(database, *name.split(" ", 1))
     elif kind in LISTED:
         await _insert(database, copy, kind, name)
+    elif kind == "session_scopes":
+        await lost_scopes.refer_again(database, name)
+    elif kind == "scopes" and copy is not None:
+        await lost_scopes.restore(database, copy, name)
     elif kind == "search_words":
         sql = """INSERT INTO search_words (session, user_id) SELECT number, user_id FROM sessions
                  WHERE id = $1 ON CONFLICT DO NOTHING"""

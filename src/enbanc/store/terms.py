@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import label_key
-from enbanc.store.database import Batch, Database, Reader, Statement, same
+from enbanc.store.database import Batch, Database, Statement, same
 from enbanc.store.errors import Damaged
 from enbanc.store.stamps import LINEAGE
 
@@ -150,6 +150,8 @@ class Scopes:
         for sql in (
             "session_scopes WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = session_id)",
             f"scopes WHERE {unused('scopes.user_id', 'scopes.scope')}",
+            """inventory WHERE kind = 'scopes'
+               AND id NOT IN (SELECT user_id || ' ' || scope FROM scopes)""",
             f"terms WHERE {unused('terms.user_id', 'terms.matter')}",
         ):
             await self._database.write(f"DELETE FROM {sql}")
@@ -160,18 +162,6 @@ def unused(user: str, scope: str) -> str:
     return f"""NOT EXISTS (SELECT 1 FROM session_scopes AS w WHERE w.user_id = {user} AND w.scope = {scope})
                AND NOT EXISTS (SELECT 1 FROM sessions AS m
                                WHERE m.user_id = {user} AND m.matter_key = {scope} AND m.matter <> '')"""
-
-
-async def damaged(database: Reader) -> list[str]:
-    """The sessions whose scopes have lost rows. The schema must be today's."""
-    rows = await database.read(
-        """SELECT DISTINCT session_id FROM session_scopes AS w
-           LEFT JOIN scopes AS s ON s.user_id = w.user_id AND s.scope = w.scope
-           WHERE s.scope IS NULL OR s.revision < w.revision OR (s.user_id, s.scope) IN
-           (SELECT user_id, scope FROM scopes WHERE names >
-            (SELECT count(*) FROM terms WHERE terms.user_id = scopes.user_id AND matter = scope))"""
-    )
-    return [session for (session,) in rows]
 
 
 def referring(session: str, user: str, scopes: Sequence[str], change: Change | None) -> list[Statement]:

@@ -48,6 +48,10 @@ def _listing(table: str, listing: Listing) -> Iterator[Definition]:
     yield Trigger(f"list_{table}", f"INSERT ON {table}", where, body)
 
 
+_SCOPE = "INSERT INTO inventory (kind, id, number, count)"
+_LIST_SCOPE = f"""{_SCOPE} VALUES ('scopes', NEW.user_id || ' ' || NEW.scope, NEW.revision, NEW.names)
+                  ON CONFLICT (id, kind) DO UPDATE SET number = excluded.number, count = excluded.count
+                  WHERE inventory.id || '' = excluded.id;"""
 _THIS = "id = NEW.id AND id || '' = NEW.id"
 _ENTRY = f"kind = 'sessions' AND {_THIS}"
 _NUMBER = f"""coalesce((SELECT number FROM inventory WHERE {_ENTRY}),
@@ -60,6 +64,18 @@ STEPS: Migration = (
         name TEXT, firm TEXT, email TEXT, origin TEXT, expires_at FLOAT, revoked_at FLOAT,
         adopted INTEGER, retired_at FLOAT, created_at FLOAT, content {blob}, PRIMARY KEY (id, kind))""",
     *(step for table, listing in LISTED.items() for step in _listing(table, listing)),
+    # A scope's sessions are its witnesses. Its entry is for a repair, which must know its last revision.
+    f"{_SCOPE} SELECT 'scopes', user_id || ' ' || scope, revision, names FROM scopes",
+    Trigger("list_scopes", "INSERT ON scopes", "TRUE", _LIST_SCOPE),
+    Trigger("relist_scopes", "UPDATE ON scopes", "TRUE", _LIST_SCOPE),
+    Trigger(
+        "unlist_scopes",
+        after="DELETE ON session_scopes",
+        when="TRUE",
+        body="""DELETE FROM inventory WHERE kind = 'scopes' AND id = OLD.user_id || ' ' || OLD.scope
+                AND NOT EXISTS
+                (SELECT 1 FROM session_scopes WHERE user_id = OLD.user_id AND scope = OLD.scope);""",
+    ),
     "CREATE INDEX inventory_by_user ON inventory (kind, user_id, number)",
     "CREATE INDEX inventory_once ON inventory (once) WHERE once IS NOT NULL",
     "CREATE INDEX inventory_open ON inventory (number) WHERE kind = 'sessions' AND finish_reason IS NULL",
