@@ -10,7 +10,7 @@ import msgspec
 
 from enbanc.store.database import Batch, Database, Row, Statement
 from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys
-from enbanc.store.inventory import lost, read_whole, require, same, unlisting
+from enbanc.store.inventory import in_batch, lost, lost_row, of_kind, read_whole, require, same, unlisting
 from enbanc.store.lookups import Lookups
 
 Origin = Literal["operator", "user", "sign_in"]
@@ -103,7 +103,7 @@ class Accounts:
         expired, arguments = "user_id = $1 AND origin = 'sign_in' AND expires_at < $2", (user.id, time.time())
         await self._database.transact(
             Statement(f"DELETE FROM keys WHERE {expired}", arguments),
-            unlisting("keys", expired, arguments),
+            unlisting("keys", f"{of_kind('keys')} AND {expired}", arguments),
             lock=_LOCK,
         )
         return user
@@ -195,13 +195,13 @@ class Accounts:
 
     async def holders(self, keys: list[str]) -> dict[str, User]:
         """The user of each of these key ids that is valid."""
-        asked = "IN (SELECT id FROM {batch})"
+        asked, valid = "IN (SELECT id FROM {batch})", f"{same('id', 'batch.id')} AND {_VALID}"
         rows = await read_whole(
             self._database,
             f"SELECT keys.id, {_USER}, {_IS_MASKED} FROM {_KEYS} WHERE keys.id {asked} AND {_VALID}",
             [
-                lost("keys", f"i.id {asked} AND {_VALID}"),
-                lost("users", f"i.id IN (SELECT user_id FROM keys WHERE id {asked} AND {_VALID})"),
+                in_batch(lost_row("keys", "batch.id", where=_VALID)),
+                in_batch(lost_row("users", f"(SELECT user_id FROM keys WHERE {valid})")),
             ],
             time.time(),
             batch=Batch("id TEXT", [(key,) for key in keys]),
@@ -282,7 +282,7 @@ def revocation(condition: str, *names: str) -> list[Statement]:
                 WHERE {rows} AND {condition} RETURNING id""",
             (*names, time.time()),
         )
-        for table, rows in (("inventory", "kind = 'keys'"), ("keys", "TRUE"))
+        for table, rows in (("inventory AS i", of_kind("keys")), ("keys", "TRUE"))
     ]
 
 

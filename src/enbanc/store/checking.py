@@ -42,7 +42,7 @@ async def losses(database: Reader, *, rest: float = 0) -> list[Loss]:
 def unlisted(table: str) -> str:
     """SQL for the rows `NEW` of a table that lack their entry."""
     key, _, where = LISTED[table]
-    entry = f"SELECT 1 FROM inventory AS i WHERE {same('i.id', f'NEW.{key}')} AND i.kind || '' = '{table}'"
+    entry = f"SELECT 1 FROM inventory AS i WHERE {same('i.id', f'NEW.{key}')} AND i.kind = '{table}'"
     return f"{table} AS NEW WHERE {where} AND ({entry} LIMIT 1) IS NULL"
 
 

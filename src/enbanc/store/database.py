@@ -100,8 +100,9 @@ def same(column: str, value: str) -> str:
     """SQL that compares the row itself, and not only its index.
 
     Once PostgreSQL has used a blank page again, the entries of its indexes point at other rows.
+    In this form the second test leaves the planner's estimates as they were.
     """
-    return f"{column} = {value} AND ({column} = {value}) IS TRUE"
+    return f"{column} = {value} AND (CASE WHEN {column} = {value} THEN 1 END) IS NOT NULL"
 
 
 @contextlib.asynccontextmanager

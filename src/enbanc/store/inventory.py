@@ -51,11 +51,31 @@ def absent(table: str) -> str:
     return f"(SELECT 1 FROM {table} AS r WHERE {match} LIMIT 1) IS NULL"
 
 
+def of_kind(kind: str) -> str:
+    """SQL that lets a statement go through the entries `i` of one kind, by user and number.
+
+    The index is on an expression, so that no planner takes it for a look-up by id, whatever its statistics.
+    """
+    return f"i.kind || '' = '{kind}' AND (i.kind = '{kind}') IS TRUE"
+
+
 def lost(table: str, where: str = "TRUE") -> str:
     """SQL that names one lost row among the entries `i` that meet the condition, or else is NULL."""
-    kind = table if table in LISTED else "sessions"
-    return f"""(SELECT '{table} ' || i.id FROM inventory AS i
-                WHERE {same("i.kind", repr(kind))} AND {where} AND {absent(table)} LIMIT 1)"""
+    return _named(table, f"{of_kind(table if table in LISTED else 'sessions')} AND {where}")
+
+
+def lost_row(table: str, value: str = "$1", *, by: str = "id", where: str = "TRUE") -> str:
+    """As `lost`, for the one entry that has this value."""
+    return _named(table, f"{same(f'i.{by}', value)} AND (i.kind = '{table}') IS TRUE AND {where}")
+
+
+def in_batch(proof: str) -> str:
+    """Tries a proof for each row of the statement's batch."""
+    return f"(SELECT max({proof}) FROM {{batch}})"
+
+
+def _named(table: str, where: str) -> str:
+    return f"(SELECT '{table} ' || i.id FROM inventory AS i WHERE {where} AND {absent(table)} LIMIT 1)"
 
 
 async def read_whole(
@@ -68,7 +88,7 @@ async def read_whole(
 ) -> list[Row]:
     """The rows of `sql`, whose first column is never NULL. Raises `Damaged` if a proof names a loss.
 
-    The proofs come from `lost`, and can see those rows as the table `found`. `order` is by position.
+    A proof, from `lost` or `lost_row`, can see those rows as the table `found`. `order` is by position.
     """
     rows = await database.read(proving(sql, proofs, order), *arguments, batch=batch)
     return proven(rows)

@@ -7,7 +7,7 @@ import msgspec
 
 from enbanc.domain.search import distinct_words, query_words
 from enbanc.store.database import Database, Statement
-from enbanc.store.inventory import lost, read_whole, same, unlisting
+from enbanc.store.inventory import lost, lost_row, read_whole, same, unlisting
 from enbanc.store.registry import Registry
 
 MOST_PRECEDENTS = 2000
@@ -72,7 +72,7 @@ class Precedents:
 
     async def get(self, precedent: str) -> Precedent | None:
         sql = f"SELECT {_SUMMARY}, content FROM precedents WHERE {same('id', '$1')}"
-        rows = await read_whole(self._database, sql, [lost("precedents", "i.id = $1")], precedent)
+        rows = await read_whole(self._database, sql, [lost_row("precedents")], precedent)
         return Precedent(*rows[0]) if rows else None
 
     async def starting_like(self, text: str) -> list[str]:

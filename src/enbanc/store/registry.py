@@ -5,7 +5,7 @@ import secrets
 import msgspec
 
 from enbanc.store.database import Database, Statement
-from enbanc.store.inventory import Loss, lost, read_whole, same, unlisting
+from enbanc.store.inventory import Loss, lost_row, read_whole, same, unlisting
 from enbanc.wire.credentials import grants_document
 
 CHANGE = "change/"
@@ -56,14 +56,14 @@ class Registry:
 
     async def get(self, name: str) -> bytes | None:
         sql = f"SELECT content FROM documents WHERE {same('name', '$1')}"
-        rows = await read_whole(self._database, sql, [lost("documents", "i.id = $1")], name)
+        rows = await read_whole(self._database, sql, [lost_row("documents")], name)
         return rows[0][0] if rows else None
 
     async def put_once(self, name: str, content: bytes) -> bytes:
         """The first writer wins. Returns what is stored."""
         rows = await self._database.write(
             f"""INSERT INTO documents (name, content) SELECT $1, $2
-                WHERE {lost("documents", "i.id = $1")} IS NULL
+                WHERE {lost_row("documents")} IS NULL
                 ON CONFLICT (name) DO UPDATE SET content = documents.content
                 WHERE documents.name || '' = $1 RETURNING content""",
             *(name, content),

@@ -7,7 +7,7 @@ import msgspec
 from enbanc.domain.roster import Roster
 from enbanc.store.database import Database, Statement
 from enbanc.store.errors import RosterChanged, RosterRetired
-from enbanc.store.inventory import lost, read_whole, same
+from enbanc.store.inventory import lost, lost_row, read_whole, same
 from enbanc.store.lookups import Lookups
 
 
@@ -57,7 +57,7 @@ class Rosters:
     async def get(self, roster: str) -> Roster | None:
         """Any roster ever added. Rosters never change, so the answer can be cached."""
         sql = f"SELECT content FROM rosters WHERE {same('id', '$1')}"
-        rows = await read_whole(self._database, sql, [lost("rosters", "i.id = $1")], roster)
+        rows = await read_whole(self._database, sql, [lost_row("rosters")], roster)
         return _decode(rows[0][0]) if rows else None
 
     async def current(self) -> Roster | None:
@@ -91,7 +91,7 @@ class Rosters:
 
     async def tokenizer(self, fingerprint: str) -> bytes | None:
         sql = f"SELECT content FROM tokenizers WHERE {same('fingerprint', '$1')}"
-        rows = await read_whole(self._database, sql, [lost("tokenizers", "i.id = $1")], fingerprint)
+        rows = await read_whole(self._database, sql, [lost_row("tokenizers")], fingerprint)
         return rows[0][0] if rows else None
 
     async def _adopt(self, roster: str, after: int | None, *first: Statement) -> None:

@@ -14,7 +14,7 @@ from enbanc.domain.session import FinishReason, NewSession, Session, Span, Trans
 from enbanc.store import segments, terms
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
-from enbanc.store.inventory import Loss, lost, read_whole, require, same
+from enbanc.store.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same
 from enbanc.store.lookups import Lookups
 from enbanc.store.rosters import CURRENT
 from enbanc.store.uptime import MINUTES
@@ -24,7 +24,7 @@ _COLUMNS = """s.request, s.id, s.created_at, coalesce(live.count, s.count), coal
               s.number, live.id"""
 _SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
 _CHOSEN = f"""{{batch}} CROSS JOIN {_SESSIONS} WHERE s.id {{is_batch_id}} AND s.id || '' = batch.id"""
-_NONE_LOST = [lost("sessions", "i.id IN (SELECT id FROM {batch})")]
+_NONE_LOST = [in_batch(lost_row("sessions", "batch.id"))]
 _WITH_OUTPUT = f"""
     SELECT coalesce(live.sealed, s.count), coalesce(live.count, s.count), coalesce(live.tail, {{no_bytes}}),
            {_COLUMNS} FROM {_CHOSEN}
@@ -98,9 +98,8 @@ class Sessions:
         if await self._database.transact(insert, *changes, lock=_lock(session_id, new.user, scopes, once)):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
-        for session in await self._find(
-            earlier, lost("sessions", "(i.id = $1 OR i.once = $2)"), session_id, once
-        ):
+        proofs = lost_row("sessions"), lost_row("sessions", "$2", by="once")
+        for session in await self._find(earlier, proofs, session_id, once):
             return session, session.id == session_id
         [(unbarred, valid, usable)] = await self._database.read(
             f"SELECT {_UNBARRED}, {_KEY_VALID}, EXISTS (SELECT 1 FROM rosters WHERE {roster})", *checked
@@ -124,7 +123,7 @@ class Sessions:
 
     async def get(self, session: str) -> Session | None:
         source = f"{_SESSIONS} WHERE {same('s.id', '$1')}"
-        return next(iter(await self._find(source, lost("sessions", "i.id = $1"), session)), None)
+        return next(iter(await self._find(source, [lost_row("sessions")], session)), None)
 
     async def by_idempotency_key(self, user: str, key: str) -> Session | None:
         return (await self.under_key(user, key))[0]
@@ -138,11 +137,11 @@ class Sessions:
         """Whether her history can go on from this session, which may have been deleted. 0 is no place."""
         sql = """SELECT 1 FROM sessions WHERE id = $1 AND user_id = $2
                  UNION ALL SELECT 1 FROM tombstones WHERE id = $1 AND number > 0"""
-        proofs = [lost(table, "i.id = $1") for table in ("sessions", "tombstones")]
+        proofs = [lost_row(table) for table in ("sessions", "tombstones")]
         return bool(await read_whole(self._database, sql, proofs, session, user))
 
     async def get_many(self, sessions: Sequence[str]) -> list[Session]:
-        return await self._find(_CHOSEN, *_NONE_LOST, batch=_ids(sessions))
+        return await self._find(_CHOSEN, _NONE_LOST, batch=_ids(sessions))
 
     async def progress(self, sessions: Sequence[str]) -> dict[str, tuple[int, FinishReason | None]]:
         """Each session's count of tokens and finish reason: much lighter than `get_many`."""
@@ -202,7 +201,7 @@ class Sessions:
         reached = "(SELECT CASE WHEN count(*) < $1 THEN 0 ELSE min(number) END FROM found)"
         return await self._find(
             f"{_SESSIONS} WHERE {where} ORDER BY s.number DESC LIMIT $1",
-            lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}"),
+            [lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}")],
             *arguments,
         )
 
@@ -257,7 +256,7 @@ class Sessions:
 
     async def deleted_at(self, session: str) -> float | None:
         sql = f"SELECT deleted_at FROM tombstones WHERE {same('id', '$1')}"
-        rows = await read_whole(self._database, sql, [lost("tombstones", "i.id = $1")], session)
+        rows = await read_whole(self._database, sql, [lost_row("tombstones")], session)
         return rows[0][0] if rows else None
 
     async def deleted_since(self, moment: float, *, limit: int) -> list[str]:
@@ -273,7 +272,7 @@ class Sessions:
             f"""SELECT digest, (SELECT id FROM sessions WHERE {same("once", "digest")} AND once IS NOT NULL),
                        (SELECT count(*) FROM tombstones WHERE once = digest AND once IS NOT NULL)
                 FROM {{batch}}""",
-            [lost("sessions", "i.once IN (SELECT digest FROM {batch}) AND i.once IS NOT NULL")],
+            [in_batch(lost_row("sessions", "digest", by="once"))],
             batch=Batch("digest {blob}", [(digest,) for digest in digests]),
         )
         return {row[0]: (row[1], row[2]) for row in rows}
@@ -282,11 +281,11 @@ class Sessions:
         return {transcript.session.id: transcript for transcript in await self.read_many(sessions)}
 
     async def _find(
-        self, source: str, proof: str, *arguments: Value, batch: Batch | None = None
+        self, source: str, proofs: Sequence[str], *arguments: Value, batch: Batch | None = None
     ) -> list[Session]:
         """The newest first."""
         sql = f"SELECT {_COLUMNS} FROM {source}"
-        rows = await read_whole(self._database, sql, [proof], *arguments, batch=batch)
+        rows = await read_whole(self._database, sql, proofs, *arguments, batch=batch)
         return [_session(row) for row in sorted(rows, key=lambda row: -row[-2])]
 
     async def _with_output(self, sessions: Sequence[str], after: int) -> list[tuple[Session, int, bytes]]:

@@ -150,7 +150,7 @@ class Scopes:
         for sql in (
             "session_scopes WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = session_id)",
             f"scopes WHERE {unused('scopes.user_id', 'scopes.scope')}",
-            """inventory WHERE kind = 'scopes'
+            """inventory WHERE kind || '' = 'scopes'
                AND id NOT IN (SELECT user_id || ' ' || scope FROM scopes)""",
             f"terms WHERE {unused('terms.user_id', 'terms.matter')}",
         ):

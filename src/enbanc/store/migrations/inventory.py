@@ -76,9 +76,10 @@ STEPS: Migration = (
                 AND NOT EXISTS
                 (SELECT 1 FROM session_scopes WHERE user_id = OLD.user_id AND scope = OLD.scope);""",
     ),
-    "CREATE INDEX inventory_by_user ON inventory (kind, user_id, number)",
+    "CREATE INDEX inventory_by_user ON inventory ((kind || ''), user_id, number)",
     "CREATE INDEX inventory_once ON inventory (once) WHERE once IS NOT NULL",
-    "CREATE INDEX inventory_open ON inventory (number) WHERE kind = 'sessions' AND finish_reason IS NULL",
+    """CREATE INDEX inventory_open ON inventory (number)
+       WHERE kind || '' = 'sessions' AND finish_reason IS NULL""",
     # Both lock `live`, then the entry. So they wait for a repair, and then see the rows that it put back.
     DropTrigger("end_session"),
     Trigger(
