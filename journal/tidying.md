@@ -50,7 +50,8 @@ that kept their first draw, and 0.34 s in 19 that did not (worst 0.56 s). A redr
 A back end that shares no prefixes reads the prompt again for each draw, and a full coordinator queues the session again.
 
 What was given up: a redrawn session has other tokens than the prompt without its space, so its `prompt_token_ids` do not replay it. Its text does.
-Stored sessions keep rules 1 and 2, with their tokens and their text.
+Stored sessions keep rules 1 and 2, with their tokens and their text. I first thought that their ids were replay enough, but an upgrade test
+replays a conversation, which has only its messages. So a request can now name its `rule`.
 
 ## Wrong guesses
 

@@ -33,6 +33,7 @@ def settle(body: bytes | dict, limits: Limits | None = None):
         *(("top_p", value) for value in (0, 1.1)),
         *(("k", value) for value in (0, 260)),
         *(("stop", value) for value in ("", [""], [1], ["a"] * 17, "a" * 257, ["\udc00"])),
+        *(("rule", value) for value in (0, 2, 3, 4)),
         ("reconstruction", "best"),
         ("ignore_eos", "yes"),
         ("max_token", 5),

@@ -66,10 +66,11 @@ def test_old_conversations_finish_read_the_same_and_pass_an_audit(tmp_path: Path
         for view in views:
             now = finished(view["id"])
             assert {name: now[name] for name in view} == view
-        assert finished(running)["text"] == finished(begin(BODIES[-1]))["text"] == views[-1]["text"]
+        replays = [body | {"rule": view["rule"]} for body, view in zip(BODIES, views, strict=True)]
+        assert finished(running)["text"] == finished(begin(replays[-1]))["text"] == views[-1]["text"]
         for session in [running, *(view["id"] for view in views)]:
             finding = json.loads(fetch(f"{cluster.url}/v1/admin/sessions/{session}/audit", admin, b"{}"))
             assert finding["verdict"] == "verified", finding
     command = [sys.executable, "-m", "enbanc", "reference", "--dir", str(home), "--requests", "-"]
-    printed = subprocess.check_output(command, input="\n".join(map(json.dumps, BODIES)), text=True)
+    printed = subprocess.check_output(command, input="\n".join(map(json.dumps, replays)), text=True)
     assert [json.loads(line)["tokens"] for line in printed.splitlines()] == [view["tokens"] for view in views]

@@ -90,6 +90,8 @@ class SessionRequest(Sampling, frozen=True, kw_only=True):
     messages: Annotated[tuple[Turn, ...], Meta(max_length=MAX_MESSAGES)] = ()
     """In place of `prompt`, on a roster with a chat template."""
     roster: Id | None = None
+    rule: int | None = None
+    """The decoding rule of a session that is to be replayed. None is the newest that fits."""
     parent: Id | None = None
     clause_start: Annotated[int, Meta(ge=0)] = 0
     """How many characters of the prompt are pasted precedent, and no part of the clause."""
@@ -221,11 +223,7 @@ def resolve_tidied(
         stop_at_clause_end=request.stop_at_clause_end,
         ignore_eos=request.ignore_eos,
         date=request.date,
-        rule=SEAM_RULE
-        if space_in_prompt
-        else 2
-        if request.frequency_penalty or request.presence_penalty
-        else 1,
+        rule=_rule(request, space_in_prompt=space_in_prompt),
         space_in_prompt=space_in_prompt,
     )
 
@@ -304,6 +302,14 @@ def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Enco
     if not body or any(not 0 <= token < vocabulary.size or token in control for token in body):
         raise ValueError(f"prompt must hold token ids from 0 to {vocabulary.size - 1}, and no control tokens")
     return opening + body
+
+
+def _rule(request: SessionRequest, *, space_in_prompt: bool) -> int:
+    fitting = [2 if request.frequency_penalty or request.presence_penalty else 1]
+    fitting += [SEAM_RULE] * space_in_prompt
+    if request.rule not in (None, *fitting):
+        raise RequestError(f"rule can only be {' or '.join(map(str, fitting))} for this request", "rule")
+    return request.rule or fitting[-1]
 
 
 def _capped(name: str, asked: int | None, default: int, cap: int) -> int:
