@@ -64,6 +64,9 @@ A doubling back-off reaches its cap within seconds, and then adds that cap to ev
 
 ## Measured
 
-[The manual](../docs/deployment.md#measured) has the waits. The first run of the upgrade gave 38 s for the operator's restart, since the test had left out the manual's `enbanc compile`. With it, 1.8 s.
+[The manual](../docs/deployment.md#measured) has the waits. The first run of the upgrade gave 38 s for the operator's restart, since the test had left out the manual's `enbanc compile`. With it, 1.8 and 2.6 s.
+
+That store was small. With 100,000 sessions in PostgreSQL the migration took 34 s, 22 of them in one join that walked all of an index for each session. Giving the join the index's first column left 16 to 17 s,
+most of it in reading and decoding every session's request. So the 15 s that were the goal hold up to some 80,000 sessions, on a machine with a load of 25.
 
 When a front's machine vanished, lawyers waited 1.2 s if only its coordinator's links went through it, and 4.3 s if the survivor's did. Sending each link through its own coordinator's machine would make it the former always. That is not built.

@@ -185,7 +185,8 @@ STEPS: Migration = (
     "CREATE INDEX sessions_by_scope ON session_scopes (user_id, scope, revision)",
     Conversion(_convert),
     """INSERT INTO session_scopes SELECT id, matter_key, user_id, 1 FROM sessions WHERE matter <> ''
-       UNION ALL SELECT id, id, sessions.user_id, 1 FROM scopes JOIN sessions ON id = scope""",
+       UNION ALL SELECT id, id, sessions.user_id, 1
+       FROM scopes JOIN sessions ON id = scope AND sessions.user_id = scopes.user_id""",
     "INSERT INTO choice_versions SELECT DISTINCT user_id, 1 FROM scopes",
     Trigger(
         "leave_scopes",
