@@ -31,13 +31,49 @@ On the contract passages, names stayed at 378 of 382 (tuning) and 122 of 122 (he
 | Trust the model's chance for the first word | Of 48 opening verbs in the tuning half, it gave 16 a chance of 0.95 or more. It takes "Lock Verity Broadband Ltd" for a name as surely as "Swift Freight" |
 | A verb is a word whose -ing or -ed form is in the model's vocabulary | It lacked Obligate, Empower, Refund, Excuse, Exempt, Shield and Cap |
 | A list of drafting verbs | Not tried. I had written the held-back half, so its score would have meant nothing |
-| **A dictionary with parts of speech, and the sentence's grammar** | Chosen. LemmInflect's tables take 34 MB and need only NumPy |
+| A dictionary with parts of speech, and the sentence's grammar | Chosen at first, and [replaced](#a-second-tester). LemmInflect's tables take 34 MB and need only NumPy |
 
-The first word is a verb if the model doubts that it is a name, or if the dictionary has it as one and no finite verb follows the name in its clause.
+The first word was a verb if the model doubted that it was a name, or if the dictionary had it as one and no finite verb followed the name in its clause.
 I first thought that enough. It left "Bond" of "Bond Street Capital LLP in its capacity as manager" readable, and "Friends of" of "the Friends of Highgate Cemetery".
 No labelled set showed either: a comparison with the old rules on 21 names made of common words did. A party's description now counts as no clause, and
-words before "of" are a defined term only if contracts use them or a company with a legal form follows. The price that remains: in a sentence with no verb,
-such as "Target Freight Ltd to pay costs", the first word of a name can stay readable if the name occurs nowhere else.
+words before "of" are a defined term only if contracts use them or a company with a legal form follows. The price: in a sentence with no verb,
+such as "Target Freight Ltd to pay costs", the first word of a name stayed readable.
+
+## A second tester
+
+Another model wrote 200 more instructions before it read the rules, model-labelled, with many verbless lines, lower case, and names that begin with an ordinary word.
+A shuffle with seed 38 held half back. That half was scored once for each row below, and its failures were never shown. A *new leak* is a passage in which a word of a name
+is readable that e57d2b1 hid. Two grids then aimed at the weak spots: 50 names with an ordinary first word in 21 sentences, and 35 names of common words in 15.
+
+| Rules | Held back: intact, of 100 | Names whole, of 142 | New leaks | Tuning half: intact, names, new leaks | New leaks in the grids, of 1,050 and 525 |
+| --- | --- | --- | --- | --- | --- |
+| e57d2b1 | 69 | 140 | | 67, 136 | |
+| a371085, the rules above | 99 | **136** | **4** | 95, 130, 6 | **416**, not run |
+| Listed verbs, only those of the tuning sets | 94 | 141 | 0 | 98, 139, 0 | not run, 12 |
+| A longer list, written from memory | 96 | 141 | 0 | 98, 139, 0 | 1, not run |
+| Final, without "Credit ... as" and "Engage ... as" | **95** | 141 | 0 | 98, 139, 0 | 0, 12 |
+
+So the first rules bought their intact instructions with leaks: the price that had seemed small was two in five of the first grid. Grammar cannot tell
+"Require Acme Ltd to pay" from "Target Freight Ltd to pay". Only the verb can, so the burden of proof is now on the verb.
+
+| Evidence that a first word is a verb | Result on the first grid |
+| --- | --- |
+| The dictionary has it only as a verb | Not tried: Evolve, Inspire and Thrive are such words, and open many names |
+| A list, or the model gives it a chance under 0.6 | 35 new leaks |
+| A list, or a chance under 0.05 | 17, such as "Connect Fenwick Ltd as lender" |
+| **A list; or a verb that opens names too, before what that verb takes; or the rest of the name stands alone in the passage** | 0. It also made the parsing of clauses needless |
+
+An unlisted verb now goes into the placeholder, and the party gets a second number if another message names it. That shows in the preview, and a leak is for good.
+The first 300 instructions fell to 287 intact, and the held-out contracts' needless words rose from 28 to 33. The longer list's author had written the held-back half,
+so 94 is the figure for verbs that nobody foresaw. The first tester's fresh 100 were dropped, as they had now been tuned on.
+
+The second grid showed whole names passing for defined terms, in 46 lines: "Silver Birches pays rent", "the Liability of Boots". A defined term now needs its article.
+The 12 that remain have one: "the Legal Services of Zentara lease" has the very shape of "the Trade Secrets of Zentara", and the firms read its common words.
+Companies in lower case with a legal form are now found. People in lower case mostly are not, as at e57d2b1.
+
+Three firms then served SmolLM2-135M-Instruct, since the stand-ins wrote no placeholder in 80 drafts. In 20 drafts, 12 of them with names, the stream equalled
+the stored text and no stop was doubled. Six had made-up placeholders, which were all listed. The 20 drafts that e57d2b1 had stored read the same.
+A preview of 3,600 and 36,000 characters, about 1,000 and 10,000 tokens, took 1.1 and 9.4 s against e57d2b1's 1.2 and 9.8: medians of five, on 32 cores at a load of 33 to 50.
 
 ## One number
 

@@ -76,8 +76,8 @@ async def test_the_passages_that_detection_was_tuned_on_stay_hidden() -> None:
 
 async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> None:
     scores = await score(INSTRUCTIONS)
-    assert scores["name"] == (332, 332)
-    assert scores["intact"][0] >= 198
+    assert scores["name"] == (471, 474)
+    assert scores["intact"][0] >= 286
 
 
 @pytest.mark.parametrize(
@@ -86,6 +86,17 @@ async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> N
         ("Give Quillon Widgets Ltd a right of audit", "Give [Party 1] a right of audit"),
         ("Lock Verity Broadband Ltd into its prices.", "Lock [Party 1] into its prices."),
         ("Target Freight Ltd delivers on weekdays.", "[Party 1] delivers on weekdays."),
+        ("Target Freight Ltd to pay costs.", "[Party 1] to pay costs."),
+        ("Evolve Fitness Ltd as tenant", "[Party 1] as tenant"),
+        ("Release Brightwell Ltd for the Claimant", "[Party 1] for the Claimant"),
+        ("Release Brightwell Ltd from the guarantee", "Release [Party 1] from the guarantee"),
+        ("Give Quillon Ltd rights of audit", "Give [Party 1] rights of audit"),
+        ("Quillon Ltd digs.\nForce Quillon Ltd to stop", "[Party 1] digs.\nForce [Party 1] to stop"),
+        ("June Atherton starts in May.", "[Person 1] starts in May."),
+        ("Under the Credit Lyonnais SA contract", "Under the [Party 1] contract"),
+        ("Silver Birches pays rent.", "[Party 1] pays rent."),
+        ("Draft a lease for Business Systems of Zentara.", "Draft a lease for [Party 1]."),
+        ("make oakhurst dental llc pay the new llc", "make [Party 1] pay the new llc"),
         ("Bond Street Capital LLP in its capacity as manager.", "[Party 1] in its capacity as manager."),
         ("The Friends of Highgate Cemetery agree.", "The [Party 1] agree."),
         ("Grant Jane Roe an option. Mark Price to sign.", "Grant [Person 1] an option. [Person 2] to sign."),

@@ -9,24 +9,22 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from enbanc.gateway.masking.dictionary import is_base_verb, is_inflected
 from enbanc.gateway.masking.reading import Found, Reading, Word, is_abstract, is_common, is_generic
 from enbanc.gateway.masking.runs import FORMS, PARTICLE, Run, runs
 from enbanc.gateway.masking.sentences import (
+    DRAFTING,
     ends_a_phrase,
     ends_a_sentence,
+    has_a_verb_next,
     is_bare_command,
     is_command,
-    is_subject,
     opens_a_sentence,
 )
-from enbanc.gateway.masking.words import BODIES, CALENDAR, DETERMINERS, HONORIFICS, listed
+from enbanc.gateway.masking.words import BODIES, CALENDAR, DETERMINERS, GRAMMAR, HONORIFICS, ROLES, listed
 
 _LIKELY, _SURE, _CERTAIN = 0.2, 0.6, 0.98
 """The model's chance from which an unusual word counts as a name, an ordinary one does, and an ordinary
 one does in a clause that is all capitals."""
-_UNLIKELY = 0.05
-"""The chance under which no word counts as the start of a name."""
 _LEADING = re.compile(rf"\b(?:{PARTICLE} |(?:al|el|d)['-]){{1,2}}\Z")
 _TRAILING = re.compile(r",? (?:Jr|Sr|JR|SR|II|III|IV)\b|-[a-z]{2,5}\b")
 _UNCASED = re.compile(
@@ -62,7 +60,7 @@ _PUBLIC_BODY = re.compile(
     r"|companies house|land registry|secretary of state|department of|ministry of)\b"
 )
 _BEFORE_A_NUMBER = re.compile(r"(?i)(?: (?:no|number|registration|ref|id|code))?\.?:? #?")
-_BEFORE_A_TERM = re.compile(r"\b(?:[A-Z][a-z]+ of|[Tt]he|an?|any|all|its) \Z")
+_BEFORE_A_TERM = re.compile(r"\b(?:[Tt]he|an?|any|all|its) \Z")
 _OPENING_PHRASE = re.compile(r"\b(?:After|Before|During|On|Throughout|Under) th(?:e|is) \Z")
 _BEFORE_A_ROLE = re.compile(r"\b(?:an?|any|each|every|(?<!known )(?<!trading )as the) \Z")
 _NUMBERS = ("Identifier", "Phone")
@@ -74,6 +72,7 @@ _FIRMS = listed(
     """
 )
 """Last words that make a firm's name of common words, as in Settlement Partners."""
+_NO_NAME = GRAMMAR | DRAFTING | ROLES
 _NOT_BEFORE_A_NAME = DETERMINERS | {"its", "their", "other"}
 
 
@@ -87,6 +86,7 @@ def names(reading: Reading) -> Iterator[Name]:
     text = reading.flat
     if len(re.findall("[A-Za-z]", text)) > len(text) / 2:
         yield from (Name((*found.span(), "Party"), sure=False) for found in _UNCASED.finditer(text))
+    yield from _in_lower_case(reading)
     for run in runs(reading):
         form = FORMS.search(text, run[0].end, run[-1].end + 40)
         form = form if form and form.start() <= run[-1].end else None
@@ -107,13 +107,27 @@ def names(reading: Reading) -> Iterator[Name]:
             yield Name((start, reading.closed(start, end), kind), sure)
 
 
+def _in_lower_case(reading: Reading) -> Iterator[Name]:
+    """Such as oakhurst dental llc: the words before a legal form, if one of them is not English."""
+    for form in FORMS.finditer(reading.flat):
+        at, start, own = reading.index(form.start()), form.start(), list[Word]()
+        for word in reversed(reading.words[max(0, at - 4) : at]):
+            if not word.text.islower() or word.text in _NO_NAME or reading.flat[word.end : start] not in " ":
+                break
+            own.append(word)
+            start = word.start
+        if form[0].islower() and not all(is_common(word.text) for word in own):
+            yield Name((start, form.end() - form[0].endswith("."), "Party"), sure=True)
+
+
 def _words_before_name(reading: Reading, run: Run, end: int) -> int:
     """How many of its first words have their capital as a sentence's opening, or as a defined term."""
     first, rest = run[0], run[1:]
     if not rest or rest[0].gap != " " or _PERSON_BEFORE.search(reading.before(first.start)):
         return 0
     if reading.previous(first) in DETERMINERS:
-        most = 1 if _OPENING_PHRASE.search(reading.before(first.start)) else _LIKELY
+        is_phrase = _OPENING_PHRASE.search(reading.before(first.start)) and has_a_verb_next(reading, end)
+        most = 1 if is_phrase else _LIKELY
         terms = itertools.takewhile(lambda word: is_generic(word.text) and word.guess.chance <= most, run)
         count = len(list(terms))
         adjoins = 0 < count < len(run) and run[count - 1].end + 1 == run[count].start
@@ -123,8 +137,7 @@ def _words_before_name(reading: Reading, run: Run, end: int) -> int:
         is_name_left and first.text.istitle() and len(first.text) > 1 and opens_a_sentence(reading, first)
     ):
         return 0
-    doubted = first.guess.chance < (_SURE if is_base_verb(first.text) else _UNLIKELY) <= rest[0].guess.chance
-    return doubted or is_command(reading, first, len(rest), end)
+    return is_command(reading, first, end)
 
 
 def _is_company(reading: Reading, run: Run) -> bool:
@@ -198,10 +211,14 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
 
 
 def _may_be_defined(reading: Reading, run: Run) -> bool:
-    """Common words in the shape of a defined term: Casks, Grid Connection Costs, or Life in End of Life."""
-    last, before = run[-1].text, reading.before(run[0].start)
-    has_shape = is_generic(last) or is_inflected(last, "NOUN") or _BEFORE_A_TERM.search(before)
-    return bool(has_shape) and all(is_common(word.text) for word in run) and not is_subject(reading, run[-1])
+    """Common words in the shape of a defined term: the Casks, or any Grid Connection Costs."""
+    has_article = _BEFORE_A_TERM.search(reading.before(run[0].start)) and ends_a_phrase(reading, run[-1])
+    has_shape = has_article and (len(run) == 1 or any(is_generic(word.text) for word in run))
+    return (
+        bool(has_shape)
+        and all(is_common(word.text) for word in run)
+        and not has_a_verb_next(reading, run[-1].end)
+    )
 
 
 def _is_named(reading: Reading, word: Word, run: Run) -> bool:

@@ -129,7 +129,7 @@ def _is_defined_term(reading: Reading, run: Run, owner: Word) -> bool:
         return False
     text, is_term = reading.flat, all(is_generic(word.text) for word in run)
     if reading.previous(run[0]) not in _BEFORE_A_TERM:
-        return is_term and not (is_common(owner.text) or reading.is_place(owner))
+        return False
     if _FORM_AHEAD.match(text, owner.end) and not (reading.is_place(owner) and FORMS.match(text, owner.end)):
         return all(is_common(word.text) for word in run)
     return is_term and not (is_generic(owner.text) or reading.is_place(owner))

@@ -1,38 +1,46 @@
 """Tells a sentence's own words from a name's, where the two touch.
 
-"Give Acme Ltd a right" and "Swift Acme Ltd has a right" open alike, and the model is often sure that both
-open with a name. But the name in an instruction is the subject of no verb.
+"Require Acme Ltd to pay" and "Target Freight Ltd to pay" have one shape, and the model is often sure that
+both open with a name. So a first word is part of the name unless there is evidence that it is a verb.
 """
 
 import re
 
-from enbanc.gateway.masking.dictionary import is_base_verb, is_inflected, lemmas
+from enbanc.gateway.masking.dictionary import is_base_verb, is_inflected
 from enbanc.gateway.masking.reading import Reading, Word
-from enbanc.gateway.masking.words import DETERMINERS, GRAMMAR, listed
+from enbanc.gateway.masking.words import GRAMMAR, listed
 
 _OPENING = re.compile(r"(?:\A|[.;?!:)]\s|\n)[-*•\"\s]*\Z")
 _NEXT_SENTENCE = re.compile(r"[\"”’')]*+(?:\s*+\Z|\s++(?:[A-Z][a-z ]|\d++\.)|[^\S\n]*+\n\s*+[^a-z(])")
-_CLAUSE = re.compile(
-    r"(?:'s?|(?:(?:,| and)(?: [A-Z&][\w&'-]*)+)+(?= (?:a|as|for|from|in|to|with) ))?"
-    r" (?!(?:of|and|acting|trading|(?:for|in|by|on) (?:its|itself|his|her|and|behalf)) )[a-z\d$£€].*?"
-    r"(?=\b(?:that|which|who|whose|if|unless|when|where|whenever|wherever|because|so|but|while|until|once"
-    r"|provided|as (?:it|he|she|they))\b|, and |[.;?!](?!\w)|\n(?![a-z])|\Z)",
-    re.DOTALL,
-)
-"""What follows a name, up to the next clause. There is none if it goes on as a party's description does."""
 _AUXILIARIES = listed(
     "are can cannot could did do does had has have hereby is may might must shall should was were will would"
 )
-_BEFORE_A_NOUN = DETERMINERS | listed("all her his its more no that their")
-_SAYING = listed("assume clarify confirm ensure say specify suppose")
-"""Verbs that a whole clause may follow."""
-_GIVEN_NAMES = listed(
+_UNBOUND = listed("allow assume clarify confirm deny ensure give let say specify stipulate suppose")
+"""Verbs after which a name may have a verb of its own, or what looks like one: Give Acme Ltd rights."""
+DRAFTING = listed(
     """
-    bill bob carol chase chuck don frank grace grant harry hope jack josh mark nick pat pierce rob sally sue
-    wade
+    acknowledge add allow amend appoint ask assign authorise authorize bind cancel cite commit compel
+    compensate constrain declare define delete deny deprive describe designate discharge disclose dismiss
+    disqualify eliminate empower entitle exclude excuse exempt expand explain extend forbid forgive give
+    identify include increase indemnify inform insert instruct introduce invite keep leave let make mention
+    nominate notify obligate oblige omit penalise penalize permit persuade preclude prevent prohibit put
+    reassure recognise recognize redraft reduce refer refund reimburse reinstate relieve remind remove rename
+    repay replace request require restrain restrict retain revise revoke reword rewrite shorten soften
+    strengthen subordinate substitute summarise summarize suspend swap tell terminate tighten urge waive warn
+    widen
     """
 )
-"""Those that are verbs too."""
+"""Verbs that open instructions, and hardly any name."""
+_OBJECT = r" (?:\d|(?:an?|any|more|no) (?!(?:\w+ )?(?:company|corporation)\b)|the [a-z])"
+_COMPLEMENTS = {
+    _OBJECT: listed("award bill charge grant guarantee invoice lend offer owe pay promise sell send spare"),
+    " to ": listed("enable get hold license"),
+    " as ": listed("join list name position record show treat use"),
+    " from [a-z]": listed("ban bar block drop free protect release shield stop strike"),
+    " (?:against|harmless|into|out of|within) ": listed("cut hold insure lock pay protect"),
+    r"'s? [^.;\n]{1,60} (?:at|to|on) ": listed("cap change limit lower move raise set tie transfer trigger"),
+}
+"""What must follow the name, for verbs that open names too."""
 
 
 def opens_a_sentence(reading: Reading, word: Word) -> bool:
@@ -50,38 +58,33 @@ def ends_a_phrase(reading: Reading, last: Word) -> bool:
     return not after or after[1] in GRAMMAR | _AUXILIARIES
 
 
-def is_subject(reading: Reading, last: Word) -> bool:
-    """Whether a verb such as "shall" follows it."""
-    return not _AUXILIARIES.isdisjoint(reading.flat[last.end : last.end + 10].split()[:1])
-
-
 def is_bare_command(reading: Reading, word: Word) -> bool:
     """Such as the first word of "Revise to say that"."""
-    is_only_verb = is_base_verb(word.text) and "NOUN" not in lemmas(word.text)
-    return is_only_verb and opens_a_sentence(reading, word) and is_command(reading, word, 0, word.end)
+    is_verb = word.text.lower() in DRAFTING and not has_a_verb_next(reading, word.end)
+    return is_verb and opens_a_sentence(reading, word)
 
 
-def is_command(reading: Reading, first: Word, name_words: int, end: int) -> bool:
-    """Whether a sentence's first word is a verb, if a name of so many words follows it up to `end`."""
-    if first.text.lower() in _SAYING:
+def is_command(reading: Reading, first: Word, end: int) -> bool:
+    """Whether a sentence's first word is surely a verb, if a name follows it up to `end`."""
+    text, verb, name = reading.flat, first.text.lower(), reading.flat[first.end + 1 : end]
+    if verb in _UNBOUND:
         return True
-    clause = _CLAUSE.match(reading.text, end, end + 300)
-    if not clause or not is_base_verb(first.text):
+    if has_a_verb_next(reading, end):
         return False
-    words = re.findall(r"\w+", clause[0])
-    infinitives = (at for at, word in enumerate(words) if words[at - 1 : at] == ["to"] and is_base_verb(word))
-    words = words[: next(infinitives, None)]
-    if words and words[0] in _BEFORE_A_NOUN:
+    if verb in DRAFTING:
         return True
-    if first.text.lower() in _GIVEN_NAMES and (name_words < 2 or not GRAMMAR.isdisjoint(words[:1])):
+    if " " not in name or not is_base_verb(verb):
         return False
-    return not any(map(_is_finite_verb, words, ["", *words]))
+    stands_alone = text.count(name) > text.count(f"{first.text} {name}")
+    after = text[end : end + 80]
+    return stands_alone or any(
+        verb in verbs and re.match(each, after) for each, verbs in _COMPLEMENTS.items()
+    )
 
 
-def _is_finite_verb(word: str, previous: str) -> bool:
-    """In doubt it is: rights and limited are no verbs only after such words as "the", "for" and "annual"."""
-    if word in _AUXILIARIES:
-        return previous != "to"
-    is_noun_phrase = previous in GRAMMAR | _BEFORE_A_NOUN | {"s"} or previous.isdigit()
-    is_noun_phrase |= previous.islower() and "ADV" not in lemmas(previous) and "NOUN" in lemmas(word)
-    return word.islower() and is_inflected(word, "VERB") and not (word.endswith("ing") or is_noun_phrase)
+def has_a_verb_next(reading: Reading, end: int) -> bool:
+    """Whether one such as "shall" or "pays" follows what ends there."""
+    after = re.match(r"\.? ([a-z]+)", reading.flat[end : end + 30])
+    word = after[1] if after else ""
+    is_finite = word in _AUXILIARIES - {"do", "have"} or (word and is_inflected(word, "VERB"))
+    return bool(is_finite) and not word.endswith("ing")
