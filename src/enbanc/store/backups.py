@@ -163,7 +163,6 @@ async def _take(
             await copying.copy_all(source, target, tables, progress)
         else:
             await copying.copy_record(source, target, tables)
-            await migrate(target, MIGRATIONS)  # An earlier release would take it for a store with no terms.
     registry = Registry(target)
     await registry.put(TAKEN_AT, str(taken_at).encode())
     await registry.put(COUNTS, msgspec.json.encode(stamp.counts))

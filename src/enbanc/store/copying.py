@@ -30,7 +30,7 @@ IN_A_RECORD = {
     "precedents": ("id",),
     "sessions": ("number", "id", "finish_reason", "failure"),
 }
-"""All that a record of removals holds; of sessions, only those cut short. docs/backups.md lists the same.
+"""All that a record of removals holds; of sessions, only those cut short. docs/backups.md sums it up.
 
 It is kept with less care than the store, so nothing that a lawyer typed may be added, not even a key's label.
 """

@@ -53,7 +53,7 @@ async def sole_mover(path: Path) -> AsyncIterator[None]:
 
 
 async def close(path: Path, move: bytes) -> None:
-    """From now on nodes can neither read nor write. Triggers hold those of earlier releases too."""
+    """From now on the version in its header stops nodes from reading, and triggers from writing."""
     async with snapshot(path) as store:
         if await why_closed(store):
             return

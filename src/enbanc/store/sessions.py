@@ -333,17 +333,11 @@ def _lock(session: str, user: str, scopes: Sequence[str], once: bytes | None) ->
 
 
 def _burying(sessions: Sequence[str]) -> list[Statement]:
-    """A new tombstone erases its session. An older release could leave one beside it."""
-    chosen = "FROM sessions WHERE id IN (SELECT id FROM {batch})"
-    return [
-        Statement(f"DELETE FROM tombstones WHERE id IN (SELECT id {chosen})", (), _ids(sessions)),
-        Statement(
-            f"""INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $1 {chosen}
-                ON CONFLICT DO NOTHING RETURNING 1""",
-            (time.time(),),
-            _ids(sessions),
-        ),
-    ]
+    """A new tombstone erases its session."""
+    sql = """INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $1
+             FROM sessions WHERE id IN (SELECT id FROM {batch}) AND id || '' IN (SELECT id FROM {batch})
+             ON CONFLICT DO NOTHING RETURNING 1"""
+    return [Statement(sql, (time.time(),), _ids(sessions))]
 
 
 _UNBARRED = """(NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1) AND (CAST($3 AS BIGINT) IS NULL

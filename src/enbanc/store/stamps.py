@@ -10,7 +10,7 @@ from enbanc.store.database import Reader
 from enbanc.store.uptime import MINUTES
 
 CLOSED = "closed"
-"""The document that says why a database must not be served. Releases tell the reasons by their words."""
+"""The document that says why a database must not be served. Stored files hold these very words."""
 FULL = b"it is a backup, which `enbanc store restore` turns into a store"
 REMOVALS = b"it is a record of removals, for `enbanc store restore --removals`"
 FILLING = b"a restore or move into it has not finished; run that command again"
