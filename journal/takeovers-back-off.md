@@ -22,7 +22,16 @@ coordinators that are frozen in turn must still be replaced in 1 s.
 
 ## Measured
 
-These are the real `Diagnosis` and `Succession` on a simulated clock, in `tests/coordinator/test_ownership.py`, with each rule turned off for the comparison. No starved machine was run.
+On real processes, with only this change applied to 0.3.0, in one run each on a shared machine:
+
+| Scene | 0.3.0 | With it |
+| --- | --- | --- |
+| The thin link: 100 sessions of 10,000 tokens, 4 Mbit/s, one coordinator killed | 2,300 takeovers and 0 tokens/s, as reported | 400 takeovers and then 1,050 tokens/s, as before the fault. The longest pause was 39 s |
+| 30 sessions for 90 s. Each of three coordinators is stopped for 1 to 2 s about every 4 s | 262 takeovers, 580 tokens/s, longest pause 2.7 s | 61, 608 and 2.1 s |
+
+With texts in parts as well, the thin link gave no takeover but the dead one's, and a longest pause of 2 s.
+
+These are the real `Diagnosis` and `Succession` on a simulated clock, in `tests/coordinator/test_ownership.py`, with each rule turned off for the comparison.
 
 | Scene | Moves of each session without | With |
 | --- | --- | --- |
