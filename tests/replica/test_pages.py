@@ -1,7 +1,5 @@
 """One node's database opens, but a page in it is damaged."""
 
-import contextlib
-import os
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -108,21 +106,6 @@ async def test_the_longest_log_does_not_win_with_a_damaged_page(trio: Trio, name
     assert [n for n in range(3) if "the database is damaged" in trio.log(n)[since[n] :]] == [victim]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the next check of the pages finds it")
-async def test_a_running_primary_does_not_answer_without_the_rows_of_a_lost_page(trio: Trio) -> None:
-    primary, file = await settled(trio, "fragile")
-    whole = file.read_bytes()
-    owner = await dial(trio.nodes[primary], trio.identity)
-    await owner.execute("SET enable_seqscan = on; SET enable_indexscan = off")  # the index is whole
-    os.truncate(file, len(whole) - PAGE)
-    try:
-        with contextlib.suppress(asyncpg.DataCorruptedError):
-            assert await owner.fetchval("SELECT count(*) FROM fragile") == ROWS
-    finally:
-        owner.terminate()
-        overwritten(len(whole) - PAGE, whole[-PAGE:])(file)
-
-
 @pytest.mark.parametrize("name", ["blank page of rows", "blank page of an index"])
 async def test_a_blank_page_is_found_while_the_primary_still_has_it_cached(trio: Trio, name: str) -> None:
     relation, harm = HARMS[name]
@@ -136,20 +119,6 @@ async def test_a_blank_page_is_found_while_the_primary_still_has_it_cached(trio:
     finally:
         overwritten(0, sound)(file)
     assert f"{relation} is blank or missing" in found
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL logs the page's reuse like any use")
-async def test_a_running_primary_does_not_pass_a_lost_page_on(trio: Trio) -> None:
-    primary, file = await settled(trio, "fragile")
-    owner = await dial(trio.nodes[primary], trio.identity)
-    await evict(trio, primary)
-    overwritten(file.stat().st_size - PAGE, bytes(PAGE))(file)
-    await owner.execute("SET synchronous_commit = remote_apply; INSERT INTO fragile VALUES (0)")
-    try:
-        assert min([await rows(trio, index) for index in range(3) if index != primary]) >= ROWS
-    finally:
-        await owner.execute("DROP TABLE fragile")
-        owner.terminate()
 
 
 async def test_a_check_that_gets_no_answer_is_given_up(trio: Trio, monkeypatch: pytest.MonkeyPatch) -> None:

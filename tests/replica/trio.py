@@ -175,6 +175,15 @@ class Trio:
         )
         return tuple(sorted(range(NODES), key=roles.__getitem__))
 
+    async def archived(self, after: float = 0) -> None:
+        """Waits until each node can restore the same last backup, and none from that moment or before."""
+        async with asyncio.timeout(120):
+            while True:
+                states = [each and each.archive for each in await survey(self.nodes, self.identity)]
+                if all(each and each.since > after and each.newest == states[0].newest for each in states):
+                    return
+                await asyncio.sleep(0.1)
+
     async def votes(self, *indexes: int) -> None:
         """Waits until these nodes have voted in the same recess."""
         async with asyncio.timeout(120):

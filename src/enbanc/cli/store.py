@@ -16,6 +16,7 @@ from rich.progress import Progress, SpinnerColumn, TextColumn
 from enbanc import log
 from enbanc.cli.node import configured, serve
 from enbanc.replica import outcomes
+from enbanc.replica.archive.requests import repair_from_archive
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.fitness import problems
 from enbanc.replica.node import run
@@ -71,7 +72,12 @@ def status(store: _Address) -> None:
             typer.echo(f"{address}  no answer")
             continue
         lag = f", {newest - each.position.lsn:,} bytes behind" if each.role == "standby" else ""
-        typer.echo(f"{address}  {each.role}{lag}; certificate good for {_days_left(each):.0f} days")
+        archive = "no archive yet"
+        if each.archive and each.archive.since:
+            archive = f"archive of {each.archive.size / 1e6:,.0f} MB since {_when(each.archive.since)}"
+        typer.echo(
+            f"{address}  {each.role}{lag}; certificate good for {_days_left(each):.0f} days; {archive}"
+        )
     for problem in (found := problems(heard)):
         typer.echo(problem)
     if found or min(map(_days_left, heard.values())) < _RENEW_DAYS:
@@ -156,7 +162,13 @@ def repair_(
         bool, typer.Option("--write-off", help="Then give up what is still lost, and delete its sessions.")
     ] = False,
 ) -> None:
-    """Bring lost rows back from earlier copies, while the store serves. Nothing deleted comes back."""
+    """Bring lost rows back from earlier copies, while the store serves. Nothing deleted comes back.
+
+    The replicated store first tries its own archive.
+    """
+    if is_replicated(store):
+        typer.echo("Waiting for the primary to check the store and search its archive.")
+        _tidily(repair_from_archive(store))
     merges = [_tidily(repair.merge(store, copy)) for copy in [None, *(copies or ())]]
     typer.echo(f"Losses made good: {sum(each.restored for each in merges):,}.")
     missing = merges[-1].missing

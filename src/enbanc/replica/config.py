@@ -53,6 +53,13 @@ class StoreConfig(Config, frozen=True, kw_only=True):
     check_pages: Annotated[
         bool, Meta(description="Look for damaged pages. Turn it off only to rescue data from such disks.")
     ] = True
+    archive_days: Annotated[
+        float, Meta(description="Days of history to keep, and so of text that was deleted.", ge=0.01)
+    ] = 3.0
+    archive_gb: Annotated[
+        Annotated[float, Meta(ge=0.1)] | None,
+        Meta(description="Gigabytes that the archive may take, if not a quarter of its disk."),
+    ] = None
 
     def __post_init__(self) -> None:
         places = [endpoint(node, port) for node in self.nodes for port in Port]

@@ -92,6 +92,8 @@ def problems(statuses: Statuses) -> list[str]:
             effects.append(f"Not in service yet: {member_name(node)} is {statuses[node].role}.")
     if not {"primary", "standby"} <= {status.role for status in statuses.values()}:
         effects.append("Nothing can be saved without a primary and a standby.")
+    for node, status in sorted(statuses.items()):
+        effects += status.archive.problems(member_name(node)) if status.archive else []
     return causes + effects
 
 

@@ -1,4 +1,4 @@
-"""Finding the PostgreSQL, Patroni and etcd that are installed on this machine."""
+"""Finding the PostgreSQL, Patroni, etcd and pgBackRest that are installed on this machine."""
 
 import importlib.util
 import os
@@ -13,8 +13,8 @@ from enbanc.store import StoreError
 
 OLDEST_POSTGRES = 15
 
-_ADVICE = """The replicated store needs Linux, PostgreSQL 15 or newer, etcd 3.4 or newer, and Patroni.
-  Debian or Ubuntu:  sudo apt-get install postgresql etcd-server
+_ADVICE = """The replicated store needs Linux, PostgreSQL 15+, etcd 3.4+, pgBackRest 2.41+ and Patroni.
+  Debian or Ubuntu:  sudo apt-get install postgresql etcd-server pgbackrest
   conda-forge:       micromamba create -p DIR -c conda-forge postgresql etcd, then put DIR/bin on PATH
   Patroni:           .venv/bin/pip install -r requirements/postgres.txt, in the enbanc checkout"""
 
@@ -23,6 +23,7 @@ def require_programs() -> Path:
     """Raises unless all that a store node needs is installed. Returns etcd."""
     etcd = shutil.which("etcd")
     found = {"Linux": sys.platform == "linux", "PostgreSQL": any(_postgres_folders()), "etcd": etcd}
+    found["pgBackRest"] = shutil.which("pgbackrest")
     found["Patroni"] = all(map(importlib.util.find_spec, ["patroni", "psycopg", "etcd"]))
     if not (etcd and all(found.values())):
         raise StoreError(f"missing: {', '.join(name for name in found if not found[name])}. {_ADVICE}")

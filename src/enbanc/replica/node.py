@@ -14,6 +14,8 @@ import structlog
 from msgspec.structs import replace
 
 from enbanc.replica import buffers, fitness, revocations
+from enbanc.replica.archive.archiver import Archiver
+from enbanc.replica.archive.repairer import Repairer
 from enbanc.replica.config import NODES, Port, StoreConfig
 from enbanc.replica.disk import Disk
 from enbanc.replica.etcd import Etcd, EtcdError, OtherNodes
@@ -171,14 +173,21 @@ class Node:
     async def _serve(self, etcd: Process, recovery: Awaitable[Process] | None) -> None:
         member = Member(self._config, self._disk, self._etcd, self._peers)
         keeper = Keeper(self._config, self._bind, self._disk, member, etcd)
-        self._serving = lambda: (
-            replace(member.status(), role="copying") if keeper.copying else member.status()
-        )
+        archiver = Archiver(self._config, self._disk, member, self._peers)
+        repairer = Repairer(self._config, self._disk, member, archiver)
+
+        def serving() -> Status:
+            status = replace(member.status(), archive=repairer.state)
+            return replace(status, role="copying") if keeper.copying else status
+
+        self._serving = serving
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
             tasks.create_task(self._guard_seats())
             tasks.create_task(keeper.run(recovery))
             tasks.create_task(keeper.inspect())
+            tasks.create_task(archiver.run())
+            tasks.create_task(repairer.run())
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))
             while etcd.poll() is None:
                 tickets = {peer.ticket for peer in self._peers.current().values()}

@@ -76,10 +76,10 @@ class Programs:
         self._known[process.pid] = process
         return process
 
-    async def run(self, *command: str | Path, capture: bool = True) -> str:
+    async def run(self, *command: str | Path, capture: bool = True, env: Mapping[str, str] = {}) -> str:
         """The program's output, unless that is to go to the node's log. Cancelling this kills it."""
         with os.fdopen(os.memfd_create("output"), "rb") as output:
-            process = self.start(*command, output=output.fileno() if capture else None)
+            process = self.start(*command, env=env, output=output.fileno() if capture else None)
             try:
                 while process.poll() is None:  # noqa: ASYNC110
                     await asyncio.sleep(_POLL_S)

@@ -13,6 +13,7 @@ import msgspec
 from aiohttp import web
 from cryptography import x509
 
+from enbanc.replica.archive.state import ArchiveState
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.election import EMPTY, Position, Vote
 from enbanc.replica.outcomes import Seal
@@ -75,6 +76,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """When the certificate that it started with runs out."""
     grant: tuple[str, str] | None = None
     """That certificate's name, and its grant in hexadecimal."""
+    archive: ArchiveState | None = None
 
 
 def https(identity: Path, timeout_s: float) -> aiohttp.ClientSession:

@@ -6,11 +6,28 @@ number to that recess alone. Any later electorate includes a disk that remembers
 
 import re
 from pathlib import Path
+from typing import NamedTuple
 
 from enbanc.files import sync_folder
 from enbanc.replica.election import Promise, Term
 
+SEGMENT = 1 << 24
+"""Bytes in a file of log."""
 _PREFIX = "promised-"
+
+
+class History(NamedTuple):
+    timeline: int
+    forks: dict[int, int]
+    """Each earlier timeline, and the place at which it was left."""
+
+    def file(self, lsn: int) -> str:
+        """The name of the file of log with this place. One in which a timeline begins is that timeline's."""
+        earlier = (parent for parent, end in self.forks.items() if lsn // SEGMENT < end // SEGMENT)
+        return file_name(next(earlier, self.timeline), lsn)
+
+    def includes(self, timeline: int, lsn: int) -> bool:
+        return timeline == self.timeline or lsn <= self.forks.get(timeline, -1)
 
 
 class Timelines:
@@ -36,7 +53,7 @@ class Timelines:
 
     def gaps(self, own: int, number: int) -> list[Path]:
         """The files that, left empty, make PostgreSQL skip to `number`. It takes the first with no file."""
-        return [path for n in range(own + 1, number) if not (path := self._history(n)).exists()]
+        return [path for n in range(own + 1, number) if not (path := self.history_file(n)).exists()]
 
     def forget_unentered(self, checkpointed: int) -> None:
         """Removes the histories of timelines on which this log has nothing. A standby fetches them again.
@@ -44,33 +61,35 @@ class Timelines:
         PostgreSQL aims for the newest, and refuses to start if that branched off before the log's end.
         """
         logged = {timeline for timeline, _ in self._files()} & set(self._known())
-        own = max([checkpointed, *(n for n in logged if self._history(n).stat().st_size)])
+        own = max([checkpointed, *(n for n in logged if self.history_file(n).stat().st_size)])
         for number in self._known():
             if number > own:
-                self._history(number).unlink()
+                self.history_file(number).unlink()
 
     def unbroken(self, first_file: str, timeline: int) -> bool:
         """Whether every file of log is here, from this one to the last on the timeline."""
-        ends, files, first = self._ends(timeline), self._files(), _parsed(first_file)[1]
-        last = max([first, *(end for _, end in ends), *(number for on, number in files if on == timeline)])
-        return len(self.leading_to(last << 24, timeline)) > last - first
+        ends = [end // SEGMENT for end in forks(self._log, timeline).values()]
+        first = parse_name(first_file)[1]
+        last = max([first, *ends, *(number for on, number in self._files() if on == timeline)])
+        return len(self.leading_to(last * SEGMENT, timeline)) > last - first
 
     def leading_to(self, lsn: int, timeline: int) -> list[Path]:
         """The files of log from the one with this place backwards, until one is missing."""
-        ends, found = self._ends(timeline), []
-        for number in range(lsn >> 24, 0, -1):
-            on = next((parent for parent, end in ends if number < end), timeline)
-            if not (file := self._log / file_name(on, number << 24)).exists():
+        history, found = self.history(timeline), []
+        for number in range(lsn // SEGMENT, 0, -1):
+            if not (file := self._log / history.file(number * SEGMENT)).exists():
                 break
             found.append(file)
         return found
 
-    def _ends(self, timeline: int) -> list[tuple[int, int]]:
-        """Each earlier timeline in its history, and the number of the file in which that ends."""
-        return [(parent, end >> 24) for parent, end in forks(self._log, timeline).items()]
+    def history(self, timeline: int) -> History:
+        return History(timeline, forks(self._log, timeline))
+
+    def history_file(self, number: int) -> Path:
+        return self._log / f"{number:08X}.history"
 
     def _files(self) -> set[tuple[int, int]]:
-        return {_parsed(path.name) for path in self._log.glob("[0-9A-F]" * 24)}
+        return {parse_name(path.name) for path in self._log.glob("[0-9A-F]" * 24)}
 
     def _recall(self) -> None:
         names = [path.name.split("-") for path in self._folder.glob(f"{_PREFIX}[0-9]*-*")]
@@ -79,9 +98,6 @@ class Timelines:
 
     def _known(self) -> list[int]:
         return [int(path.stem, 16) for path in self._log.glob("[0-9A-F]" * 8 + ".history")]
-
-    def _history(self, number: int) -> Path:
-        return self._log / f"{number:08X}.history"
 
 
 def forks(log: Path, timeline: int) -> dict[int, int]:
@@ -99,6 +115,10 @@ def parse_lsn(text: str) -> int:
     return int(high, 16) << 32 | int(low, 16)
 
 
-def _parsed(file: str) -> tuple[int, int]:
-    """The timeline and the number of a file of log, which holds 16 MiB."""
+def format_lsn(lsn: int) -> str:
+    return f"{lsn >> 32:X}/{lsn & 0xFFFFFFFF:X}"
+
+
+def parse_name(file: str) -> tuple[int, int]:
+    """The timeline and the number of a file of log."""
     return int(file[:8], 16), int(file[8:16], 16) << 8 | int(file[16:], 16)

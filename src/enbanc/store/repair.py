@@ -60,7 +60,7 @@ async def merge_from(database: Database, copy: Reader | None) -> Merged:
     if copy is not None:
         if await why_closed(copy) == REMOVALS:
             raise StoreError("a record of removals holds no texts: name a full backup")
-        if await _installation(copy) != await _installation(database):
+        if not await same_installation(database, copy):
             raise StoreError("the copy belongs to another installation; nothing was changed")
     seen: set[Loss] = set()
     missing = await checking.losses(database)
@@ -111,6 +111,10 @@ async def write_off(address: str | Path) -> list[Loss]:
 def _tables_of(losses: Sequence[Loss]) -> set[str]:
     kinds = {loss.kind for loss in losses}
     return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
+
+
+async def same_installation(database: Reader, copy: Reader) -> bool:
+    return await _installation(database) == await _installation(copy)
 
 
 async def _installation(database: Reader) -> bytes | None:

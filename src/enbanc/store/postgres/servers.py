@@ -139,7 +139,7 @@ def _new_revocations(identity: Path, earlier: dict[str, bytes]) -> bytes | None:
     return None
 
 
-async def dial(node: str, identity: Path, user: str = "enbanc") -> Connection:
+async def dial(node: str, identity: Path, user: str = "enbanc", *, database: str = "") -> Connection:
     """Connects to a node of the replicated store."""
     host, port = address.split(node)
     return await connect(
@@ -147,7 +147,7 @@ async def dial(node: str, identity: Path, user: str = "enbanc") -> Connection:
         port=port,
         user=user,
         password="",
-        database=user,
+        database=database or user,
         ssl=tls(identity),
         direct_tls=False,  # This would otherwise come from the environment.
     )
@@ -216,11 +216,11 @@ async def fetch(connection: Connection, sql: str, *values: object) -> Sequence[A
     return rows
 
 
-async def glance(connection: Connection, sql: str, seconds: float) -> Any:
+async def glance(connection: Connection, sql: str, seconds: float, *values: object) -> Any:
     """One row, or a dropped connection if it takes too long."""
     deadline = asyncio.get_running_loop().call_later(seconds, connection.terminate)
     try:
-        return next(iter(await fetch(connection, sql)), None)
+        return next(iter(await fetch(connection, sql, *values)), None)
     finally:
         deadline.cancel()
 

@@ -1,0 +1,1 @@
+"""Each node's backups and log, and bringing lost rows back from them. See journal/archive.md."""

@@ -1,0 +1,252 @@
+"""Keeps a node's archive up to date and within its bounds, while the node is in service.
+
+The node pushes the files of log that `wal_keep_size` has left, in place of PostgreSQL's `archive_command`.
+So an archive that fails holds no log back, and a standby's is as complete as the primary's.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncIterator, Iterator
+from typing import NamedTuple, NoReturn
+
+import structlog
+
+from enbanc.replica.archive import mirror
+from enbanc.replica.archive.catalog import BACKUPS, MANIFEST, Backup, Catalog
+from enbanc.replica.archive.repository import NoRoom, Repository
+from enbanc.replica.archive.state import ArchiveState
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.disk import Disk
+from enbanc.replica.member import Member
+from enbanc.replica.status import Peers
+from enbanc.replica.timelines import SEGMENT, History, parse_name
+from enbanc.store import StoreError
+
+_TURN_S = 0.5
+_SURVEY_S = 60.0
+"""How often the repository is read and compared with the others', if nothing else calls for it."""
+_RETRY_S = 2.0
+_BACKUPS = 3
+"""At least so many are taken within `archive_days`."""
+_LEAST_LOG = 1 << 30
+"""A backup is also due when the archived log since the last is this large, and larger than that backup."""
+_DAY_S = 86400
+
+log = structlog.get_logger()
+
+
+class Place(NamedTuple):
+    """Where a node in service stands."""
+
+    history: History
+    lsn: int
+
+
+class Archiver:
+    def __init__(self, config: StoreConfig, disk: Disk, member: Member, peers: Peers) -> None:
+        self.repository = Repository(config, disk)
+        self.backup_due = False
+        self._config = config
+        self._disk = disk
+        self._member = member
+        self._peers = peers
+        self._held = Catalog([], {}, {})
+        self._usable: list[Backup] = []
+        self._failures: dict[str, list[str]] = {}
+        """For each kind of work, why it has failed since it last succeeded."""
+        self._lock = asyncio.Lock()
+        self._open = False
+        """Whether the last update worked. Otherwise the repository's folder may have to be made."""
+        self._in_use = False
+        """Whether a backup is being taken or restored."""
+        self._first = 0
+        """The end of the log when this node last began a backup."""
+
+    @property
+    def state(self) -> ArchiveState:
+        """One failure is none, since an election interrupts whatever runs."""
+        return ArchiveState(
+            since=self._usable[0].began_at if self._usable else 0.0,
+            newest=self._held.backups[-1].label if self._held.backups else "",
+            size=self._held.size,
+            failure=next((causes[-1] for causes in self._failures.values() if len(causes) > 1), ""),
+        )
+
+    @property
+    def place(self) -> Place | None:
+        reading, role = self._member.reading, self._member.status().role
+        if not (reading and reading.timeline and role in ("primary", "standby")):
+            return None
+        return Place(self._disk.timelines.history(reading.timeline), reading.lsn)
+
+    async def run(self) -> NoReturn:
+        seen, surveyed_at = None, -math.inf
+        while True:
+            await asyncio.sleep(_RETRY_S if self._failures.get("archiving") else _TURN_S)
+            reading = self._member.reading
+            if not reading or self._member.duty() == "slow standby":  # its disk is needed for commits
+                continue
+            labels = {peer.archive.newest for peer in self._peers.current().values() if peer.archive}
+            survey = time.monotonic() > surveyed_at + _SURVEY_S or not seen or labels != seen[0]
+            now = labels, reading.timeline, reading.lsn // SEGMENT
+            if (survey or now != seen) and self._member.status().role in ("primary", "standby"):
+                with self.attempt("archiving"):
+                    await self.update(survey=survey)
+                    seen, surveyed_at = now, time.monotonic() if survey else surveyed_at
+
+    @contextlib.contextmanager
+    def attempt(self, work: str) -> Iterator[None]:
+        """Turns a failure into a line of the log and of the status."""
+        try:
+            yield
+        except Exception as error:  # Whatever it is, the node must go on.
+            cause = str(error) if isinstance(error, NoRoom) else f"{work} fails, and its log says why"
+            earlier = self._failures.get(work, [])
+            if earlier != [cause, cause]:
+                log.warning("the archive is failing", work=work, reason=str(error) or repr(error))
+            self._failures[work] = [*earlier[-1:], cause]
+        else:
+            self.forgive(work)
+
+    def forgive(self, *works: str) -> None:
+        for work in works:
+            self._failures.pop(work, None)
+
+    @contextlib.asynccontextmanager
+    async def holding(self) -> AsyncIterator[Catalog]:
+        """Nothing expires meanwhile."""
+        async with self._lock:
+            self._in_use = True
+        try:
+            yield self._held
+        finally:
+            self._in_use = False
+
+    async def update(self, *, survey: bool) -> None:
+        """Pushes this node's log. A survey also fetches what only the other nodes have."""
+        async with self._lock:
+            place = self._in_service()
+            try:
+                self._held = await self.repository.catalog()
+                if not (self._in_use or (self._open and self._held.sizes)):
+                    await self.repository.open()
+                self._open = False
+                await self._expire(self._held)
+                with contextlib.suppress(NoRoom):  # Another node's newer backup may make room.
+                    await self._push(place)
+                for node in [self._config.nodes[index] for index in self._peers.current()] if survey else ():
+                    async with mirror.source(node, self.repository, self._disk) as other:
+                        if other:
+                            await self._fetch(other, place)
+                await self._push(place)
+                self._open = True
+            finally:
+                self._held = await self.repository.catalog()
+                self._usable = self._held.usable(place.history)
+                self.backup_due = self._wants_backup(place)
+
+    async def back_up(self, database_size: int) -> None:
+        """Only on a primary that has just been found whole, since the older backups may have to make room."""
+        repository = self.repository
+        async with self._lock:
+            await repository.discard_unfinished()
+            self._held = await repository.catalog()
+            await self._make_room(self._held.backups[-1].size if self._held.backups else database_size)
+            self._in_use, self._first = True, self._in_service().lsn
+        backup = asyncio.create_task(repository.back_up())
+        try:
+            while not backup.done():
+                repository.require_room(await repository.catalog(), 0)
+                await asyncio.wait([backup], timeout=_TURN_S)
+            backup.result()
+        finally:
+            backup.cancel()
+            await asyncio.gather(backup, return_exceptions=True)
+            self._in_use = False
+            await repository.discard_unfinished()
+        log.info("backed up into the archive")
+        await self.update(survey=False)
+        if not self._usable:
+            raise StoreError("the backup cannot be restored, for want of its log")
+
+    def _in_service(self) -> Place:
+        if not (place := self.place):
+            raise StoreError("the node is not in service")
+        return place
+
+    async def _make_room(self, size: int) -> None:
+        """For a newer backup of this size. If need be, that replaces all that is here."""
+        repository, held = self.repository, self._held
+        room = repository.capacity(held) - size - SEGMENT
+        if held.backups and 0 < room < held.size:
+            await repository.keep_last(len(held.worth_keeping(0, room)))
+            if (held := await repository.catalog()).size > room:
+                backups = (f"{BACKUPS}/{each.label}" for each in held.backups)
+                await repository.discard(*backups, *held.log.values())
+            self._held = await repository.catalog()
+        repository.require_room(self._held, size)
+
+    def _wants_backup(self, place: Place) -> bool:
+        held = self._held
+        if not held.backups:
+            return True
+        last = held.backups[-1]
+        unbroken = held.reach(last, place.history) + SEGMENT > place.lsn
+        most = min(max(_LEAST_LOG, last.size), self.repository.limit // 4)
+        return (
+            not (unbroken and place.history.includes(last.timeline, last.stop))
+            or time.time() - last.began_at > self._config.archive_days * _DAY_S / _BACKUPS
+            or held.log_size(last.stop + SEGMENT) > most
+        )
+
+    def _worth_keeping(self, known: Catalog) -> list[Backup]:
+        not_before = time.time() + _SURVEY_S - self._config.archive_days * _DAY_S
+        return known.worth_keeping(not_before, self.repository.capacity(self._held) - 2 * SEGMENT)
+
+    async def _expire(self, known: Catalog) -> None:
+        """`known` may include backups that are about to be fetched."""
+        if self._in_use:
+            return
+        kept = self._worth_keeping(known)
+        if kept and self._held.backups and self._held.backups[0] < kept[0]:
+            await self.repository.keep_last(max(1, sum(each in kept for each in self._held.backups)))
+            self._held = await self.repository.catalog()
+
+    async def _push(self, place: Place) -> None:
+        history, held = place.history, self._held
+        if not (held.backups or self._in_use):
+            if not any(path.endswith(MANIFEST) for path in held.sizes):  # There is nothing to replay it on.
+                await self.repository.discard(*held.log.values())
+            return
+        first = (held.backups[0].start if held.backups else self._first) // SEGMENT
+        files = self._disk.timelines.leading_to(place.lsn - SEGMENT, history.timeline)
+        wanted = [file for file in reversed(files) if parse_name(file.name)[1] >= first]
+        # The histories of skipped timelines are empty, and a restore that names its timeline reads only that.
+        for file in self._disk.timelines.history_file(history.timeline), *wanted:
+            if file.name not in held.log:
+                self.repository.require_room(self._held, SEGMENT)
+                await self.repository.push(file)
+                self._held = await self.repository.catalog()
+
+    async def _fetch(self, other: mirror.Source, place: Place) -> None:
+        repository, known = self.repository, self._held | other.catalog
+        await self._expire(known)
+        kept = self._worth_keeping(known)
+        for backup in kept:
+            if backup in other.catalog.backups and backup not in self._held.backups and not self._in_use:
+                if all(each < backup for each in self._held.backups):
+                    await self._make_room(backup.size)
+                repository.require_room(self._held, backup.size)
+                await other.fetch_backup(backup)
+                await repository.keep_last(len(self._held.backups) + 1)
+                self._held = await repository.catalog()
+        await self._expire(self._held)
+        await self._push(place)
+        if self._held.backups:
+            for name, path in sorted(other.catalog.log_from(self._held.backups[0].start).items()):
+                if name not in self._held.log:
+                    repository.require_room(self._held, other.catalog.sizes[path])
+                    await other.fetch_log(name)
+                    self._held |= Catalog([], {name: path}, {path: other.catalog.sizes[path]})

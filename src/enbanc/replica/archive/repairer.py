@@ -1,0 +1,196 @@
+"""The primary's part: it checks the store, brings lost rows back, and backs up only a store that is whole."""
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+from typing import NoReturn
+
+import asyncpg
+import structlog
+from msgspec.structs import replace
+
+from enbanc.replica.archive.archiver import Archiver
+from enbanc.replica.archive.copies import Copies
+from enbanc.replica.archive.requests import CHANNEL
+from enbanc.replica.archive.search import Search, stretches
+from enbanc.replica.archive.state import ArchiveState
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.disk import Disk
+from enbanc.replica.member import Member
+from enbanc.replica.status import POLL_S
+from enbanc.replica.timelines import SEGMENT
+from enbanc.store import StoreError, checking, repair
+from enbanc.store.database import Database, closing
+from enbanc.store.inventory import Loss
+from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.postgres.database import PostgresDatabase
+from enbanc.store.postgres.servers import LOST, Connection, Servers, dial, fetch
+from enbanc.store.stamps import CLOSED, DAMAGE
+
+_TURN_S = 0.5
+_FIRST_RETRY_S, _LAST_RETRY_S = 2.0, 900.0
+_REST = 9
+"""With no sign of damage, a check rests this many times as long as it works."""
+_END_SEGMENT = """
+    SELECT (pg_switch_wal() - '0/0')::bigint FROM pg_logical_emit_message(false, 'enbanc', '')"""
+_TRUNCATED = """
+    SELECT oid::regclass::text FROM pg_class
+    WHERE relkind = 'r' AND relnamespace = to_regnamespace('enbanc')
+        AND 'vacuum_truncate=off' <> ALL (coalesce(reloptions, '{}'))"""
+_INDEXES = """
+    SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
+    WHERE indisvalid AND relnamespace = to_regnamespace('enbanc')"""
+_BROKEN = asyncpg.DataCorruptedError, asyncpg.IndexCorruptedError
+
+log = structlog.get_logger()
+
+
+class Repairer:
+    def __init__(self, config: StoreConfig, disk: Disk, member: Member, archiver: Archiver) -> None:
+        self._config = config
+        self._disk = disk
+        self._member = member
+        self._archiver = archiver
+        self._repairing = False
+        self._missing = 0
+        self._seen: bytes | None = None
+        """The report of damage that was last dealt with. None makes a new primary check the store."""
+        self._retry_at, self._pause_s = 0.0, _FIRST_RETRY_S
+        self._requests: set[str] = set()
+        self._answered: deque[str] = deque(maxlen=8)
+
+    @property
+    def state(self) -> ArchiveState:
+        own = {"repairing": self._repairing, "missing": self._missing, "answered": tuple(self._answered)}
+        return replace(self._archiver.state, **own)
+
+    async def run(self) -> NoReturn:
+        member = self._member
+        while True:
+            await asyncio.sleep(POLL_S)
+            if (reign := member.reign) and not member.unchecked:
+                work = asyncio.create_task(self._reign())
+                try:
+                    while member.reign == reign and not work.done():
+                        await asyncio.wait([work], timeout=POLL_S)
+                    if work.done():
+                        work.result()
+                finally:
+                    work.cancel()
+                    await asyncio.wait([work])
+                    self._missing = 0
+                    self._archiver.forgive("a repair", "a backup")
+
+    async def _reign(self) -> NoReturn:
+        node, identity = self._config.node, self._disk.identity
+        self._seen, self._retry_at, self._pause_s = None, 0.0, _FIRST_RETRY_S
+        while True:
+            with contextlib.suppress(StoreError, *LOST):
+                admin = await dial(node, identity, "postgres", database="enbanc")
+                try:
+                    await admin.add_listener(CHANNEL, lambda *notice: self._requests.add(notice[-1]))
+                    async with closing(PostgresDatabase(Servers([node], identity), few=True)) as database:
+                        while True:
+                            await self._attend(admin, database)
+                            await asyncio.sleep(_TURN_S)
+                finally:
+                    admin.terminate()
+            await asyncio.sleep(_TURN_S)
+
+    async def _attend(self, admin: Connection, database: Database) -> None:
+        """What fails, or leaves rows missing, is tried again ever less often."""
+        archiver, report = self._archiver, await _report(admin)
+        requests, self._requests = self._requests.difference(self._answered), set()
+        due = time.monotonic() > self._retry_at if self._retry_at else archiver.backup_due
+        if not (requests or due or report != self._seen):
+            return
+        whole = done = False
+        with archiver.attempt("a repair"):
+            if report is not None:
+                await self._examine(admin, database, suspect=bool(report or requests))
+            whole = not self._missing
+        self._answered.extend(requests)
+        self._seen = None if report is None else b"" if whole else await _report(admin)
+        if whole:
+            with archiver.attempt("a backup"):
+                if archiver.backup_due:
+                    [(size,)] = await fetch(admin, "SELECT sum(pg_database_size(oid)) FROM pg_database")
+                    await archiver.back_up(int(size))
+                done = True
+        self._retry_at = 0.0 if done else time.monotonic() + self._pause_s
+        self._pause_s = _FIRST_RETRY_S if done else min(2 * self._pause_s, _LAST_RETRY_S)
+
+    async def _examine(self, admin: Connection, database: Database, *, suspect: bool) -> None:
+        await _forbid_truncation(admin)
+        if not (suspect or await checking.losses(database, rest=_REST)):
+            self._missing = 0
+            return
+        self._repairing = True
+        try:
+            await self._check_pages()
+            await _rebuild_broken_indexes(admin)
+            mended, missing = await repair.merge_from(database, None)
+            if missing:
+                log.error("the store has lost rows, which are sought in the archive", losses=len(missing))
+            self._missing = len(await self._search(admin, database, missing)) if missing else 0
+        finally:
+            self._repairing = False
+        if self._missing:
+            log.error("the archive lacks some lost rows", losses=self._missing)
+        elif mended or missing:
+            log.info("every lost row is back", losses=mended + len(missing))
+
+    async def _check_pages(self) -> None:
+        """While a page is still blank the standbys have its rows, and this node must make way for them.
+
+        It waits for two checks, since the first may have begun before the damage.
+        """
+        for _ in range(2):
+            self._member.inspected_in = ""
+            while self._member.inspected_in != self._member.reign or self._member.damaged:  # noqa: ASYNC110
+                await asyncio.sleep(POLL_S)
+
+    async def _search(self, admin: Connection, database: Database, missing: list[Loss]) -> list[Loss]:
+        archiver = self._archiver
+        [(end,)] = await fetch(admin, _END_SEGMENT)
+        while not ((place := archiver.place) and place.lsn // SEGMENT > (end - 1) // SEGMENT):  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        with archiver.attempt("archiving"):  # What is there already may be enough.
+            await archiver.update(survey=True)
+        copies = Copies(archiver.repository, self._disk, place.history.timeline)
+        search = Search(database, copies.at, missing)
+        try:
+            async with archiver.holding() as held:
+                await search.run(list(stretches(held, place.history, end)))
+        finally:
+            await copies.discard()
+        return list(search.missing)
+
+
+async def _report(admin: Connection) -> bytes | None:
+    """What the gateways have found lost. None unless the store is in use, and in this release's schema."""
+    sql = """SELECT coalesce((SELECT content FROM documents WHERE name = $1), '')
+             WHERE (SELECT count(*) FROM migrations) = $2
+                 AND NOT EXISTS (SELECT FROM documents WHERE name = $3)"""
+    if await fetch(admin, "SELECT WHERE to_regclass('documents') IS NOT NULL"):
+        for (content,) in await fetch(admin, sql, DAMAGE, len(MIGRATIONS), CLOSED):
+            return bytes(content)
+    return None
+
+
+async def _forbid_truncation(admin: Connection) -> None:
+    """Vacuum would cut a blank last page off on all three nodes, and each would then count as damaged."""
+    for (table,) in await fetch(admin, _TRUNCATED):
+        await admin.execute(f"ALTER TABLE {table} SET (vacuum_truncate = off, toast.vacuum_truncate = off)")
+
+
+async def _rebuild_broken_indexes(admin: Connection) -> None:
+    """A primary passes an index's damage on too, as when it uses a blank page of it again."""
+    await admin.execute("CREATE EXTENSION IF NOT EXISTS amcheck SCHEMA pg_catalog")
+    for (index,) in await fetch(admin, _INDEXES):
+        try:
+            await fetch(admin, "SELECT bt_index_check($1::text::regclass, true)", index)
+        except _BROKEN as error:
+            log.warning("rebuilding an index", index=index, reason=error.message)
+            await admin.execute(f"REINDEX INDEX CONCURRENTLY {index}")

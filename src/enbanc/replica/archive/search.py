@@ -1,0 +1,90 @@
+"""Finds the places in the log at which lost rows were still there, and merges the copies at those places.
+
+A row is there from when it is written until its blank page is used again, and nothing in the log marks the
+second moment. But a copy's own check tells on which side of it the copy lies, so the log is bisected.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractAsyncContextManager
+from typing import NamedTuple
+
+import structlog
+
+from enbanc.replica.archive.catalog import Backup, Catalog
+from enbanc.replica.programs import ProgramFailed
+from enbanc.replica.timelines import History, format_lsn
+from enbanc.store import repair
+from enbanc.store.database import Database
+from enbanc.store.inventory import Loss
+from enbanc.store.schema import migrate
+from enbanc.store.stamps import why_closed
+
+Restore = Callable[[Backup, int], AbstractAsyncContextManager[Database]]
+_RECORD = 24
+"""No record of the log has fewer bytes."""
+
+log = structlog.get_logger()
+
+
+class Stretch(NamedTuple):
+    """A backup, and where the log that is replayed on it ends."""
+
+    backup: Backup
+    end: int
+
+
+def stretches(held: Catalog, history: History, end: int) -> Iterator[Stretch]:
+    """Newest first, up to that place in the log."""
+    for backup in reversed(held.usable(history)):
+        yield Stretch(backup, min(end, held.reach(backup, history)))
+        end = backup.stop
+
+
+class Search:
+    def __init__(self, live: Database, restore: Restore, missing: Sequence[Loss]) -> None:
+        self.missing = set(missing)
+        self._live = live
+        self._restore = restore
+
+    async def run(self, stretches: Sequence[Stretch]) -> None:
+        """It goes round again for new losses, since a session's row can show that its text is lost too."""
+        sought: set[Loss] = set()
+        while fresh := self.missing - sought:
+            # Any copy would give an open session a tail, but only the last has every confirmed token.
+            tails = {loss for loss in fresh if loss.kind == "live"}
+            sought |= (wanted := tails or fresh)
+            for backup, end in stretches:
+                if wanted := wanted & self.missing:
+                    lost_before = await self._visit(backup, backup.stop, wanted, merge=not tails)
+                    await self._bisect(backup, backup.stop, end, wanted - lost_before, last=bool(tails))
+                    wanted = lost_before
+
+    async def _bisect(self, backup: Backup, low: int, high: int, wanted: set[Loss], *, last: bool) -> None:
+        """Nothing that is wanted had been lost at `low`. `last` merges only the last such copy."""
+        if not (wanted := wanted & self.missing):
+            return
+        if high - low <= _RECORD:
+            if last:
+                await self._visit(backup, low, wanted, merge=True)
+            return
+        middle = (low + high) // 2
+        lost_before = await self._visit(backup, middle, wanted, merge=not last)
+        await self._bisect(backup, middle, high, wanted - lost_before, last=last)
+        await self._bisect(backup, low, middle, lost_before, last=last)
+
+    async def _visit(self, backup: Backup, lsn: int, wanted: set[Loss], *, merge: bool) -> set[Loss]:
+        """Those that must be sought earlier: all, if the log does not replay so far."""
+        try:
+            async with self._restore(backup, lsn) as copy:
+                await migrate(copy)
+                if await why_closed(copy) or not await repair.same_installation(self._live, copy):
+                    return set()  # The store had yet to be filled.
+                lost = wanted.intersection(await repair.check_database(copy))
+                if merge and lost != wanted:
+                    merged = await repair.merge_from(self._live, copy)
+                    self.missing = set(merged.missing)
+                    log.info("merged a copy", at=format_lsn(lsn), restored=merged.restored)
+                return lost
+        except ProgramFailed as error:
+            log.info("the archive has no copy there", at=format_lsn(lsn), reason=str(error))
+            return wanted

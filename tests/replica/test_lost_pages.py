@@ -1,0 +1,172 @@
+"""A page of the running primary goes blank. The API answers rightly or with an error, until all is back."""
+
+import asyncio
+import os
+import shutil
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+import pytest
+
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.models.standins import standin_tokenizer
+from enbanc.replica.fitness import problems
+from enbanc.replica.status import survey
+from enbanc.store import open_store, repair
+from enbanc.store.postgres.servers import dial
+from tests.gateway.conftest import rig_on
+from tests.gateway.rig import Rig
+from tests.gateway.test_lost_rows import Read, answer, is_refusal, write
+from tests.replica.test_archive import command
+from tests.replica.test_pages import PAGE, evict, overwritten
+from tests.replica.test_rejoining import superuser
+from tests.replica.trio import Trio
+from tests.store.samples import append, create
+
+pytestmark = pytest.mark.heavy
+
+TABLES = "users", "keys", "sessions", "live", "pages", "tombstones", "inventory"
+
+
+@pytest.fixture(scope="module")
+def tokenizer() -> Tokenizer:
+    return standin_tokenizer()
+
+
+@pytest.fixture
+async def rig(trio: Trio, tokenizer: Tokenizer) -> AsyncIterator[Rig]:
+    await trio.healthy()
+    await trio.archived()
+    await (await open_store(trio.address)).close()
+    await trio.drop_tables()
+    async with rig_on(trio.address, tokenizer) as made:
+        yield made
+
+
+async def populate(rig: Rig) -> tuple[list[Read], list[str]]:
+    """All of it is newer than the backup. Sessions were changed after they were written, and some deleted."""
+    user, other = rig.user, await rig.client("Bob")
+    sessions = [await user.create(max_tokens=900) for _ in range(12)]
+    for session in sessions:
+        await write(rig, session, "rent", "term")
+    for session in sessions[:-2]:
+        await user.call("POST", f"/v1/sessions/{session}/cancel")
+    await rig.puppet.commit(sessions[-1], rig.spell("and the last words"))
+    await user.call("DELETE", f"/v1/sessions/{sessions[-3]}")
+    await rig.store.accounts.revoke((await other.get("/v1/me"))["id"])
+    reads = [(user, f"/v1/sessions/{each}{part}", None) for each in sessions for part in ("", "/provenance")]
+    return [*reads, (other, "/v1/me", None), (user, "/v1/me", None)], sessions
+
+
+async def answers(reads: list[Read]) -> list[tuple[int, str]]:
+    """An open session that has come back waits for a coordinator to take it, which the puppet never does."""
+    found = await asyncio.gather(*(answer(*read) for read in reads))
+    return [(status, text.replace('"state":"queued"', '"state":"running"')) for status, text in found]
+
+
+def blank(file: Path) -> None:
+    overwritten(file.stat().st_size - PAGE, bytes(PAGE))(file)
+
+
+def cut_short(file: Path) -> None:
+    os.truncate(file, file.stat().st_size - PAGE)
+
+
+async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> int:
+    """Harms the primary's files, which then are all that it has of those pages. Returns that node."""
+    primary, *_ = await trio.healthy()
+    owner = await dial(trio.nodes[primary], trio.identity)
+    await owner.execute(f"VACUUM FREEZE {', '.join(TABLES)}")  # or a reader would write the page again
+    files = [await owner.fetchval("SELECT pg_relation_filepath($1::text::regclass)", name) for name in tables]
+    owner.terminate()
+    async with superuser(trio, primary) as admin:
+        await admin.execute("CHECKPOINT")
+    for file in files:
+        harm(trio.folder(primary) / "postgres" / file)
+    await evict(trio, primary)
+    return primary
+
+
+async def write_everywhere(rig: Rig) -> None:
+    """New rows take the blank pages, on the standbys too."""
+    store = rig.store
+    await store.accounts.add_key((await store.accounts.add_user("Cy", "firm-00")).id)
+    for _ in range(2):
+        session = await create(store, roster=rig.puppet.roster.id)
+        assert (await store.ledger.append([append(session, 0, [7] * 200)])).committed
+    await store.sessions.delete(session.id)
+
+
+async def recovers(trio: Trio, reads: list[Read], right: list[tuple[int, str]]) -> None:
+    """Nobody is asked to act, and no answer is wrong meanwhile."""
+    async with asyncio.timeout(180):
+        while (found := await answers(reads)) != right:
+            for (_, path, _), each, expected in zip(reads, found, right, strict=True):
+                assert each == expected or each[0] == 503, path
+            await asyncio.sleep(0.1)
+        while True:
+            await trio.healthy()
+            if not problems(dict(enumerate(await survey(trio.nodes, trio.identity)))):
+                break
+            await asyncio.sleep(0.1)
+    assert await repair.check(trio.address) == []
+    assert await answers(reads) == right
+    assert len({await contents(trio, index) for index in range(3)}) == 1
+
+
+async def contents(trio: Trio, index: int) -> tuple[int, ...]:
+    primary = await dial(trio.nodes[(await trio.healthy())[0]], trio.identity)
+    written = await primary.fetchval("SELECT pg_current_wal_flush_lsn()")
+    node = await dial(trio.nodes[index], trio.identity)
+    while await node.fetchval("SELECT pg_is_in_recovery() AND pg_last_wal_replay_lsn() < $1", written):  # noqa: ASYNC110
+        await asyncio.sleep(0.05)
+    await node.execute("SET enable_seqscan = on; SET enable_indexscan = off; SET enable_bitmapscan = off")
+    counts = [await node.fetchval(f"SELECT count(*) FROM {table}") for table in TABLES]
+    for connection in primary, node:
+        connection.terminate()
+    return tuple(counts)
+
+
+@pytest.mark.parametrize("tables", ["pages sessions keys tombstones", "live"])
+async def test_the_rows_of_a_blank_page_come_back_after_it_was_used_again(
+    trio: Trio, rig: Rig, tables: str
+) -> None:
+    reads, sessions = await populate(rig)
+    right, since = await answers(reads), trio.logs().count("every lost row is back")
+    primary = await spoil(trio, blank, *tables.split())
+    await write_everywhere(rig)
+    if "pages" in tables:  # Its rows are on the blank pages, and the archive has it whole.
+        await rig.store.sessions.delete(sessions[-4])
+        right[-10:-8] = [(code, text.replace(sessions[-3], sessions[-4])) for code, text in right[-8:-6]]
+    await recovers(trio, reads, right)
+    # The check of the pages may have come first, in the moment between the harm and the write.
+    assert trio.logs().count("every lost row is back") > since or "is blank or missing" in trio.log(primary)
+
+
+async def test_a_primary_whose_table_is_cut_short_makes_way_at_the_first_read(trio: Trio, rig: Rig) -> None:
+    reads, _ = await populate(rig)
+    right = await answers(reads)
+    primary = await spoil(trio, cut_short, "pages")
+    found = await answers(reads)
+    assert any(is_refusal(*each) for each in found) or "is blank or missing" in trio.log(primary)
+    await recovers(trio, reads, right)
+    assert (await trio.healthy())[0] != primary
+
+
+async def test_the_history_outlasts_the_node_that_backed_it_up(trio: Trio, rig: Rig) -> None:
+    """Its rows are lost on every node, and only then is its disk. The command needs no reader to notice."""
+    reads, _ = await populate(rig)
+    right = await answers(reads)
+    primary = await spoil(trio, blank, "pages")
+    await write_everywhere(rig)
+    for promise in trio.root.glob("node */promised-*"):  # So the next primary skips timelines.
+        promise.rename(promise.with_name("promised-40-abandoned"))
+    trio.kill(primary)
+    shutil.rmtree(trio.folder(primary))
+    code, output = await command("repair", "--store", trio.address)
+    assert (code, output.splitlines()[-1]) == (0, "The store is whole.")
+    assert await answers(reads) == right
+    assert max(each.position.timeline for each in await survey(trio.nodes, trio.identity) if each) > 40
+    trio.start(primary)
+    await recovers(trio, reads, right)
+    await trio.archived()
