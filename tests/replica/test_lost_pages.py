@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import shutil
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
@@ -25,7 +26,7 @@ from tests.store.samples import append, create
 
 pytestmark = pytest.mark.heavy
 
-TABLES = "users", "keys", "sessions", "live", "pages", "tombstones", "inventory"
+TABLES = "users", "keys", "sessions", "live", "pages", "tombstones", "inventory", "precedents"
 
 
 @pytest.fixture(scope="module")
@@ -77,7 +78,9 @@ async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> int:
     primary, *_ = await trio.healthy()
     owner = await dial(trio.nodes[primary], trio.identity)
     await owner.execute(f"VACUUM FREEZE {', '.join(TABLES)}")  # or a reader would write the page again
-    files = [await owner.fetchval("SELECT pg_relation_filepath($1::text::regclass)", name) for name in tables]
+    path = """SELECT pg_relation_filepath(CASE WHEN $1 LIKE '%.toast' THEN reltoastrelid ELSE oid END)
+              FROM pg_class WHERE oid = split_part($1, '.', 1)::regclass"""
+    files = [await owner.fetchval(path, name) for name in tables]
     owner.terminate()
     async with superuser(trio, primary) as admin:
         await admin.execute("CHECKPOINT")
@@ -141,6 +144,25 @@ async def test_the_rows_of_a_blank_page_come_back_after_it_was_used_again(
     await recovers(trio, reads, right)
     # The check of the pages may have come first, in the moment between the harm and the write.
     assert trio.logs().count("every lost row is back") > since or "is blank or missing" in trio.log(primary)
+
+
+async def test_long_values_come_back_after_their_blank_pages_were_used_again(trio: Trio, rig: Rig) -> None:
+    """PostgreSQL keeps them apart from their rows. The check must notice, since nobody reads them."""
+    sessions = [await rig.user.create(noise(seed)) for seed in range(3)]
+    precedent = await rig.store.precedents.publish("Lease", noise(3))
+    reads = [(rig.user, f"/v1/sessions/{each}", None) for each in sessions]
+    reads.append((rig.user, f"/v1/precedents/{precedent.id}", None))
+    right = await answers(reads)
+    primary = await spoil(trio, blank, "sessions.toast", "precedents.toast")
+    await rig.user.create(noise(4)[:2500])
+    await rig.store.precedents.publish("Licence", noise(5)[:2500])
+    lost = {loss.kind for loss in await repair.check(trio.address)}
+    assert lost == {"sessions", "precedents"} or "is blank or missing" in trio.log(primary)
+    await recovers(trio, reads, right)
+
+
+def noise(seed: int) -> str:
+    return random.Random(seed).randbytes(1500).hex(" ", 3)
 
 
 async def test_a_primary_whose_table_is_cut_short_makes_way_at_the_first_read(trio: Trio, rig: Rig) -> None:

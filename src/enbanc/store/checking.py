@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Sequence
 
-from enbanc.store import lost_scopes
+from enbanc.store import lost_scopes, values
 from enbanc.store.database import Database, Reader
 from enbanc.store.errors import Damaged
 from enbanc.store.inventory import Loss, absent, lost_entries, ranges, same
@@ -57,6 +57,8 @@ async def _parts(database: Reader) -> AsyncIterator[list[Loss]]:
         sql = f"SELECT {key} FROM {unlisted(table)} AND {key} > $1 AND {key} <= $2"
         async for ends in ranges(database, table, key):
             yield [Loss("inventory", f"{table} {name}") for (name,) in await database.read(sql, *ends)]
+    async for some in values.unreadable(database):
+        yield some
 
 
 async def recorded(database: Database) -> list[str]:

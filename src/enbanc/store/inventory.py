@@ -21,6 +21,7 @@ _NOUNS = {
     "pages": "part of the text of session",
     "live": "the newest tokens of session",
     "search_words": "the search entry of session",
+    "search_blocks": "the search index of user",
     "tombstones": "the tombstone of session",
     "scopes": "the hidden terms of one matter or draft of user",
     "session_scopes": "the reference to the hidden terms of session",

@@ -4,14 +4,15 @@ Only a row that the inventory lists comes back, so nothing does that was deleted
 that never change, and the inventory the rest, so no revocation, ending or retirement is undone.
 """
 
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.store import backups, checking, lost_scopes
+from enbanc.store import backups, checking, lost_scopes, values
 from enbanc.store.copying import batch_of
 from enbanc.store.database import Batch, Database, Reader, Statement
-from enbanc.store.errors import StoreError
+from enbanc.store.errors import Damaged, StoreError
 from enbanc.store.inventory import Loss, absent, same, unlisting
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
@@ -76,12 +77,15 @@ async def merge_from(database: Database, copy: Reader | None) -> Merged:
             "live",
             "pages",
             "search_words",
+            "search_blocks",
             "session_scopes",
             "scopes",
             "database",
         ]
         for loss in sorted(fresh, key=lambda each: order.index(each.kind)):
-            await _mend(database, copy, loss)
+            with contextlib.suppress(Damaged):  # in the copy, or in a page that must be written
+                await values.clear(database, copy, loss)
+                await _mend(database, copy, loss)
         missing = await checking.losses(database)
     await checking.record(database, [str(loss.error()) for loss in missing])
     return Merged(len(seen.difference(missing)), missing)

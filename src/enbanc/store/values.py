@@ -1,0 +1,89 @@
+"""Rows whose long values cannot be read. PostgreSQL keeps those in other pages, which can go blank too.
+
+Such a row counts as lost. A session's is mended in place, and any other is removed and then put back.
+"""
+
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from enbanc.store.database import Batch, Database, Reader, Statement
+from enbanc.store.inventory import Loss, apart, ranges, same
+
+
+class _Long(NamedTuple):
+    table: str
+    """The one whose keys name the losses."""
+    key: str
+    rows: str
+    """The condition for the rows that hold the values, where `{}` is such a key."""
+    reading: str
+    """A condition that reads them all, and is never met."""
+
+
+_OF_SESSION = "session = (SELECT number FROM sessions WHERE id = {})"
+_LONG = {
+    "sessions": _Long("sessions", "id", "id = {}", "request < {no_bytes}"),
+    "pages": _Long("sessions", "id", _OF_SESSION, "data < {no_bytes}"),
+    "search_words": _Long("sessions", "id", _OF_SESSION, "words < ''"),
+    "search_blocks": _Long("users", "id", "user_id = {}", "bits < {no_bytes}"),
+    "precedents": _Long("precedents", "id", "id = {}", "content < '' OR words < ''"),
+    "rosters": _Long("rosters", "id", "id = {}", "content < {no_bytes}"),
+    "tokenizers": _Long("tokenizers", "fingerprint", "fingerprint = {}", "content < {no_bytes}"),
+    "documents": _Long("documents", "name", "name = {}", "content < {no_bytes}"),
+    "inventory": _Long("documents", "name", "id = {} AND kind = 'documents'", "content < {no_bytes}"),
+}
+"""By the table that holds the values."""
+
+
+async def unreadable(database: Reader) -> AsyncIterator[list[Loss]]:
+    for kind, (table, key, _, _) in _LONG.items():
+        async for ends in ranges(database, table, key):
+            rows = await database.read(f"SELECT {key} FROM {table} WHERE {key} > $1 AND {key} <= $2", *ends)
+            prefix = "documents " * (kind == "inventory")
+            yield [Loss(kind, prefix + name) for name in await _failing(database, kind, [r[0] for r in rows])]
+
+
+async def clear(database: Database, copy: Reader | None, loss: Loss) -> None:
+    """Does nothing unless the row is there and cannot be read."""
+    kind, name = loss.kind, loss.id.removeprefix("documents ") if loss.kind == "inventory" else loss.id
+    if kind not in _LONG or not await _failing(database, kind, [name]):
+        return
+    statements = [Statement(f"DELETE FROM {kind} WHERE {_LONG[kind].rows.format('$1')}", (name,))]
+    if kind == "sessions":
+        found = (
+            await copy.read(f"SELECT request FROM sessions WHERE {same('id', '$1')}", name) if copy else ()
+        )
+        statements = [
+            Statement("UPDATE sessions SET request = $2 WHERE id = $1", (name, *row)) for row in found
+        ]
+    elif kind == "pages":
+        sql = f"{statements[0].sql} AND stop = $2"
+        statements = [Statement(sql, (name, stop)) for stop in await _failing_pages(database, name)]
+    elif kind == "search_blocks":
+        anew = "UPDATE search_words SET words = NULL, block = -1 WHERE user_id = $1"
+        statements.append(Statement(anew, (name,)))
+    await database.transact(*statements, lock=kind)
+
+
+async def _failing(database: Reader, kind: str, names: list[str]) -> list[str]:
+    _, _, rows, reading = _LONG[kind]
+    one = f"SELECT 1 FROM {kind} WHERE {rows.format('batch.wanted')} AND ({reading}) LIMIT 1"
+
+    async def read(some: list[str]) -> None:
+        batch = Batch("wanted TEXT", [(name,) for name in some])
+        await database.read(f"SELECT count(({one})) FROM {{batch}}", batch=batch)
+
+    return list((await apart(read, names))[1])
+
+
+async def _failing_pages(database: Reader, session: str) -> list[int]:
+    """The others stay, since a copy may be older than they are."""
+    rows = f"pages WHERE {_OF_SESSION.format('$1')}"
+
+    async def read(stops: list[int]) -> None:
+        batch = Batch("stop INTEGER", [(stop,) for stop in stops])
+        one = f"SELECT 1 FROM {rows} AND stop = batch.stop AND {_LONG['pages'].reading}"
+        await database.read(f"SELECT count(({one})) FROM {{batch}}", session, batch=batch)
+
+    stops = [stop for (stop,) in await database.read(f"SELECT stop FROM {rows}", session)]
+    return list((await apart(read, stops))[1])
