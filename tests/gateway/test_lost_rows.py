@@ -15,28 +15,16 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.standing import ServerId, Standings
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig, until
-from tests.replica.trio import Trio
-from tests.store.harm import by_key, lose
+from tests.store.harm import by_key, lose, unrepaired
 from tests.store.samples import roster
-from tests.store.server import Server
 
 Read = tuple[Client, str, Any]
 """Who asks, the path, and the body of a POST."""
 
 
-@pytest.fixture(
-    params=["sqlite", *(pytest.param(kind, marks=pytest.mark.heavy) for kind in ("own", "replicated"))]
-)
+@pytest.fixture(params=["sqlite", pytest.param("own", marks=pytest.mark.heavy)])
 def address(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
-    if request.param == "sqlite":
-        yield str(tmp_path / "store.db")
-    elif request.param == "own":
-        with Server() as server:
-            yield server.address()
-    else:
-        with Trio(tmp_path) as trio:
-            asyncio.run(trio.healthy())
-            yield trio.address
+    yield from unrepaired(request.param, tmp_path)
 
 
 async def write(rig: Rig, session: str, *words: str) -> None:

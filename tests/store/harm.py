@@ -2,11 +2,22 @@
 
 import contextlib
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from enbanc.store import Store
 from enbanc.store.address import sqlite_path
 from enbanc.store.database import Statement, Value
+from tests.store.server import Server
+
+
+def unrepaired(kind: str, folder: Path) -> Iterator[str]:
+    """The address of a store whose losses stay. The replicated one mends them: see test_lost_pages.py."""
+    if kind == "sqlite":
+        yield str(folder / "store.db")
+    else:
+        with Server() as server:
+            yield server.address()
 
 
 async def lose(store: Store, address: str, table: str, where: str = "TRUE", *arguments: Value) -> None:

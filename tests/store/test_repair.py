@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -12,11 +13,16 @@ from enbanc.store import Damaged, Store, StoreError, backups, open_store, repair
 from enbanc.store.accounts import key_id
 from enbanc.store.inventory import Loss
 from enbanc.store.standing import ServerId, Standings
-from tests.store.harm import lose
+from tests.store.harm import lose, unrepaired
 from tests.store.samples import ROSTER, accepts, append, claim, create, roster, tokens
 from tests.store.server import Server
 
 TEXT = list(range(1000, 1610))
+
+
+@pytest.fixture(params=["sqlite", pytest.param("own", marks=pytest.mark.heavy)])
+def address(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
+    yield from unrepaired(request.param, tmp_path)
 
 
 async def written(store: Store, user: str = "ann") -> Session:
