@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from enbanc.domain.session import Session
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.standins import standin_tokenizer
 from enbanc.replica.fitness import problems
@@ -147,18 +148,25 @@ async def test_the_rows_of_a_blank_page_come_back_after_it_was_used_again(
 
 
 async def test_long_values_come_back_after_their_blank_pages_were_used_again(trio: Trio, rig: Rig) -> None:
-    """PostgreSQL keeps them apart from their rows. The check must notice, since nobody reads them."""
-    sessions = [await rig.user.create(noise(seed)) for seed in range(3)]
-    precedent = await rig.store.precedents.publish("Lease", noise(3))
-    reads = [(rig.user, f"/v1/sessions/{each}", None) for each in sessions]
-    reads.append((rig.user, f"/v1/precedents/{precedent.id}", None))
+    """PostgreSQL keeps them in pieces. The new session's are as long, and so pass for the old one's."""
+
+    async def long_session(seed: int) -> Session:
+        prompt = random.Random(seed).choices(range(1000, 30000), k=1000)
+        return await create(rig.store, user=ada, roster=rig.puppet.roster.id, prompt=prompt)
+
+    ada = (await rig.user.get("/v1/me"))["id"]
+    session, precedent = await long_session(1), await rig.store.precedents.publish("Lease", noise(1))
+    reads = [
+        (rig.user, path, None) for path in (f"/v1/sessions/{session.id}", f"/v1/precedents/{precedent.id}")
+    ]
     right = await answers(reads)
     primary = await spoil(trio, blank, "sessions.toast", "precedents.toast")
-    await rig.user.create(noise(4)[:2500])
-    await rig.store.precedents.publish("Licence", noise(5)[:2500])
+    await long_session(2)
+    await rig.store.precedents.publish("Licence", noise(2)[:2500])
     lost = {loss.kind for loss in await repair.check(trio.address)}
     assert lost == {"sessions", "precedents"} or "is blank or missing" in trio.log(primary)
     await recovers(trio, reads, right)
+    assert await rig.store.sessions.get(session.id) == session
 
 
 def noise(seed: int) -> str:

@@ -19,7 +19,8 @@ from enbanc.store.lookups import Lookups
 from enbanc.store.rosters import CURRENT
 from enbanc.store.uptime import MINUTES
 
-_COLUMNS = """s.request, s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
+_COLUMNS = """CASE WHEN s.digest = {digest}(s.request) THEN s.request ELSE {no_bytes} END,
+              s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
               live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached,
               s.number, live.id"""
 _SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
@@ -360,6 +361,8 @@ _decode = msgspec.msgpack.Decoder(NewSession).decode
 
 def _session(row: Row) -> Session:
     request, *progress, _, live = row
+    if not request:
+        raise Loss("sessions", row[1]).error()
     _require_live(row[1], row[7], live)
     return Session(**msgspec.structs.asdict(_decode(request)), **dict(zip(_PROGRESS, progress, strict=True)))
 

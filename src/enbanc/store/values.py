@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from enbanc.store.database import Batch, Database, Reader, Statement
+from enbanc.store.errors import Damaged
 from enbanc.store.inventory import Loss, apart, ranges, same
 
 
@@ -17,15 +18,15 @@ class _Long(NamedTuple):
     rows: str
     """The condition for the rows that hold the values, where `{}` is such a key."""
     reading: str
-    """A condition that reads them all, and is never met."""
+    """A condition that reads them all, and that no sound one meets."""
 
 
 _OF_SESSION = "session = (SELECT number FROM sessions WHERE id = {})"
 _LONG = {
-    "sessions": _Long("sessions", "id", "id = {}", "request < {no_bytes}"),
+    "sessions": _Long("sessions", "id", "id = {}", "digest <> {digest}(request)"),
     "pages": _Long("sessions", "id", _OF_SESSION, "data < {no_bytes}"),
     "search_words": _Long("sessions", "id", _OF_SESSION, "words < ''"),
-    "search_blocks": _Long("users", "id", "user_id = {}", "bits < {no_bytes}"),
+    "search_blocks": _Long("users", "id", "user_id = {}", "digest <> {digest}(bits)"),
     "precedents": _Long("precedents", "id", "id = {}", "content < '' OR words < ''"),
     "rosters": _Long("rosters", "id", "id = {}", "content < {no_bytes}"),
     "tokenizers": _Long("tokenizers", "fingerprint", "fingerprint = {}", "content < {no_bytes}"),
@@ -50,11 +51,10 @@ async def clear(database: Database, copy: Reader | None, loss: Loss) -> None:
         return
     statements = [Statement(f"DELETE FROM {kind} WHERE {_LONG[kind].rows.format('$1')}", (name,))]
     if kind == "sessions":
-        found = (
-            await copy.read(f"SELECT request FROM sessions WHERE {same('id', '$1')}", name) if copy else ()
-        )
+        sound = f"SELECT request FROM sessions WHERE {same('id', '$1')} AND digest = {{digest}}(request)"
+        update = "UPDATE sessions SET request = $2 WHERE id = $1"
         statements = [
-            Statement("UPDATE sessions SET request = $2 WHERE id = $1", (name, *row)) for row in found
+            Statement(update, (name, *row)) for row in (await copy.read(sound, name) if copy else ())
         ]
     elif kind == "pages":
         sql = f"{statements[0].sql} AND stop = $2"
@@ -71,7 +71,8 @@ async def _failing(database: Reader, kind: str, names: list[str]) -> list[str]:
 
     async def read(some: list[str]) -> None:
         batch = Batch("wanted TEXT", [(name,) for name in some])
-        await database.read(f"SELECT count(({one})) FROM {{batch}}", batch=batch)
+        if await database.read(f"SELECT 1 FROM {{batch}} WHERE ({one}) = 1", batch=batch):
+            raise Damaged("a value differs from its digest")
 
     return list((await apart(read, names))[1])
 

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from enbanc.store.database import Migration
 from enbanc.store.migrations import (
     choices,
+    digests,
     initial,
     installation,
     inventory,
@@ -27,6 +28,6 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
-    (*scopes.STEPS, *inventory.STEPS),
+    (*scopes.STEPS, *inventory.STEPS, *digests.STEPS),
     # The next one goes above this line.
 )
