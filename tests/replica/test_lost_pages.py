@@ -27,7 +27,7 @@ from tests.store.samples import append, create
 
 pytestmark = pytest.mark.heavy
 
-TABLES = "users", "keys", "sessions", "live", "pages", "tombstones", "inventory", "precedents"
+TABLES = "users", "keys", "sessions", "live", "pages", "tombstones", "inventory", "precedents", "scopes"
 
 
 @pytest.fixture(scope="module")
@@ -54,10 +54,13 @@ async def populate(rig: Rig) -> tuple[list[Read], list[str]]:
     for session in sessions[:-2]:
         await user.call("POST", f"/v1/sessions/{session}/cancel")
     await rig.puppet.commit(sessions[-1], rig.spell("and the last words"))
-    await user.call("DELETE", f"/v1/sessions/{sessions[-3]}")
+    await user.call("DELETE", f"/v1/sessions/{sessions[9]}")
+    for names in ["heron"], ["heron", "ibis"]:
+        sessions.append(await user.create("The heron and the ibis", matter="Nest", mask={"hide": names}))
     await rig.store.accounts.revoke((await other.get("/v1/me"))["id"])
     reads = [(user, f"/v1/sessions/{each}{part}", None) for each in sessions for part in ("", "/provenance")]
-    return [*reads, (other, "/v1/me", None), (user, "/v1/me", None)], sessions
+    masked = user, "/v1/masks", {"prompt": "The heron pays the ibis", "matter": "Nest"}
+    return [*reads, masked, (other, "/v1/me", None), (user, "/v1/me", None)], sessions
 
 
 async def answers(reads: list[Read]) -> list[tuple[int, str]]:
@@ -74,10 +77,13 @@ def cut_short(file: Path) -> None:
     os.truncate(file, file.stat().st_size - PAGE)
 
 
-async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> int:
-    """Harms the primary's files, which then are all that it has of those pages. Returns that node."""
+async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> tuple[int, Callable[[], bool]]:
+    """Harms the primary's files, which then are all that it has of those pages.
+
+    Returns that node, and whether it has seen the harm. Its check of the pages may come at any moment.
+    """
     primary, *_ = await trio.healthy()
-    owner = await dial(trio.nodes[primary], trio.identity)
+    owner, since = await dial(trio.nodes[primary], trio.identity), len(trio.log(primary))
     await owner.execute(f"VACUUM FREEZE {', '.join(TABLES)}")  # or a reader would write the page again
     path = """SELECT pg_relation_filepath(CASE WHEN $1 LIKE '%.toast' THEN reltoastrelid ELSE oid END)
               FROM pg_class WHERE oid = split_part($1, '.', 1)::regclass"""
@@ -87,8 +93,15 @@ async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> int:
         await admin.execute("CHECKPOINT")
     for file in files:
         harm(trio.folder(primary) / "postgres" / file)
-    await evict(trio, primary)
-    return primary
+
+    def seen() -> bool:
+        return "is blank or missing" in trio.log(primary)[since:]
+
+    async with asyncio.timeout(60):
+        while True:  # A page that the gateway is reading can outlast one eviction.
+            await evict(trio, primary)
+            if await repair.check(trio.address) or seen():
+                return primary, seen
 
 
 async def write_everywhere(rig: Rig) -> None:
@@ -96,7 +109,7 @@ async def write_everywhere(rig: Rig) -> None:
     store = rig.store
     await store.accounts.add_key((await store.accounts.add_user("Cy", "firm-00")).id)
     for _ in range(2):
-        session = await create(store, roster=rig.puppet.roster.id)
+        session = await create(store, roster=rig.puppet.roster.id, matter="Loft")
         assert (await store.ledger.append([append(session, 0, [7] * 200)])).committed
     await store.sessions.delete(session.id)
 
@@ -131,20 +144,19 @@ async def contents(trio: Trio, index: int) -> tuple[int, ...]:
     return tuple(counts)
 
 
-@pytest.mark.parametrize("tables", ["pages sessions keys tombstones", "live"])
+@pytest.mark.parametrize("tables", ["pages sessions keys tombstones scopes", "live"])
 async def test_the_rows_of_a_blank_page_come_back_after_it_was_used_again(
     trio: Trio, rig: Rig, tables: str
 ) -> None:
     reads, sessions = await populate(rig)
     right, since = await answers(reads), trio.logs().count("every lost row is back")
-    primary = await spoil(trio, blank, *tables.split())
+    _, seen = await spoil(trio, blank, *tables.split())
     await write_everywhere(rig)
     if "pages" in tables:  # Its rows are on the blank pages, and the archive has it whole.
-        await rig.store.sessions.delete(sessions[-4])
-        right[-10:-8] = [(code, text.replace(sessions[-3], sessions[-4])) for code, text in right[-8:-6]]
+        await rig.store.sessions.delete(sessions[8])
+        right[16:18] = [(code, text.replace(sessions[9], sessions[8])) for code, text in right[18:20]]
     await recovers(trio, reads, right)
-    # The check of the pages may have come first, in the moment between the harm and the write.
-    assert trio.logs().count("every lost row is back") > since or "is blank or missing" in trio.log(primary)
+    assert trio.logs().count("every lost row is back") > since or seen()
 
 
 async def test_long_values_come_back_after_their_blank_pages_were_used_again(trio: Trio, rig: Rig) -> None:
@@ -156,15 +168,20 @@ async def test_long_values_come_back_after_their_blank_pages_were_used_again(tri
 
     ada = (await rig.user.get("/v1/me"))["id"]
     session, precedent = await long_session(1), await rig.store.precedents.publish("Lease", noise(1))
+    names = [f"x{word}" for word in noise(3).split()[:400]]
+    await rig.user.create(matter="Nest", mask={"hide": names})
     reads = [
-        (rig.user, path, None) for path in (f"/v1/sessions/{session.id}", f"/v1/precedents/{precedent.id}")
+        (rig.user, f"/v1/sessions/{session.id}", None),
+        (rig.user, f"/v1/precedents/{precedent.id}", None),
+        (rig.user, "/v1/masks", {"prompt": f"{names[0]} pays {names[-1]}", "matter": "Nest"}),
     ]
     right = await answers(reads)
-    primary = await spoil(trio, blank, "sessions.toast", "precedents.toast")
+    _, seen = await spoil(trio, blank, "sessions.toast", "precedents.toast", "scopes.toast")
     await long_session(2)
+    await (await rig.client("Bob")).create(matter="Loft", mask={"hide": [f"y{name}" for name in names]})
     await rig.store.precedents.publish("Licence", noise(2)[:2500])
     lost = {loss.kind for loss in await repair.check(trio.address)}
-    assert lost == {"sessions", "precedents"} or "is blank or missing" in trio.log(primary)
+    assert lost == {"sessions", "precedents", "scopes"} or seen()
     await recovers(trio, reads, right)
     assert await rig.store.sessions.get(session.id) == session
 
@@ -176,9 +193,9 @@ def noise(seed: int) -> str:
 async def test_a_primary_whose_table_is_cut_short_makes_way_at_the_first_read(trio: Trio, rig: Rig) -> None:
     reads, _ = await populate(rig)
     right = await answers(reads)
-    primary = await spoil(trio, cut_short, "pages")
+    primary, seen = await spoil(trio, cut_short, "pages")
     found = await answers(reads)
-    assert any(is_refusal(*each) for each in found) or "is blank or missing" in trio.log(primary)
+    assert any(is_refusal(*each) for each in found) or seen()
     await recovers(trio, reads, right)
     assert (await trio.healthy())[0] != primary
 
@@ -187,7 +204,7 @@ async def test_the_history_outlasts_the_node_that_backed_it_up(trio: Trio, rig: 
     """Its rows are lost on every node, and only then is its disk. The command needs no reader to notice."""
     reads, _ = await populate(rig)
     right = await answers(reads)
-    primary = await spoil(trio, blank, "pages")
+    primary, _ = await spoil(trio, blank, "pages")
     await write_everywhere(rig)
     for promise in trio.root.glob("node */promised-*"):  # So the next primary skips timelines.
         promise.rename(promise.with_name("promised-40-abandoned"))

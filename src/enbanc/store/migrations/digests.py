@@ -1,12 +1,12 @@
 """Part of version 7: digests of the long values that PostgreSQL could silently piece together wrongly.
 
 Once a blank page of such pieces is used again, a value may get another's. One that is compressed then fails
-to decompress, but these two seldom are. The database writes the digests itself, and no copy carries them.
+to decompress, but these may not be. The database writes the digests itself, and no copy carries them.
 """
 
 from enbanc.store.database import Migration
 
 STEPS: Migration = tuple(
     f"ALTER TABLE {table} ADD COLUMN digest {{blob}} GENERATED ALWAYS AS ({{digest}}({value})) {{generated}}"
-    for table, value in [("sessions", "request"), ("search_blocks", "bits")]
+    for table, value in [("sessions", "request"), ("search_blocks", "bits"), ("scopes", "choices")]
 )
