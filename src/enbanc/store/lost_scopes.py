@@ -60,7 +60,8 @@ async def restore(database: Database, copy: Reader, name: str) -> None:
     shared = f"SELECT 1 FROM session_scopes WHERE {_SCOPE} AND session_id IN (SELECT id FROM {{batch}})"
     statements = [Statement(shared, key, Batch("id TEXT", theirs), guard=True)]
     for revision, names, choices in await copy.read(
-        f"SELECT revision, names, choices FROM scopes WHERE {_SCOPE} AND digest = {{digest}}(choices)", *key
+        f"SELECT revision, names, choices FROM scopes WHERE {_SCOPE} AND checksum = {{checksum}}(choices)",
+        *key,
     ):
         insert = f"""INSERT INTO scopes SELECT $1, $2, $3, coalesce((SELECT count FROM {_ENTRY}), $4), $5
                      WHERE $3 = {_LAST} ON CONFLICT (user_id, scope) DO UPDATE

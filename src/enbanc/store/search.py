@@ -85,7 +85,7 @@ class Scan:
     async def _read_filters(self, after: int) -> None:
         rows = await self._database.read(
             f"""SELECT block, bits FROM search_blocks
-                WHERE user_id = $1 AND block > $2 AND digest = {{digest}}(bits)
+                WHERE user_id = $1 AND block > $2 AND checksum = {{checksum}}(bits)
                 ORDER BY block LIMIT {_FILTERS_AT_ONCE}""",
             *(self._user, after),
         )

@@ -19,7 +19,7 @@ from enbanc.store.lookups import Lookups
 from enbanc.store.rosters import CURRENT
 from enbanc.store.uptime import MINUTES
 
-_COLUMNS = """CASE WHEN s.digest = {digest}(s.request) THEN s.request ELSE {no_bytes} END,
+_COLUMNS = """CASE WHEN s.checksum = {checksum}(s.request) THEN s.request ELSE {no_bytes} END,
               s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
               live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached,
               s.number, live.id"""

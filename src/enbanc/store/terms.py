@@ -118,7 +118,7 @@ class Scopes:
     async def read(self, user: str, scopes: Iterable[str], detected_in: Collection[str] = ()) -> Remembered:
         """One moment of them. Raises `Damaged` if a row is missing or old."""
         rows = await self._database.read(
-            f"""SELECT 0, batch.id, CASE WHEN s.digest = {{digest}}(s.choices) THEN s.revision END,
+            f"""SELECT 0, batch.id, CASE WHEN s.checksum = {{checksum}}(s.choices) THEN s.revision END,
                        s.names, {_WITNESSED}, '', '',
                        CASE WHEN sum(length(s.choices)) OVER () <= {_MOST_BYTES} THEN s.choices END
                 FROM {_JOINED}

@@ -28,11 +28,13 @@ _OF_SCOPE = "user_id = substr(?, 1, {position}(?, ' ') - 1) AND scope = substr(?
 _OF_DOCUMENT = "kind = 'documents' AND id = substr(?, {position}(?, ' ') + 1)"
 _CONTENT = "content < {no_bytes}"
 _LONG = {
-    "sessions": _Long("sessions", "id", "id", "id = ?", "digest <> {digest}(request)"),
+    "sessions": _Long("sessions", "id", "id", "id = ?", "checksum <> {checksum}(request)"),
     "pages": _Long("sessions", "id", "id", _OF_SESSION, "data < {no_bytes}"),
     "search_words": _Long("sessions", "id", "id", _OF_SESSION, "words < ''"),
-    "search_blocks": _Long("users", "id", "id", "user_id = ?", "digest <> {digest}(bits)"),
-    "scopes": _Long("scopes", "user_id", "user_id || ' ' || scope", _OF_SCOPE, "digest <> {digest}(choices)"),
+    "search_blocks": _Long("users", "id", "id", "user_id = ?", "checksum <> {checksum}(bits)"),
+    "scopes": _Long(
+        "scopes", "user_id", "user_id || ' ' || scope", _OF_SCOPE, "checksum <> {checksum}(choices)"
+    ),
     "precedents": _Long("precedents", "id", "id", "id = ?", "content < '' OR words < ''"),
     "rosters": _Long("rosters", "id", "id", "id = ?", _CONTENT),
     "tokenizers": _Long("tokenizers", "fingerprint", "fingerprint", "fingerprint = ?", _CONTENT),
@@ -60,7 +62,7 @@ async def clear(database: Database, copy: Reader | None, loss: Loss) -> None:
         return
     statements = [Statement(f"DELETE FROM {kind} WHERE {_LONG[kind].rows.replace('?', '$1')}", (name,))]
     if kind == "sessions":
-        sound = f"SELECT request FROM sessions WHERE {same('id', '$1')} AND digest = {{digest}}(request)"
+        sound = f"SELECT request FROM sessions WHERE {same('id', '$1')} AND checksum = {{checksum}}(request)"
         update = "UPDATE sessions SET request = $2 WHERE id = $1"
         statements = [
             Statement(update, (name, *row)) for row in (await copy.read(sound, name) if copy else ())
@@ -81,7 +83,7 @@ async def _failing(database: Reader, kind: str, names: list[str]) -> list[str]:
     async def read(some: list[str]) -> None:
         batch = Batch("wanted TEXT", [(name,) for name in some])
         if await database.read(f"SELECT 1 FROM {{batch}} WHERE ({one}) = 1", batch=batch):
-            raise Damaged("a value differs from its digest")
+            raise Damaged("a value differs from its checksum")
 
     return list((await apart(read, names))[1])
 

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 
 from enbanc.store.database import Migration
 from enbanc.store.migrations import (
+    checksums,
     choices,
-    digests,
     initial,
     installation,
     inventory,
@@ -28,6 +28,6 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
-    (*scopes.STEPS, *inventory.STEPS, *digests.STEPS),
+    (*scopes.STEPS, *inventory.STEPS, *checksums.STEPS),
     # The next one goes above this line.
 )

@@ -32,7 +32,7 @@ _DIALECT = {
     # scans the whole batch for each of its rows.
     "is_batch_id": "= ANY (ARRAY[batch.id])",
     "position": "strpos",
-    "digest": "sha256",
+    "checksum": "sha256",
     "generated": "STORED",
     "for_share": "FOR SHARE",
     "rewritten_often": "WITH (fillfactor = 30)",

@@ -34,7 +34,7 @@ _DIALECT = {
     "serial": "INTEGER PRIMARY KEY AUTOINCREMENT",
     "is_batch_id": "= batch.id",
     "position": "instr",
-    "digest": "length",  # SQLite keeps a long value with its row.
+    "checksum": "length",  # SQLite keeps a long value with its row.
     "generated": "VIRTUAL",
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
