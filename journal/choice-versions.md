@@ -45,10 +45,22 @@ call sends no `seen` unless the caller gives one. A Hide that lands between the 
 ## What it costs
 
 - A program must send `seen` to take back a Hide.
-- Continuations with no matter share their family's choices, so a release in one frees the term for its siblings. A scope for each session was considered:
-  a conversation that sends the same Hide in every turn would then refer to a scope for each turn.
+- Continuations with no matter share their family's Hides. A scope for each session was considered:
+  a conversation that sends the same Hide in every turn would then refer to a scope for each turn. Releases were shared too at first: see [below](#a-release-stays-in-its-own-line).
 - A matter's choices outlive its last session while a continuation elsewhere refers to them. That continuation held copies before.
 - A Hide no longer counts before it is answered. It did so only at its own gateway.
+
+## A release stays in its own line
+
+A tester (a model) played 40 seeded histories on clusters of e57d2b1 and of this design, and compared the previews of 810 pairs of parent and matter.
+In 14 the new design sent a term that the old one hid. Mostly a continuation with no matter had released it, which freed it for the parent's other continuations.
+For a detected name that took no `seen`, so an unchanged program that branches a conversation would have sent it.
+
+A release that changes anything now founds a family, whose further scopes are its parent's. One that is repeated in every turn changes nothing, and founds none.
+The cost: "Try another seed" on a continuation that took back its parent's Hide hides the term again, and first shows her that, as it does when the parent has a matter.
+Three places still differ, all in one history: a release in one matter ends another matter's Hide for every draft in the first, where e57d2b1 had kept a copy.
+
+Stores of 5b9b6e0, 4306bb9 and e57d2b1 with those histories were upgraded, and their backups restored. No place sent a term that its release had hidden. In 108, 73 and 10 places more was hidden.
 
 ## Migration
 

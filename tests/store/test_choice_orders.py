@@ -53,13 +53,17 @@ class Model:
     """How often a matter has inherited a Hide. One in a new spelling is a new Hide there."""
     restores: int = 0
 
-    def land(self, request: Request, session: str, clear: set[str]) -> None:
-        """Checks what the firms got, and takes the request's choices in."""
+    def land(self, request: Request, session: str, clear: set[str], scopes: int) -> None:
+        """Checks what the firms got, and takes the request's choices in.
+
+        A release may found a family, as the number of `scopes` shows. In one that it joins, it frees nothing.
+        """
         theirs, matter = self.places.get(request.body["parent"], []), request.body["matter"].lower()
-        own = matter or next((each for each in theirs[:1] if each.startswith("family")), f"family {session}")
+        may_join = [] if request.release and scopes > len(theirs) else theirs[:1]
+        own = matter or next((each for each in may_join if each.startswith("family")), f"family {session}")
         places = list(dict.fromkeys([own, *theirs]))
         for hide in request.seen if request.restores == self.restores else ():
-            if hide.term in request.release and hide.place in places:
+            if hide.term in request.release and hide.place in places and (matter or own not in theirs):
                 hide.releases_in.add(own)
         self.hides += [Hide(term, own) for term in request.hide]
         standing = [
@@ -108,7 +112,9 @@ async def play(rig: Rig, model: Model, pending: list[Request], draw: random.Rand
                 request.body["parent"] = None
             session = await rig.user.call("POST", "/v1/sessions", 201, json=request.body)
             await rig.store.sessions.cancel(session["id"])
-            model.land(request, session["id"], set(SPELLINGS) & set(session["masking"]["prompt"].split()))
+            [scopes] = (await rig.store.scopes.of([session["id"]])).values()
+            clear = set(SPELLINGS) & set(session["masking"]["prompt"].split())
+            model.land(request, session["id"], clear, len(scopes))
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -44,7 +44,24 @@ async def test_a_release_takes_back_only_the_hides_that_she_had_seen(rig: Rig, m
     await rig.user.create(PROMPT, mask={"hide": ["kite", "night owl"]}, **place)
     session = await rig.user.get(f"/v1/sessions/{await rig.user.create(PROMPT, mask=chosen, **place)}")
     assert session["masking"]["prompt"] == "The [Name 2] met the elk and the [Name 3]"
-    assert await sent(rig, **place) == session["masking"]["prompt"]
+    assert await sent(rig, matter=matter, parent=session["id"]) == session["masking"]["prompt"]
+
+
+async def test_a_release_with_no_matter_holds_only_down_its_own_line(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={"$900": "Amount"}))
+    text = "the elk costs $900"
+    first = turn = await rig.user.create(text, mask={"hide": ["elk"]})
+    sibling = await rig.user.create(text, parent=first)
+    for _ in range(3):
+        turn = await rig.user.create(text, parent=turn, mask=await rig.user.releasing("elk", "$900"))
+    assert await sent(rig, prompt=text, parent=turn) == text
+    assert len((await rig.store.scopes.of([turn]))[turn]) == 2, "a repeated release used up more scopes"
+    for parent in first, sibling:
+        assert await sent(rig, prompt=text, parent=parent) == "the [Name 1] costs [Amount 1]"
+    await rig.user.create(text, parent=sibling, mask={"hide": ["elk"]})
+    assert await sent(rig, prompt=text, parent=turn) == "the [Name 1] costs $900"
 
 
 async def test_each_release_can_have_its_own_version_and_none_takes_back_no_hide(rig: Rig) -> None:

@@ -50,6 +50,15 @@ class Context:
     def scope(self, name: str) -> Scope:
         return self.read.scopes.get(name, Scope())
 
+    def released(self) -> Choices:
+        """The choices of its scopes, once its releases are made."""
+        read, asked = self.read, self.asked
+        further = {name: self.scope(name).choices for name in self.further}
+        choices = Choices(self.scope(self.own).choices, further)
+        seen = {term.strip(): read.counted_in(asked.seen_for(term)) for term in asked.release}
+        choices.release(seen, seen.__getitem__)
+        return choices
+
     def agrees_with(self, change: Change) -> bool:
         """Whether nothing new has been read since that was drawn up."""
         return all(self.scope(name).revision == revision for name, revision in change.revisions.items())
@@ -66,7 +75,10 @@ class Masker:
         self.detector = Detector()
 
     async def begin(self, user: str, label: str, asked: AskedTerms, sources: Sources) -> Context:
-        """A draft with no matter joins the family of its parent, if that has one."""
+        """A draft with no matter joins the family of its parent, if that has one.
+
+        With a new release it founds a family within that one, or the release would reach its siblings.
+        """
         theirs = await self._scopes_of(sources)
         family = next((first for first in theirs[:1] if not is_matter(first)), None)
         own = matter_key(label) if label else family or new_family()
@@ -78,6 +90,8 @@ class Masker:
         read = context.read
         if any(read.counted_in(asked.seen_for(term)) > read.counted for term in asked.release):
             raise RequestError("mask.seen must be a version that POST /v1/masks gave you", "mask")
+        if own == family and asked.release and (await asyncio.to_thread(context.released)).changed():
+            context.own, context.further = new_family(), theirs
         return context
 
     async def refresh(self, context: Context) -> None:
@@ -120,14 +134,12 @@ class Masker:
     ) -> Masked:
         """`new`, which `tokenize` made from `request`, with tokens that spell placeholders."""
         ordinary, effort = await self.detector.ordinary(), Effort()
-        read, sources, asked, saved = context.read, context.sources, context.asked, context.saved
+        sources, asked, saved = context.sources, context.asked, context.saved
         own, further = context.scope(context.own), {name: context.scope(name) for name in context.further}
         known = {term: kind for other in further.values() for term, kind in other.detected.items()}
 
         def work() -> tuple[Hidden, Terms, Change]:
-            choices = Choices(own.choices, {name: each.choices for name, each in further.items()})
-            seen = {term.strip(): read.counted_in(asked.seen_for(term)) for term in asked.release}
-            choices.release(seen, seen.__getitem__)
+            choices = context.released()
             choices.hide(map(str.strip, asked.hide), anew=not saved)
             terms = Terms(choices.hidden(), choices.terms(sources.chosen).release)
             kinds = with_short_forms(
