@@ -139,6 +139,8 @@ def generate(
         sys.stdout.buffer.write(msgspec.json.encode(client.get(session.id)) + b"\n")
     if docx is not None:
         docx.write_bytes(client.export(session.id, tracked=True))
+    if done.unknown_placeholders:
+        remote.note(f"replace before use, since no name is known: {', '.join(done.unknown_placeholders)}")
     reason = f": {done.error}" if done.error else ""
     remote.note(f"{done.count:,} tokens, {_ENDINGS[done.finish_reason]}{reason}")
     raise typer.Exit(0 if done.finish_reason in ("stop", "length") else 1)

@@ -18,10 +18,23 @@ from tests.gateway.rig import Rig
 async def exported(rig: Rig, session: str) -> tuple[list[str], dict[str, list[str]]]:
     """The document's paragraphs, and its tables' rows by their first cell."""
     async with rig.user.request("GET", f"/v1/sessions/{session}/export.docx") as response:
-        assert response.headers["Content-Disposition"] == f'attachment; filename="clause-{session[:8]}.docx"'
+        name = f"clause-{session.removeprefix('resp_')[:8]}.docx"
+        assert response.headers["Content-Disposition"] == f'attachment; filename="{name}"'
         word = docx.Document(io.BytesIO(await response.read()))
     rows = [[cell.text for cell in row.cells] for table in word.tables for row in table.rows]
     return [paragraph.text for paragraph in word.paragraphs], {name: rest for name, *rest in rows}
+
+
+async def test_a_response_is_exported_under_a_name_of_its_own(rig: Rig) -> None:
+    body = {"model": "enbanc", "input": "The Licensee", "background": True}
+    session = (await rig.user.call("POST", "/v1/responses", json=body))["id"]
+    assert (await exported(rig, session))[1]["Session"] == [session]
+
+
+async def test_the_export_names_only_penalties_that_were_set(rig: Rig) -> None:
+    assert "Penalties" not in (await exported(rig, await rig.user.create("The Licensee ")))[1]
+    _, facts = await exported(rig, await rig.user.create("The Licensee ", presence_penalty=1))
+    assert facts["Penalties"] == ["frequency 0, presence 1"]
 
 
 async def test_held_back_text_is_credited_to_the_servers_that_wrote_it(rig: Rig) -> None:

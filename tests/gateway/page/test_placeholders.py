@@ -1,5 +1,9 @@
 """A placeholder that the models made up is pointed out wherever she reads the clause."""
 
+import asyncio
+import subprocess
+import sys
+
 import pytest
 from playwright.async_api import Page, expect
 
@@ -31,6 +35,14 @@ async def test_the_export_says_that_all_were_put_back_only_if_they_were(rig: Rig
     paragraphs, _ = await exported(rig, await finish(rig, await begin(rig), SOUND))
     assert paragraphs[1] == "Quillon Ltd pays for Quillon Ltd."
     assert "have been put back" in paragraphs[3]
+
+
+async def test_the_command_points_it_out(rig: Rig) -> None:
+    session = await finish(rig, await begin(rig), MADE_UP)
+    command = [sys.executable, "-m", "enbanc", "generate", "--url", rig.url, "--key", rig.user.key]
+    ran = await asyncio.to_thread(subprocess.run, [*command, "--resume", session], capture_output=True)
+    assert ran.stdout == b" pays [Party 2-1] for Quillon Ltd.\n"
+    assert b"replace before use, since no name is known: [Party 2-1]]" in ran.stderr
 
 
 @NEEDS_BROWSER[0]

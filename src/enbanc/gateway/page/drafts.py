@@ -36,10 +36,11 @@ async def export(request: web.Request) -> web.Response:
     changes: Redline | None = None
     if whole_number("tracked", request.query.get("tracked", "0"), 0, 1):
         changes = await asyncio.to_thread(redline, session, record.text, whole=whole)
+    digits = session.id.rpartition("_")[2][:8]
     return web.Response(
         body=await asyncio.to_thread(word.document, session, user.name, record, changes),
         content_type=word.CONTENT_TYPE,
-        headers={"Content-Disposition": f'attachment; filename="clause-{session.id[:8]}.docx"'},
+        headers={"Content-Disposition": f'attachment; filename="clause-{digits}.docx"'},
     )
 
 

@@ -135,7 +135,7 @@ def _facts(session: Session, author: str) -> list[tuple[str, str]]:
             f"temperature {settings.temperature:g}, top_p {settings.top_p:g}, {settings.reconstruction} with "
             f"k = {settings.k}, at most {settings.max_tokens:,} tokens, decoding rule {settings.rule}",
         ),
-        ("Penalties", penalties if settings.rule > 1 else ""),
+        ("Penalties", penalties if settings.frequency_penalty or settings.presence_penalty else ""),
         ("Stop strings", ", ".join(map(repr, settings.stop))),
         ("Stops at", "the end of the clause" if settings.stop_at_clause_end else ""),
         ("Template's date", str(settings.date or "")),
