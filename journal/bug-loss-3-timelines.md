@@ -21,6 +21,9 @@ may be reused in them, and an old disk comes back only if all its log was confir
 
 **That rule is gone.** It cost a third vote, in every later release, whenever a new primary failed before a standby had followed it. Without it the model passed 100,000 schedules,
 and still failed 206 of 3,000 with nodes of 0.2.0 among them, one by a lost commit. So an upgrade from 0.2.0 now stops all three nodes, and the model's upgrades went with the rule.
+At first only the manual said so, and an operator who followed the earlier manual could have lost a commit. Now a node that hears a peer with no promise in its status takes no seat in etcd,
+or gives its seat up, and the log and `store status` say why. A node that starts must hear both others, so no mixed electorate forms. Withholding only the vote was considered, but a node that
+stopped hearing the old one would then vote beside it. `test_no_node_serves_beside_one_of_0_2_0` upgrades one at a time under load, and then starts the old program by mistake.
 
 **Cost.** One flush on each voter, while Patroni is still leaving the old primary. A node whose disk takes no write at all cannot vote.
 

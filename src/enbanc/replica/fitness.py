@@ -20,6 +20,10 @@ OTHER_NODES = (
     "The store nodes were not all started with the same `nodes`: "
     "stop all three, make that list the same on each, and start them."
 )
+TOO_OLD = (
+    "A store node runs 0.2.0 or earlier, and an election beside it could lose commits: "
+    "upgrade all three. The newer ones wait until then."
+)
 _STRAY_SEAT = (
     "etcd has a member that is none of the three nodes, so the loss of one would stop the store: "
     "stop the node that has another list of `nodes`. If this lasts, stop all three and start them."
@@ -81,6 +85,7 @@ def problems(statuses: Statuses) -> list[str]:
     if not statuses:
         return ["No store node answers."]
     causes = [OTHER_NODES] * (len({status.nodes for status in statuses.values()} - {()}) > 1)
+    causes += [TOO_OLD] * any(status.too_old for status in statuses.values())
     causes += [_STRAY_SEAT] * any(status.stray_seats for status in statuses.values())
     effects = []
     for node in range(NODES):

@@ -34,7 +34,7 @@ log = structlog.get_logger()
 
 
 class Estranged(Exception):
-    """This node's etcd member will reach no majority, although both other nodes answer."""
+    """This node cannot work with the others, although they answer."""
 
 
 class Member:

@@ -133,8 +133,12 @@ class Node:
         founders = None
         while founders is None:
             try:
+                self._shun_old_nodes()
                 if (founders := await self._find_seat()) is None:
                     await asyncio.sleep(POLL_S / 2)
+            except Estranged as error:
+                log.error(f"not joining. {error}")
+                await asyncio.sleep(_SEATS_S)
             except OtherNodes:
                 log.error(f"not joining. {fitness.OTHER_NODES}", nodes=",".join(self._config.nodes))
                 await asyncio.sleep(_SEATS_S)
@@ -156,6 +160,10 @@ class Node:
                 await self._etcd.take_seat(through=min(peers))
                 return ()
         return None
+
+    def _shun_old_nodes(self) -> None:
+        if any(peer.too_old for peer in self._peers.current().values()):
+            raise Estranged(fitness.TOO_OLD)
 
     async def _guard_seats(self) -> None:
         """A node of an earlier release takes a seat whatever its list of nodes."""
@@ -190,6 +198,7 @@ class Node:
             tasks.create_task(repairer.run())
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))
             while etcd.poll() is None:
+                self._shun_old_nodes()
                 tickets = {peer.ticket for peer in self._peers.current().values()}
                 if len(tickets - {"", *self._seat.founders}) == NODES - 1:
                     raise Estranged("both other store nodes have restarted")
