@@ -70,13 +70,15 @@ def test_a_file_that_would_not_be_read_is_named(tmp_path, name):
         load_model(tmp_path)
 
 
-def test_shards_a_second_copy_and_old_buffers_change_nothing(tmp_path):
+def test_shards_a_second_copy_a_macs_files_and_old_buffers_change_nothing(tmp_path):
     network = save_tiny(tmp_path / "one")
     save_tiny(folder := tmp_path / "shards")
     (folder / "model.safetensors").rename(folder / "consolidated.safetensors")
     network.save_pretrained(folder, max_shard_size="200KB")
     buffer = {"model.layers.0.self_attn.rotary_emb.inv_freq": torch.ones(6)}
     rewrite(min(folder.glob("model-*")), lambda _: buffer)
+    for file in list(folder.iterdir()):  # As a Mac copies it to a stick or into an archive.
+        file.with_name(f"._{file.name}").write_bytes(b"\0\5\26\7")
     assert load_model(folder).fingerprint == load_model(tmp_path / "one").fingerprint
 
 

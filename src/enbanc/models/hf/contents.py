@@ -39,12 +39,11 @@ def weight_files(folder: Path) -> list[Path]:
 
 
 def _require_no_others(folder: Path, read: set[str]) -> None:
-    """Mistral ships a second copy of its weights, named `consolidated`."""
+    """Mistral ships a second copy of its weights, named `consolidated`. A Mac adds `._NAME` to a copy."""
     adapter = (folder / ADAPTER_CONFIG).exists()
     for path in sorted([*folder.glob("*.safetensors"), *([] if adapter else folder.glob("adapter_model.*"))]):
-        if not (
-            path.name in read or path.name.startswith("consolidated") or (adapter and path.name == _ADAPTER)
-        ):
+        harmless = path.name.startswith(("consolidated", "._"))
+        if not (harmless or path.name in read or (adapter and path.name == _ADAPTER)):
             fix = f"add its {ADAPTER_CONFIG}" if path.stem == "adapter_model" else "merge it into the weights"
             raise ModelError(f"{path} would not be read: {fix}, or take it out of the folder")
 
