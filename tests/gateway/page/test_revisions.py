@@ -92,6 +92,9 @@ async def test_a_long_clause_is_revised_stopped_and_finished(page: Page, rig: Ri
     await expect(page.locator("#unreached")).to_have_text(rest.removeprefix(" Item 0"))
     await expect(page.locator("#redline del")).to_have_text([" monthly"])
 
+    await button(page, "Revise this clause").click()
+    await expect(page.locator("[name=precedent]")).to_have_value(YEARLY + rest)
+    await page.go_back()
     await button(page, "Edit and continue").click()
     await write(rig, await press(page, "Continue drafting"), rest.removeprefix(" Item 0"), ends=True)
     await expect(page.locator("#draft-state")).to_have_text("Complete")

@@ -93,7 +93,7 @@ export class Composer {
       const { precedent, opening } = split(earlier);
       const clause = opening + earlier.text;
       this.#fill(inherited(earlier));
-      this.#fill(view === "edit" ? { precedent, opening: clause } : { precedent: clause });
+      this.#fill(view === "edit" ? { precedent, opening: clause } : { precedent: earlier.wholeClause ?? clause });
     }
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});

@@ -1,11 +1,13 @@
 // The drafting page. The address names what is on screen, so a reload or a bookmark returns to it.
 
 import { Alternatives } from "./alternatives.js";
+import { persist, sessionPath } from "./api.js";
 import { Composer } from "./composer.js";
 import { byId, say } from "./dom.js";
 import { Draft } from "./draft.js";
 import { History } from "./history.js";
 import { dropOrphans } from "./kept.js";
+import { isRevision } from "./prompt.js";
 import { explain } from "./refusals.js";
 import { load } from "./session.js";
 import { signIn } from "./signin.js";
@@ -57,6 +59,12 @@ function fail(error) {
   problem.focus();
 }
 
+/** A revision that broke off is revised with the rest of its clause, as its Word file has it. */
+async function addUnreached(session, signal) {
+  const { parts, unreached } = await persist(() => api.read(sessionPath(session.id, "/redline"), { signal }), signal);
+  session.wholeClause = parts.map(({ kind, text }) => (kind === "deleted" ? "" : text)).join("") + unreached;
+}
+
 async function route() {
   closeViews();
   const { signal } = (visit = new AbortController());
@@ -65,6 +73,7 @@ async function route() {
   history.select(ids);
   try {
     const sessions = await Promise.all(ids.map((id) => load(api, id, signal, problem)));
+    if (view === "revise" && isRevision(sessions[0])) await addUnreached(sessions[0], signal);
     signal.throwIfAborted();
     if (view === "draft") await draft.open(sessions[0], signal, note);
     else if (view === "compare") await alternatives.open(sessions, signal, note);
