@@ -7,8 +7,10 @@ import pytest
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.placement.carrier import Carrier
+from enbanc.coordinator.publisher import Publisher
 from enbanc.domain.settings import Settings
 from enbanc.wire.errors import ProtocolError
+from enbanc.wire.reuse import Erased, Published, handle_of
 from enbanc.wire.texts import Part, Sought
 from enbanc.wire.window import Window
 from enbanc.worker.texts import Texts
@@ -71,6 +73,8 @@ class Thin(Rig):
                 self.carrier.hear(scorer.texts.seek(0, message))
             elif isinstance(message, Part):
                 scorer.texts.add(0, message)
+            elif isinstance(message, Erased):
+                scorer.texts.erase(message.handles, set())
             else:
                 scorer.receive(0, message)
         if self.carrier.carry():
@@ -141,12 +145,79 @@ def test_another_text_under_the_same_handle_is_not_taken_for_its_start():
     rig.finish()
 
 
+def half_sent():
+    rig = Thin()
+    rig.open("long", 20 * BYTES_A_STEP, max_tokens=3)
+    while rig.carried < 5 * BYTES_A_STEP:
+        rig.turn()
+    return rig
+
+
+def kept(rig):
+    return rig.scorers[0].texts.seek(9, Sought(1, {handle_of("long"): 1})).starts[handle_of("long")][0]
+
+
+@pytest.mark.parametrize("closed", [True, False])
+def test_a_deletion_in_the_middle_of_a_text_does_not_break_the_link(closed):
+    """A pong comes before the next batch. The session stays open if its gateway's word is lost."""
+    rig = half_sent()
+    rig.put(Erased([handle_of("long")]))
+    rig.carrier.erase([handle_of("long")])
+    if closed:
+        rig.engine.close("long")
+        del rig.requests["long"]
+        rig.open("next")
+    rig.window.size += BYTES_A_STEP
+    rig.carrier.carry()
+    rig.finish()
+    assert not kept(rig)
+
+
+def test_a_text_that_waits_for_minutes_goes_on_where_it_was():
+    rig = half_sent()
+    rig.scorers[0].texts.tick(1000)
+    rig.finish()
+    assert rig.carried < 22 * BYTES_A_STEP
+
+
+@pytest.mark.parametrize("end", [lambda rig: rig.engine.close("long"), lambda rig: rig.connect(0)])
+def test_a_text_that_nobody_finishes_is_not_kept_for_ever(end):
+    rig = half_sent()
+    end(rig)
+    rig.engine.close("long")
+    for _ in range(20):
+        rig.turn()
+    rig.scorers[0].texts.tick(1000)
+    assert not kept(rig)
+
+
+@pytest.mark.parametrize(("parts", "most_queued"), [(True, 2000), (False, 2000 + 12_800)])
+def test_precedents_keep_within_the_window_and_arrive_whole_and_in_order(parts, most_queued):
+    window, wire, texts, heard = Window(2000, 2000, 2000, STEP_S), [], Texts(lambda _: iter(())), []
+    news = [Published(1, "a", bytes(range(256)) * 50), Published(1, "a"), Published(1, "b", b"short")]
+    publisher = Publisher(window, wire.append, in_parts=parts)
+    publisher.add(news)
+    while wire:
+        assert sum(len(each.data if isinstance(each, Part) else each.tokens) for each in wire) <= most_queued
+        for message in wire:
+            if isinstance(message, Part) and parts:
+                texts.add(0, message)
+            else:
+                heard.append(texts.complete_precedent(0, message))
+        wire.clear()
+        window.mark(0)
+        window.acknowledge(STEP_S)
+        publisher.carry()
+    assert heard == news
+
+
 def test_a_kept_text_goes_when_its_session_is_deleted_or_does_not_return():
     texts = Texts(lambda _: iter(()))
     for handle in (1, 2, 3):
         texts.keep(None, handle, b"text")
     texts.erase([1], set())
     assert [texts.seek(0, Sought(1, {handle: 9})).starts[handle][0] for handle in (1, 2)] == [0, 4]
+    texts.leave(0)
     texts.tick(121)
     assert texts.seek(0, Sought(1, {3: 9})).starts[3][0] == 0
     with pytest.raises(ProtocolError, match="missing"):

@@ -13,9 +13,10 @@ from enbanc.store import Store
 from enbanc.tagging.catalogue import Catalogue
 from enbanc.tagging.tags import shared_secret
 from enbanc.wire import varint
-from enbanc.wire.channel import encode
-from enbanc.wire.reuse import IDLE_S, Erased, Published, handle_of
+from enbanc.wire.reuse import IDLE_S, Published, handle_of
 
+_TOKENS_A_REVIEW = 32_768
+"""Of published text to one server, so that a long list for many servers never holds up the coordinator."""
 _CLOCK_SLACK_S = 60.0
 """A tombstone has the time of the gateway that wrote it."""
 _MOST_ERASED = 20_000
@@ -45,7 +46,7 @@ class Caching:
         if handles := [handle for handle in map(handle_of, sessions) if handle not in self._erased]:
             self._erased |= dict.fromkeys(handles, time.monotonic())
             for server in list(self._links.servers.values()):
-                server.send(Erased(handles))
+                server.erase(handles)
 
     async def review_deletions(self) -> None:
         """A gateway also tells us of each deletion at once, but that message can be lost."""
@@ -58,7 +59,7 @@ class Caching:
         }
         for server in list(self._links.servers.values()):
             if server not in self._informed and self._erased:
-                server.send(Erased(list(self._erased)))
+                server.erase(list(self._erased))
             self._informed.add(server)
 
     async def review_precedents(self) -> None:
@@ -81,12 +82,13 @@ class Caching:
         known, self._sent[catalogue] = self._sent[catalogue], {}
         for link, seat in list(panel.seats.items()):
             sent = self._sent[catalogue][link] = known.get(link, set())
-            news = [encode(Published(seat.lane, name)) for name in sent - catalogue.texts.keys()]
+            news = [Published(seat.lane, name) for name in sent - catalogue.texts.keys()]
             sent.intersection_update(catalogue.texts)
+            publisher = seat.line.publishers[seat.lane]
+            allowance = 0 if publisher.is_busy else _TOKENS_A_REVIEW
             for name, tokens in catalogue.texts.items() if len(sent) < len(catalogue.texts) else ():
-                if name not in sent and seat.line.window.room:
-                    news.append(encode(Published(seat.lane, name, varint.pack(tokens.astype(np.int64)))))
+                if name not in sent and allowance > 0:
+                    news.append(Published(seat.lane, name, varint.pack(tokens.astype(np.int64))))
                     sent.add(name)
-                    seat.line.window.spend(len(news[-1]))
-            if news:
-                seat.line.write(b"".join(news))
+                    allowance -= len(tokens)
+            publisher.add(news)

@@ -16,6 +16,7 @@ from enbanc.coordinator.directory import Directory
 from enbanc.coordinator.notary import Notary
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.coordinator.placement.carrier import Carrier, link_window
+from enbanc.coordinator.publisher import Publisher
 from enbanc.coordinator.verify.events import Evidence
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Roster
@@ -50,7 +51,7 @@ from enbanc.wire.link import (
     Serve,
     Welcome,
 )
-from enbanc.wire.reuse import Reused
+from enbanc.wire.reuse import Erased, Reused
 from enbanc.wire.texts import Found
 from enbanc.wire.versions import OtherVersions
 
@@ -185,6 +186,8 @@ class Downlink(Channel[FromWorker]):
         self.needed: frozenset[str] | None = None
         self.window = link_window()
         """For the bulk that it is sent. Pings are the marks."""
+        self.publishers: dict[int, Publisher] = {}
+        """By lane."""
         self._links = links
         self._carriers: dict[int, Carrier] = {}
         self._report = Report()
@@ -265,6 +268,11 @@ class Downlink(Channel[FromWorker]):
         self.window.acknowledge(self.heard_at)
         self._carry()
 
+    def erase(self, handles: list[int]) -> None:
+        self.send(Erased(handles))
+        for carrier in self._carriers.values():
+            carrier.erase(handles)
+
     def wants_echo(self) -> bool:
         """Any one link that works vouches for its firm, but one that owes an answer must vouch for itself."""
         if self.hello is None:
@@ -297,7 +305,7 @@ class Downlink(Channel[FromWorker]):
         disputed = name in links.disputed
         for lane, (panel, seat) in list(self._lanes.items()):
             if disputed or panel not in links.panels.values() or isinstance(panel.match(hello), str):
-                del self._lanes[lane], self._carriers[lane]
+                del self._lanes[lane], self._carriers[lane], self.publishers[lane]
                 panel.unseat(seat)
                 self.send(Release(lane))
         seated, objections = {panel for panel, _ in self._lanes.values()}, []
@@ -366,6 +374,8 @@ class Downlink(Channel[FromWorker]):
             if self._carriers[lane].carry():
                 panel.engine.want_batch()
                 self._links.on_work()
+        for lane in self._lanes:
+            self.publishers[lane].carry()
 
     def _sample(self) -> None:
         answered, self._answered = self._answered, None
@@ -411,6 +421,7 @@ class Downlink(Channel[FromWorker]):
         self.send(Serve(lane, offer.model, None if banned == offer.vocabulary.banned else banned))
         tell = self.send if Capability.PARTS in self.capabilities else None
         carrier = self._carriers[lane] = Carrier(self.window, lane, tell)
+        self.publishers[lane] = Publisher(self.window, self.send, in_parts=tell is not None)
         panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
 
     def _object(self, objection: str, hello: Hello) -> None:

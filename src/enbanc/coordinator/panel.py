@@ -9,6 +9,7 @@ from typing import Protocol
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.placement.carrier import Carrier
 from enbanc.coordinator.placement.tenancy import Place
+from enbanc.coordinator.publisher import Publisher
 from enbanc.coordinator.verify.servers import caps_of
 from enbanc.coordinator.waits import Waits
 from enbanc.domain.roster import Roster
@@ -19,7 +20,6 @@ from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import Hello, Offer
-from enbanc.wire.window import Window
 
 _IDLE_S = 0.5
 """The oldest that the echo of a server that owes nothing can be: too old to vouch for it, but not overdue."""
@@ -33,7 +33,7 @@ class Line(Protocol):
     heard_at: float
     payload_at: float
     ponged_at: float
-    window: Window
+    publishers: dict[int, Publisher]
 
     def write(self, frames: bytes) -> None: ...
 

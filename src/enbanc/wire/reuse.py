@@ -29,6 +29,8 @@ class Published(msgspec.Struct, tag=22):
     lane: Count
     precedent: Annotated[str, Meta(max_length=64)]
     tokens: bytes = b""
+    carried: Count = 0
+    """So many bytes of it have gone ahead as parts, under the handle of its name."""
 
 
 class Reused(msgspec.Struct, tag=23):

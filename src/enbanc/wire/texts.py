@@ -9,6 +9,9 @@ import msgspec
 
 from enbanc.wire.work import Count, Int64
 
+PART = 8192
+"""The most bytes in one."""
+
 
 def digest_of(text: bytes) -> bytes:
     return hashlib.blake2b(text, digest_size=16).digest()
@@ -20,6 +23,8 @@ class Sought(msgspec.Struct, tag=52):
     lane: Count
     sizes: dict[Int64, Count]
     """By handle."""
+    dropped: tuple[Int64, ...] = ()
+    """Texts that the lane will not finish. The server keeps any other until it opens or is erased."""
 
 
 class Found(msgspec.Struct, tag=53):

@@ -345,7 +345,8 @@ class Uplink(Channel[ToWorker]):
                 worker.caches.hear(message)
                 worker.asked.set()
             case Published(lane) if lane in self._feeds:
-                worker.caches.publish(self._feeds[lane], worker.scorer.model(self._feeds[lane]), message)
+                news = worker.scorer.texts.complete_precedent(feed := self._feeds[lane], message)
+                worker.caches.publish(feed, worker.scorer.model(feed), news)
                 worker.asked.set()
             case Evaluate(lane=lane) if lane in self._feeds:
                 worker.evaluations.ask(self._feeds[lane], worker.scorer.model(self._feeds[lane]), message)

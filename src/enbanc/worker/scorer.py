@@ -81,6 +81,7 @@ class Scorer:
         self._orphan(feed)
         self._models.pop(feed, None)
         self.caches.release(feed)
+        self.texts.leave(feed)
 
     def receive(self, feed: int, payload: bytes) -> None:
         work = Work.decode(payload)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.link import MAX_REQUEST
+from enbanc.wire.reuse import Published, handle_of
 from enbanc.wire.texts import Found, Part, Sought, digest_of
 from enbanc.wire.work import Open
 from enbanc.worker.cache.caches import ORPHAN_S
@@ -27,11 +28,12 @@ class Texts:
         """`in_mirrors` gives the texts of the open sessions that have a handle."""
         self._in_mirrors = in_mirrors
         self._texts: dict[int, dict[int | None, _Text]] = {}
-        """By handle and feed. What a lost connection has left is under None."""
+        """By handle and feed. What no feed is sending any more is under None, and only that expires."""
         self._now, self._bytes = 0.0, 0
 
     def seek(self, feed: int, sought: Sought) -> Found:
         starts = {}
+        self._disown(feed, sought.dropped)
         for handle, size in sought.sizes.items():
             kept = (bytes(text.data) for text in self._texts.get(handle, {}).values())
             if start := max((*kept, *self._in_mirrors(handle)), key=len, default=b"")[:size]:
@@ -48,10 +50,15 @@ class Texts:
 
     def complete(self, feed: int, opening: Open) -> Open:
         """The opening with its whole text."""
-        if not opening.carried:
-            return opening
         start = self._take(feed, opening.terms.handle, opening.carried)
-        return replace(opening, prefix=bytes(start) + opening.prefix, carried=0)
+        return replace(opening, prefix=bytes(start) + opening.prefix, carried=0) if start else opening
+
+    def complete_precedent(self, feed: int, news: Published) -> Published:
+        start = self._take(feed, handle_of(news.precedent), news.carried)
+        return replace(news, tokens=bytes(start) + news.tokens, carried=0)
+
+    def leave(self, feed: int) -> None:
+        self._disown(feed, list(self._texts))
 
     def keep(self, feed: int | None, handle: int, data: bytes | bytearray) -> None:
         self._take(feed, handle, 0)
@@ -68,7 +75,14 @@ class Texts:
     def tick(self, now: float) -> None:
         self._now = now
         for handle, texts in list(self._texts.items()):
-            for feed in [feed for feed, text in texts.items() if now - text.touched_at >= ORPHAN_S]:
+            if None in texts and now - texts[None].touched_at >= ORPHAN_S:
+                self._take(None, handle, 0)
+
+    def _disown(self, feed: int, handles: Iterable[int]) -> None:
+        for handle in handles:
+            if feed in (texts := self._texts.get(handle, {})):
+                longest = max((texts[each].data for each in texts.keys() & {feed, None}), key=len)
+                self.keep(None, handle, bytes(longest))
                 self._take(feed, handle, 0)
 
     def _take(self, feed: int | None, handle: int, size: int) -> bytearray:

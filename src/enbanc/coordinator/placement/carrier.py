@@ -4,17 +4,16 @@ A text that fits in the link's window goes with its session's opening. Otherwise
 once its text has gone ahead: in parts, less whatever the server already has, or else whole and in its turn.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 import msgspec
 from msgspec.structs import replace
 
-from enbanc.wire.texts import Found, Part, Sought, digest_of
+from enbanc.wire.texts import PART, Found, Part, Sought, digest_of
 from enbanc.wire.window import Window
 from enbanc.wire.work import HOME, Open
 
-_PART = 8192
 _MOST_SOUGHT = 4096
 """In one message."""
 
@@ -31,6 +30,8 @@ class _Text:
     at_home: bool = False
     sent: int | None = None
     """None until the server has said what it has."""
+    erased: bool = False
+    """Its session is deleted, so no more is sent unless the next batch still wants it."""
 
     @property
     def left(self) -> int:
@@ -51,6 +52,8 @@ class Carrier:
     def sift(self, opens: Sequence[Open], roles: bytes) -> list[Open]:
         """Of all the openings that the server lacks, those that go now, less the text that has gone ahead."""
         wanted, window = {opening.terms.handle: opening for opening in opens}, self._window
+        if (dropped := tuple(self._texts.keys() - wanted.keys())) and self._tell:
+            self._tell(Sought(self._lane, {}, dropped))
         self._texts = {handle: text for handle, text in self._texts.items() if handle in wanted}
         ready, sought, queued = [], [], bool(self._texts)
         for handle, opening in wanted.items():
@@ -58,7 +61,8 @@ class Carrier:
                 if handle not in self._texts:
                     self._texts[handle] = _Text(opening)
                     sought.append((handle, len(opening.prefix)))
-                self._texts[handle].at_home = roles[opening.slot] == HOME
+                text = self._texts[handle]
+                text.at_home, text.erased = roles[opening.slot] == HOME, False
             else:
                 window.spend(len(opening.prefix))
                 ready.append(opening)
@@ -80,18 +84,24 @@ class Carrier:
                     size if size <= text.left and digest == digest_of(text.opening.prefix[:size]) else 0
                 )
 
+    def erase(self, handles: Iterable[int]) -> None:
+        """The server is told to keep nothing of these."""
+        for handle in self._texts.keys() & set(handles):
+            self._texts[handle].sent, self._texts[handle].erased = 0, True
+
     def carry(self) -> bool:
-        """Send the parts that there is room for. Returns whether a session could now open."""
+        """Send the parts that there is room for. Returns whether a batch is wanted."""
         if not self._tell:
             return bool(self._texts and self._window.room)
         for text in self._in_turn():
-            while text.sent is not None and (size := min(text.left, self._window.room, _PART)):
+            while text.sent is not None and (size := min(text.left, self._window.room, PART)):
                 data = text.opening.prefix[text.sent : text.sent + size]
                 self._window.spend(size)
                 self._tell(Part(self._lane, text.opening.terms.handle, text.sent, data))
                 text.sent += size
-        return any(not text.left for text in self._texts.values())
+        return any(text.erased or not text.left for text in self._texts.values())
 
     def _in_turn(self) -> list[_Text]:
         """Those that one part ends go first, and then homes before copies."""
-        return sorted(self._texts.values(), key=lambda text: (text.left > _PART, not text.at_home))
+        texts = (text for text in self._texts.values() if not text.erased)
+        return sorted(texts, key=lambda text: (text.left > PART, not text.at_home))
