@@ -16,6 +16,7 @@ from enbanc.replica.fitness import problems
 from enbanc.replica.status import survey
 from enbanc.store import open_store, repair
 from enbanc.store.postgres.servers import dial
+from enbanc.wire.credentials import Role
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Rig
 from tests.gateway.test_lost_rows import Read, answer, is_refusal, write
@@ -77,14 +78,20 @@ def cut_short(file: Path) -> None:
     os.truncate(file, file.stat().st_size - PAGE)
 
 
+async def vacuum(trio: Trio, index: int, what: str) -> None:
+    owner = await dial(trio.nodes[index], trio.identity)
+    await owner.execute(f"VACUUM {what}")
+    owner.terminate()
+
+
 async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> tuple[int, Callable[[], bool]]:
     """Harms the primary's files, which then are all that it has of those pages.
 
     Returns that node, and whether it has seen the harm. Its check of the pages may come at any moment.
     """
     primary, *_ = await trio.healthy()
+    await vacuum(trio, primary, f"FREEZE {', '.join(TABLES)}")  # or a reader would write the page again
     owner, since = await dial(trio.nodes[primary], trio.identity), len(trio.log(primary))
-    await owner.execute(f"VACUUM FREEZE {', '.join(TABLES)}")  # or a reader would write the page again
     path = """SELECT pg_relation_filepath(CASE WHEN $1 LIKE '%.toast' THEN reltoastrelid ELSE oid END)
               FROM pg_class WHERE oid = split_part($1, '.', 1)::regclass"""
     files = [await owner.fetchval(path, name) for name in tables]
@@ -119,7 +126,7 @@ async def recovers(trio: Trio, reads: list[Read], right: list[tuple[int, str]]) 
     async with asyncio.timeout(180):
         while (found := await answers(reads)) != right:
             for (_, path, _), each, expected in zip(reads, found, right, strict=True):
-                assert each == expected or each[0] == 503, path
+                assert each == expected or each[0] in (503, 504), path  # 504 in a failover
             await asyncio.sleep(0.1)
         while True:
             await trio.healthy()
@@ -190,14 +197,34 @@ def noise(seed: int) -> str:
     return random.Random(seed).randbytes(1500).hex(" ", 3)
 
 
-async def test_a_primary_whose_table_is_cut_short_makes_way_at_the_first_read(trio: Trio, rig: Rig) -> None:
+@pytest.mark.parametrize("harm", [cut_short, blank])
+async def test_a_primary_that_has_lost_a_page_makes_way_at_the_first_read(
+    trio: Trio, rig: Rig, harm: Callable[[Path], None]
+) -> None:
+    """Had vacuum cut the blank page off on the standbys too, all three nodes would count as damaged."""
     reads, _ = await populate(rig)
     right = await answers(reads)
-    primary, seen = await spoil(trio, cut_short, "pages")
+    primary, seen = await spoil(trio, harm, "pages")
+    await vacuum(trio, primary, "(DISABLE_PAGE_SKIPPING) pages")
     found = await answers(reads)
     assert any(is_refusal(*each) for each in found) or seen()
     await recovers(trio, reads, right)
     assert (await trio.healthy())[0] != primary
+
+
+async def test_an_index_that_lacks_entries_on_every_node_is_rebuilt(trio: Trio, rig: Rig) -> None:
+    """A primary drops those that lead to a blank page, and the standbys follow."""
+    primary, *_ = await trio.healthy()
+    ready = "UPDATE pg_index SET indisready = $1 WHERE indexrelid = 'sessions_by_user'::regclass"
+    admin = await dial(trio.nodes[primary], trio.issue(Role.STORE, "admin"), "postgres", database="enbanc")
+    await admin.execute(ready, False)
+    session = await rig.user.create()
+    await admin.execute(ready, True)
+    admin.terminate()
+    since = len(trio.log(primary))
+    assert (await command("repair", "--store", trio.address))[0] == 0
+    assert "index=sessions_by_user" in trio.log(primary)[since:]
+    assert session in (await answers([(rig.user, "/v1/sessions", None)]))[0][1]
 
 
 async def test_the_history_outlasts_the_node_that_backed_it_up(trio: Trio, rig: Rig) -> None:
