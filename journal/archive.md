@@ -30,7 +30,7 @@ Restoring each copy afresh took 1.68 s for a 30 MB database, and `--delta` over 
 | Found | Fix |
 | --- | --- |
 | Merging into a page that is still blank would erase the standbys' good rows | Pages are checked first, and then the primary makes way |
-| Vacuum cuts a blank last page off on all three nodes, and each would then count as damaged | `vacuum_truncate = off` |
+| Vacuum cuts a blank last page off on all three nodes, and each then counts as damaged. Without the fix, the test leaves the store with no primary | `vacuum_truncate = off` |
 | The primary drops index entries that lead to the page, and the standbys follow | `amcheck` and `REINDEX` before a merge |
 | A row is there, but a piece of its long value is not | The check reads every long value (`store/values.py`) |
 | With pieces of equal size, **a session got another's prompt**, with no error and no finding. The test showed it at the first try | Generated checksums on the three columns that may not be compressed |
@@ -39,7 +39,17 @@ One mistake of mine: a standby whose archive was full failed to push, and so nev
 
 ## Cost
 
-@@COST
+`python -m tests.replica.commits --seconds 50` appends three tokens to each of 400 sessions, ten times a second. It ran alternately at cd65f7f and at 66e0641, with all three nodes on one disk of a shared 32-core machine whose load average was 22 to 48.
+
+| | Median commit, ms | 99th percentile, ms | A node's process and its short-lived children, % of a core |
+| --- | --- | --- | --- |
+| No archive | 12.3, 14.1, 13.5 | 56, 55, 69 | 12.5, 12.9, 11.9 |
+| Archive | 14.7, 10.3, 14.3 | 69, 42, 69 | 13.3, 13.6, 11.2 |
+
+So the cost is below what that machine could show. The 61 MB of log left 8 to 11 MB in each archive, of which the first backup is 4.5 MB.
+
+With 400 sessions writing, three blank pages in the middle of `pages` cost 63 sessions part of their text. Where the pages had been used again, a repair took 10.9 s and no commit waited over 0.14 s.
+Where they had not, the primary made way, with a pause of 3.0 s. Every token was there afterwards. Each is one trial.
 
 ## Left
 
