@@ -25,6 +25,7 @@ from enbanc.gateway.status import servers
 from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
 from enbanc.store.database import Statement, Trigger
 from enbanc.store.filling import Filling
+from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
@@ -600,7 +601,8 @@ async def test_a_backup_holds_a_session_that_committed_after_one_with_a_higher_n
 ) -> None:
     """PostgreSQL hands numbers out before the commit."""
     late, early = [await store.sessions.cancel((await create(store)).id) for _ in range(2)]
-    await store.database.define(["CREATE TABLE uncommitted AS SELECT * FROM sessions WHERE number = 1"])
+    row = f"SELECT {', '.join(layout(MIGRATIONS)['sessions'].columns)} FROM sessions WHERE number = 1"
+    await store.database.define([f"CREATE TABLE uncommitted AS {row}"])
     await store.database.write("DELETE FROM sessions WHERE number = 1")
     drafted(
         monkeypatch,
