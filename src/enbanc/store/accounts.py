@@ -8,9 +8,19 @@ from typing import Literal
 
 import msgspec
 
-from enbanc.store.database import Batch, Database, Row, Statement
+from enbanc.store.database import Batch, Database, Row, Statement, rechecked
 from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys
-from enbanc.store.inventory import in_batch, lost, lost_row, of_kind, read_whole, require, same, unlisting
+from enbanc.store.inventory import (
+    Loss,
+    in_batch,
+    lost,
+    lost_row,
+    of_kind,
+    read_whole,
+    require,
+    same,
+    unlisting,
+)
 from enbanc.store.lookups import Lookups
 
 Origin = Literal["operator", "user", "sign_in"]
@@ -94,19 +104,23 @@ class Accounts:
 
     async def sign_in(self, issuer: str, subject: str, *, name: str, firm: str, email: str) -> User:
         """The user of this issuer and subject, who is created if new. The rest only describes her."""
-        [row] = await self._database.write(
+        user_id = _user_id(issuer, subject)
+        rows = await self._database.write(
             f"""INSERT INTO users (id, name, firm, admin, email, issuer) VALUES ($1, $2, $3, FALSE, $4, $5)
-                ON CONFLICT (id) DO UPDATE SET name = $2, firm = $3, email = $4 RETURNING {_USER}""",
-            *(_user_id(issuer, subject), name, firm, email, issuer),
+                ON CONFLICT (id) DO UPDATE SET name = $2, firm = $3, email = $4
+                WHERE users.id = $1 RETURNING {_USER}""",
+            *(user_id, name, firm, email, issuer),
         )
-        user = _user(row)
-        expired, arguments = "user_id = $1 AND origin = 'sign_in' AND expires_at < $2", (user.id, time.time())
+        if not rows:
+            raise Loss("users", user_id).error()
+        expired = f"{same('user_id', '$1')} AND origin = 'sign_in' AND expires_at < $2"
+        arguments = user_id, time.time()
         await self._database.transact(
             Statement(f"DELETE FROM keys WHERE {expired}", arguments),
             unlisting("keys", f"{of_kind('keys')} AND {expired}", arguments),
             lock=_LOCK,
         )
-        return user
+        return _user(rows[0])
 
     async def add_key(
         self,
@@ -279,7 +293,7 @@ def revocation(condition: str, *names: str) -> list[Statement]:
     return [
         Statement(
             f"""UPDATE {table} SET revoked_at = coalesce(revoked_at, ${len(names) + 1})
-                WHERE {rows} AND {condition} RETURNING id""",
+                WHERE {rechecked(f"{rows} AND {condition}")} RETURNING id""",
             (*names, time.time()),
         )
         for table, rows in (("inventory AS i", of_kind("keys")), ("keys", "TRUE"))

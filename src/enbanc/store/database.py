@@ -96,13 +96,17 @@ class Database(Reader, Protocol):
     async def close(self) -> None: ...
 
 
-def same(column: str, value: str) -> str:
-    """SQL that compares the row itself, and not only its index.
+def rechecked(condition: str) -> str:
+    """SQL that tests the row itself, and not only its index. Every read or write by key needs it.
 
     Once PostgreSQL has used a blank page again, the entries of its indexes point at other rows.
     In this form the second test leaves the planner's estimates as they were.
     """
-    return f"{column} = {value} AND (CASE WHEN {column} = {value} THEN 1 END) IS NOT NULL"
+    return f"{condition} AND (CASE WHEN {condition} THEN 1 END) IS NOT NULL"
+
+
+def same(column: str, value: str) -> str:
+    return rechecked(f"{column} = {value}")
 
 
 @contextlib.asynccontextmanager

@@ -8,7 +8,7 @@ error, and a lost entry changes no answer. Tokens need no entries: a text's page
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import NamedTuple, TypeVar
 
-from enbanc.store.database import Batch, Reader, Row, Statement, Value
+from enbanc.store.database import Batch, Reader, Row, Statement, Value, rechecked
 from enbanc.store.database import same as same
 from enbanc.store.errors import Damaged
 from enbanc.store.migrations.inventory import LISTED
@@ -24,6 +24,7 @@ _NOUNS = {
     "search_blocks": "the search index of user",
     "tombstones": "the tombstone of session",
     "scopes": "the hidden terms of one matter or draft of user",
+    "choice_versions": "the count of the choices of user",
     "session_scopes": "the reference to the hidden terms of session",
     "inventory": "the inventory's entry for",
     "database": "part of its files:",
@@ -131,7 +132,8 @@ def unlisting(
     table: str, where: str, arguments: Sequence[Value] = (), batch: Batch | None = None
 ) -> Statement:
     """Follows a deletion that is meant, in a transaction that holds the lock named after the table."""
-    sql = f"DELETE FROM inventory AS i WHERE i.kind = '{table}' AND {where} AND {absent(table)}"
+    entries = rechecked(f"i.kind = '{table}' AND {where}")
+    sql = f"DELETE FROM inventory AS i WHERE {entries} AND {absent(table)}"
     return Statement(sql, arguments, batch)
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 
 from enbanc.domain.session import FinishReason, Session
 from enbanc.store import segments
-from enbanc.store.database import Batch, Database
+from enbanc.store.database import Batch, Database, same
 from enbanc.store.errors import Unavailable
 from enbanc.store.inventory import apart
 from enbanc.store.sessions import Sessions
@@ -92,8 +92,8 @@ class Ledger:
         Returns those sessions, unless a failover made it repeat a write that had taken effect.
         """
         rows = await self._database.write(
-            """UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {batch}
-               WHERE live.id {is_batch_id} AND live.epoch = batch.epoch RETURNING live.id""",
+            f"""UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {{batch}}
+                WHERE {_AT_EPOCH} RETURNING live.id""",
             owner,
             batch=Batch("id TEXT, epoch INTEGER", [(lease.session, lease.epoch) for lease in leases]),
         )
@@ -102,7 +102,7 @@ class Ledger:
     async def fail(self, session: str, owner: str, failure: str) -> None:
         """Ends an owner's session where it stands, without reading it."""
         await self._database.write(
-            "UPDATE live SET finish_reason = 'failed', failure = $3 WHERE id = $1 AND owner = $2",
+            f"UPDATE live SET finish_reason = 'failed', failure = $3 WHERE {same('id', '$1')} AND owner = $2",
             *(session, owner, failure),
         )
 
@@ -146,8 +146,8 @@ class Ledger:
 
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
                      finish_reason TEXT, failure TEXT, cached INTEGER"""
-_AT_START = """live.id {is_batch_id} AND live.epoch = batch.epoch AND live.count = batch.start
-               AND (live.id = batch.id) IS TRUE"""
+_AT_EPOCH = "live.id {is_batch_id} AND (live.id = batch.id) IS TRUE AND live.epoch = batch.epoch"
+_AT_START = f"{_AT_EPOCH} AND live.count = batch.start"
 _APPEND = f"""
     UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {{blob}}),
                     dropped = live.dropped + batch.dropped,

@@ -57,12 +57,13 @@ class Precedents:
 
     async def withdraw(self, precedent: str) -> None:
         """Only the publication that it has seen, so that it spares a later one if it lands late."""
+        named = same("id", "$1")
         for (created_at,) in await self._database.read(
-            """SELECT created_at FROM precedents WHERE id = $1
-               UNION SELECT created_at FROM inventory WHERE kind = 'precedents' AND id = $1""",
+            f"""SELECT created_at FROM precedents WHERE {named}
+                UNION SELECT created_at FROM inventory WHERE kind = 'precedents' AND {named}""",
             precedent,
         ):
-            seen, arguments = "id = $1 AND created_at = $2", (precedent, created_at)
+            seen, arguments = f"{named} AND created_at = $2", (precedent, created_at)
             await self._database.transact(
                 Statement(f"DELETE FROM precedents WHERE {seen}", arguments),
                 unlisting("precedents", seen, arguments),

@@ -27,11 +27,14 @@ class Registry:
         self._database = database
 
     async def heartbeat(self, name: str, address: str, *, draining: bool = False, note: bytes = b"") -> None:
-        """Registers the coordinator if it is not listed, and counts a beat."""
+        """Registers the coordinator if it is not listed, and counts a beat.
+
+        It writes the name too, in case a stale index has led it to another's row, which then registers again.
+        """
         await self._database.write(
             """INSERT INTO coordinators (name, address, draining, beats, note) VALUES ($1, $2, $3, 1, $4)
-               ON CONFLICT (name)
-               DO UPDATE SET address = $2, draining = $3, beats = coordinators.beats + 1, note = $4""",
+               ON CONFLICT (name) DO UPDATE
+               SET name = $1, address = $2, draining = $3, beats = coordinators.beats + 1, note = $4""",
             *(name, address, draining, note),
         )
 
@@ -76,7 +79,8 @@ class Registry:
         """Writes `new` only if the document is still `old`, and returns whether it holds `new` now."""
         if old is None:
             return await self.put_once(name, new) == new
-        sql = "UPDATE documents SET content = $3 WHERE name = $1 AND content IN ($2, $3) RETURNING 1"
+        sql = f"""UPDATE documents SET content = $3
+                  WHERE {same("name", "$1")} AND content IN ($2, $3) RETURNING 1"""
         return bool(await self._database.write(sql, name, old, new))
 
     async def note_grant(self, holder: str, grant: int) -> None:

@@ -50,7 +50,7 @@ class Rosters:
     async def retire(self, roster: str) -> None:
         """Ends the roster's open sessions with `roster_retired`, and refuses new ones for good."""
         sql = f"""UPDATE rosters SET retired_at = coalesce(retired_at, $2)
-                  WHERE id = $1 AND id NOT IN ({CURRENT}) RETURNING 1"""
+                  WHERE {same("id", "$1")} AND id NOT IN ({CURRENT}) RETURNING 1"""
         if not await self._database.transact(Statement(sql, (roster, time.time()), guard=True), lock=_LOCK):
             raise RosterChanged(f"roster {roster} is unknown, or is current and must be replaced first")
 
@@ -96,7 +96,8 @@ class Rosters:
 
     async def _adopt(self, roster: str, after: int | None, *first: Statement) -> None:
         adoption = Statement(
-            f"""UPDATE rosters SET adopted = ({_ADOPTIONS}) + 1 WHERE id = $1 AND retired_at IS NULL
+            f"""UPDATE rosters SET adopted = ({_ADOPTIONS}) + 1
+                WHERE {same("id", "$1")} AND retired_at IS NULL
                 AND (coalesce($2, ({_ADOPTIONS})) = ({_ADOPTIONS})) RETURNING 1""",
             (roster, after),
             guard=True,

@@ -24,6 +24,7 @@ _RUN = 4
 _FILTERS_AT_ONCE = 128
 _ROWS_AT_ONCE = 256
 _NEWEST = 1 << 62
+_IN_BATCH = "session {is_batch_id} AND (session = batch.id) IS TRUE"
 _BLOCK_UNINDEXED = "block + 0"
 """For a condition that must not tempt the planner away from the primary key."""
 
@@ -110,7 +111,7 @@ class SearchIndex:
         rows = await self._database.read(
             f"""SELECT w.user_id, w.session, s.id FROM search_words AS w CROSS JOIN sessions AS s
                 WHERE w.block = {_UNREAD} AND (w.user_id, w.session) > ($1, $2)
-                      AND s.number = w.session AND s.finish_reason IS NOT NULL
+                      AND {same("s.number", "w.session")} AND s.finish_reason IS NOT NULL
                 ORDER BY w.user_id, w.session LIMIT $3""",
             *(after[:2] if after else ("", 0)),
             limit,
@@ -121,7 +122,7 @@ class SearchIndex:
         """Saves each session's `distinct_words`, and seals the blocks that this completes."""
         await self._database.write(
             f"""UPDATE search_words SET words = batch.words, block = {_LOOSE} FROM {{batch}}
-                WHERE session {{is_batch_id}} AND {_BLOCK_UNINDEXED} = {_UNREAD}""",
+                WHERE {_IN_BATCH} AND {_BLOCK_UNINDEXED} = {_UNREAD}""",
             batch=Batch("id BIGINT, words TEXT", [(each.number, words) for each, words in read]),
         )
         for (user,) in await self._database.read(
@@ -147,7 +148,7 @@ class SearchIndex:
         )
         if not await self._database.write(
             f"""UPDATE search_words SET block = $1 FROM {{batch}}
-                WHERE session {{is_batch_id}} AND {_BLOCK_UNINDEXED} IN ({_LOOSE}, $1) RETURNING 1""",
+                WHERE {_IN_BATCH} AND {_BLOCK_UNINDEXED} IN ({_LOOSE}, $1) RETURNING 1""",
             block,
             batch=Batch("id BIGINT", [(session,) for session, _ in rows]),
         ):  # another gateway sealed them all first

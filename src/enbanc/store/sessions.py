@@ -85,7 +85,7 @@ class Sessions:
         key = terms.matter_key(new.matter) if new.matter else None
         scopes = scopes_of(new, conditions.change)
         checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
-        roster = "id = $6 AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
+        roster = f"{same('id', '$6')} AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute)

@@ -66,7 +66,8 @@ class Standings:
         await self._store.database.write(
             f"""INSERT INTO documents (name, content) SELECT $1, $2
                 WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = $3)
-                ON CONFLICT (name) DO UPDATE SET content = CAST({both} AS {{blob}})""",
+                ON CONFLICT (name) DO UPDATE SET content = CAST({both} AS {{blob}})
+                WHERE documents.name = $1""",
             *(f"{DISPUTE}{server}", f"{reason}\0{number}\0".encode(), f"{_SETTLED}{server}/{number}"),
         )
         await self._store.registry.note_change()

@@ -26,8 +26,11 @@ _MOST_BYTES = 8 << 20
 _ERA_BITS, _COUNT_BITS = 20, 32
 """A version's two parts. Together they fit JavaScript's numbers."""
 
-_COUNT = """(SELECT coalesce(max(version), 0) FROM (SELECT version FROM choice_versions WHERE user_id = $1
-            UNION ALL SELECT max(revision) FROM scopes WHERE user_id = $1) AS either)"""
+_COUNT = f"""(SELECT coalesce(max(version), 0) FROM (
+    SELECT version FROM choice_versions WHERE {same("user_id", "$1")}
+    UNION ALL SELECT version FROM inventory WHERE {same("id", "$1")} AND kind = 'choice_versions'
+    UNION ALL SELECT max(revision) FROM scopes WHERE {same("user_id", "$1")}) AS known)"""
+"""It outlasts the loss of any one of those rows."""
 _WITNESSED = "(SELECT max(revision) FROM session_scopes AS w WHERE w.user_id = $1 AND w.scope = batch.id)"
 _IN_MATTER = "SELECT 1 FROM sessions AS m WHERE m.user_id = $1 AND m.matter_key = batch.id AND m.matter <> ''"
 _JOINED = f"{{batch}} LEFT JOIN scopes AS s ON {same('s.user_id', '$1')} AND {same('s.scope', 'batch.id')}"
@@ -185,15 +188,16 @@ def _changing(user: str, scope: str, change: Change) -> list[Statement]:
     unchanged = f"""SELECT 1 WHERE NOT EXISTS
                     (SELECT 1 FROM {_JOINED} WHERE s.scope IS NULL OR s.revision <> batch.revision)"""
     revisions = Batch("id TEXT, revision BIGINT", list(change.revisions.items()))
-    statements, own = [Statement(unchanged, (user,), revisions, guard=True)], "user_id = $1 AND scope = $2"
+    statements = [Statement(unchanged, (user,), revisions, guard=True)]
+    own = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
     if change.choices is not None:
-        count = f"""INSERT INTO choice_versions VALUES ($1, {_COUNT} + 1)
-                    ON CONFLICT (user_id) DO UPDATE SET version = excluded.version"""
-        save = f"UPDATE scopes SET revision = {_COUNT}, choices = $3 WHERE {own}"
+        save = f"UPDATE scopes SET revision = {_COUNT} + 1, choices = $3 WHERE {own}"
+        count = f"""INSERT INTO choice_versions VALUES ($1, {_COUNT}) ON CONFLICT (user_id)
+                    DO UPDATE SET version = excluded.version WHERE choice_versions.user_id = $1"""
         content = msgspec.msgpack.encode(change.choices)
-        statements += [Statement(count, (user,)), Statement(save, (user, scope, content))]
+        statements += [Statement(save, (user, scope, content)), Statement(count, (user,))]
     if change.detected:
-        held = "(SELECT count(*) FROM terms WHERE user_id = $1 AND matter = $2)"
+        held = f"(SELECT count(*) FROM terms WHERE {same('user_id', '$1')} AND {same('matter', '$2')})"
         add = f"""INSERT INTO terms SELECT $1, $2, id, term, kind FROM {{batch}}
                   WHERE place + {held} < {_MOST_DETECTED} ON CONFLICT DO NOTHING"""
         # PostgreSQL's text cannot hold NUL, and no match depends on one.

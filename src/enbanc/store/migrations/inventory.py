@@ -6,7 +6,8 @@ No trigger follows a DELETE, so that a row which a stray statement removes count
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from enbanc.store.database import Definition, DropTrigger, Migration, Trigger
+from enbanc.store.database import Definition, DropTrigger, Migration, Trigger, same
+from enbanc.store.migrations.scopes import UNUSED
 
 
 class Listing(NamedTuple):
@@ -27,6 +28,7 @@ LISTED = {
         ("content",),
         "NEW.name NOT IN ('closed', 'backup taken at', 'backup counts', 'move', 'whole', 'damage')",
     ),
+    "choice_versions": Listing("user_id", ("version",)),
     "tombstones": Listing("id", ("number", "once", "deleted_at")),
     "sessions": Listing("id", ("user_id", "number", "once", "count", "dropped", "finish_reason", "failure")),
 }
@@ -62,7 +64,8 @@ STEPS: Migration = (
         id TEXT NOT NULL, kind TEXT NOT NULL, user_id TEXT, number BIGINT, once {blob},
         count INTEGER, dropped FLOAT, finish_reason TEXT, failure TEXT, deleted_at FLOAT,
         name TEXT, firm TEXT, email TEXT, origin TEXT, expires_at FLOAT, revoked_at FLOAT,
-        adopted INTEGER, retired_at FLOAT, created_at FLOAT, content {blob}, PRIMARY KEY (id, kind))""",
+        adopted INTEGER, retired_at FLOAT, created_at FLOAT, content {blob}, version BIGINT,
+        PRIMARY KEY (id, kind))""",
     *(step for table, listing in LISTED.items() for step in _listing(table, listing)),
     # A scope's sessions are its witnesses. Its entry is for a repair, which must know its last revision.
     f"{_SCOPE} SELECT 'scopes', user_id || ' ' || scope, revision, names FROM scopes",
@@ -72,9 +75,8 @@ STEPS: Migration = (
         "unlist_scopes",
         after="DELETE ON session_scopes",
         when="TRUE",
-        body="""DELETE FROM inventory WHERE kind = 'scopes' AND id = OLD.user_id || ' ' || OLD.scope
-                AND NOT EXISTS
-                (SELECT 1 FROM session_scopes WHERE user_id = OLD.user_id AND scope = OLD.scope);""",
+        body=f"""DELETE FROM inventory
+                 WHERE kind = 'scopes' AND {same("id", "OLD.user_id || ' ' || OLD.scope")} AND {UNUSED};""",
     ),
     "CREATE INDEX inventory_by_user ON inventory ((kind || ''), user_id, number)",
     "CREATE INDEX inventory_once ON inventory (once) WHERE once IS NOT NULL",
@@ -96,6 +98,28 @@ STEPS: Migration = (
                  WHERE number = NEW.number AND number + 0 = NEW.number;
                  DELETE FROM live WHERE {_THIS};""",
     ),
+    DropTrigger("seal_tail"),
+    Trigger(
+        "seal_tail",
+        after="UPDATE OF count ON live",
+        when="length(NEW.tail) >= 320 AND NEW.finish_reason IS NULL",
+        body=f"""INSERT INTO pages VALUES (NEW.number, NEW.sealed, NEW.count, NEW.tail);
+                 UPDATE live SET sealed = NEW.count, tail = {{no_bytes}} WHERE {_THIS};""",
+    ),
+    DropTrigger("note_cached"),
+    Trigger(
+        "note_cached",
+        after="UPDATE OF count ON live",
+        when="OLD.count = 0 AND NEW.cached > 0",
+        body=f"UPDATE sessions SET cached = NEW.cached WHERE {same('number', 'NEW.number')};",
+    ),
+    DropTrigger("erase_words"),
+    Trigger(
+        "erase_words",
+        after="DELETE ON sessions",
+        when="TRUE",
+        body=f"DELETE FROM search_words WHERE {same('session', 'OLD.number')};",
+    ),
     DropTrigger("erase_session"),
     Trigger(
         "erase_session",
@@ -105,7 +129,7 @@ STEPS: Migration = (
                  UPDATE inventory SET failure = NULL WHERE {_ENTRY};
                  DELETE FROM live WHERE {_THIS};
                  DELETE FROM pages WHERE session = {_NUMBER} AND session + 0 = {_NUMBER};
-                 DELETE FROM search_words WHERE session = {_NUMBER};
+                 DELETE FROM search_words WHERE session = {_NUMBER} AND session + 0 = {_NUMBER};
                  DELETE FROM sessions WHERE {_THIS};
                  DELETE FROM inventory WHERE {_ENTRY};""",
     ),

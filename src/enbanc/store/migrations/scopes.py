@@ -10,14 +10,27 @@ from collections.abc import AsyncIterator, Iterable, Iterator, Sequence, Set
 import msgspec
 
 from enbanc.domain.spelling import term_key
-from enbanc.store.database import Batch, Conversion, DropTrigger, Migration, Reader, Row, Statement, Trigger
+from enbanc.store.database import (
+    Batch,
+    Conversion,
+    DropTrigger,
+    Migration,
+    Reader,
+    Row,
+    Statement,
+    Trigger,
+    same,
+)
 from enbanc.store.terms import Choice, digest, is_matter, matter_key
 
 _HIDE, _RELEASE = "hide", "release"
 _AT_ONCE = 200
-_UNUSED = """NOT EXISTS (SELECT 1 FROM session_scopes WHERE user_id = OLD.user_id AND scope = OLD.scope)
-             AND NOT EXISTS (SELECT 1 FROM sessions WHERE user_id = OLD.user_id AND matter_key = OLD.scope
-                             AND matter <> '' AND id <> OLD.session_id)"""
+UNUSED = """EXISTS (SELECT 1 FROM tombstones WHERE id = OLD.session_id)
+            AND NOT EXISTS (SELECT 1 FROM session_scopes WHERE user_id = OLD.user_id AND scope = OLD.scope)
+            AND NOT EXISTS (SELECT 1 FROM sessions WHERE user_id = OLD.user_id AND matter_key = OLD.scope
+                            AND matter <> '' AND id <> OLD.session_id)"""
+"""Whether the reference that has gone was a scope's last. One that a stray statement removes is only lost."""
+_HERS = same("user_id", "OLD.user_id")
 
 
 class _Old(msgspec.Struct, array_like=True):
@@ -192,13 +205,13 @@ STEPS: Migration = (
         "leave_scopes",
         after="INSERT ON tombstones",
         when="TRUE",
-        body="DELETE FROM session_scopes WHERE session_id = NEW.id;",
+        body=f"DELETE FROM session_scopes WHERE {same('session_id', 'NEW.id')};",
     ),
     Trigger(
         "erase_scope",
         after="DELETE ON session_scopes",
         when="TRUE",
-        body=f"""DELETE FROM scopes WHERE user_id = OLD.user_id AND scope = OLD.scope AND {_UNUSED};
-                 DELETE FROM terms WHERE user_id = OLD.user_id AND matter = OLD.scope AND {_UNUSED};""",
+        body=f"""DELETE FROM scopes WHERE {_HERS} AND {same("scope", "OLD.scope")} AND {UNUSED};
+                 DELETE FROM terms WHERE {_HERS} AND {same("matter", "OLD.scope")} AND {UNUSED};""",
     ),
 )
