@@ -40,7 +40,7 @@ async def test_only_a_firm_is_told_the_current_tokenizer(court: Court) -> None:
     court.links.current = court.panel.id
     assert (await survey(config, firm)).tokenizer == Outline.of(TOKENIZER)
     assert not court.links.servers
-    assert not (await survey(config, court.issue(Role.GATEWAY, "gateway"))).answered
+    assert (await survey(config, court.issue(Role.GATEWAY, "gateway")))[1:] == (False, None)
 
 
 def test_a_comparison_says_what_differs(tmp_path: Path) -> None:

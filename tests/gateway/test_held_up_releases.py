@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from functools import partial
+from typing import Any
 from unittest.mock import AsyncMock
 
 import pytest
@@ -28,6 +29,29 @@ async def hide_elk(rig: Rig) -> None:
     await rig.user.create("The elk", matter="Sale", mask={"hide": ["elk"]})
 
 
+async def assert_half_hidden(rig: Rig, sent: str) -> None:
+    """In what the firms got, and in the matter from then on."""
+    later = await rig.user.call("POST", "/v1/masks", json={"prompt": TEXT, "matter": "Sale"})
+    assert (sent, later["prompt"]) == (HALF_HIDDEN, HALF_HIDDEN)
+
+
+async def test_a_release_that_has_read_her_choices_and_waits_spares_a_later_hide(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    create = rig.store.sessions.create
+
+    async def hide_first(*arguments: Any, **options: Any) -> Any:
+        monkeypatch.setattr(rig.store.sessions, "create", create)
+        await other.create("The elk", matter="Sale", mask={"hide": ["elk"]})
+        return await create(*arguments, **options)
+
+    other = Client(rig.http, await rig.gateway(), rig.user.key)
+    body = {"prompt": TEXT, "matter": "Sale", "mask": await rig.user.releasing("elk", "owl")}
+    monkeypatch.setattr(rig.store.sessions, "create", hide_first)
+    session = await rig.user.call("POST", "/v1/sessions", 201, json=body)
+    await assert_half_hidden(rig, session["masking"]["prompt"])
+
+
 async def test_a_release_that_a_proxy_holds_up_spares_a_later_hide(rig: Rig) -> None:
     async def hide_and_pass_on(request: web.BaseRequest) -> web.Response:
         await hide_elk(rig)
@@ -37,7 +61,7 @@ async def test_a_release_that_a_proxy_holds_up_spares_a_later_hide(rig: Rig) -> 
     async with RawTestServer(hide_and_pass_on) as proxy:
         behind = Client(rig.http, f"http://{proxy.host}:{proxy.port}", rig.user.key)
         session = await behind.call("POST", "/v1/sessions", json=body)
-    assert session["masking"]["prompt"] == HALF_HIDDEN
+    await assert_half_hidden(rig, session["masking"]["prompt"])
 
 
 @pytest.mark.parametrize("where", ["same", "other"])
@@ -52,7 +76,7 @@ async def test_a_repeated_release_does_not_undo_a_hide_that_came_between(
         await cut.call("POST", "/v1/sessions", 504, **asked)
     await hide_elk(rig)
     session = await (cut if where == "same" else rig.user).call("POST", "/v1/sessions", 201, **asked)
-    assert session["masking"]["prompt"] == HALF_HIDDEN
+    await assert_half_hidden(rig, session["masking"]["prompt"])
 
 
 async def test_openais_routes_take_the_version_too(rig: Rig) -> None:
@@ -81,7 +105,7 @@ async def test_the_clients_repeat_takes_back_no_later_hide(rig: Rig, gives_up: b
             another = enbanc.client.Client(rig.url, rig.user.key)
             start = partial(another.start, idempotency_key=failed.value.idempotency_key)
         session = await asyncio.to_thread(start, TEXT, **options)
-    assert session.masking.prompt == HALF_HIDDEN
+    await assert_half_hidden(rig, session.masking.prompt)
 
 
 async def test_a_call_with_a_programs_own_key_takes_back_only_the_hides_that_it_names(rig: Rig) -> None:
@@ -97,4 +121,4 @@ async def test_a_new_clients_release_holds_while_its_first_gateway_is_down(rig: 
         down.bind(("127.0.0.1", 0))
         client = enbanc.client.Client([f"http://127.0.0.1:{down.getsockname()[1]}", rig.url], rig.user.key)
         session = await asyncio.to_thread(client.start, TEXT, matter="Sale", mask={"release": ["owl"]})
-    assert session.masking.prompt == HALF_HIDDEN
+    await assert_half_hidden(rig, session.masking.prompt)
