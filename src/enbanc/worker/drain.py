@@ -17,13 +17,16 @@ class Drain:
         self._began = self._progressed_at = now
         self._fewest, self._scored = sessions, scored
 
-    def is_over(self, now: float, will_say: Collection[bool], sessions: int, scored: int) -> bool:
+    def is_over(
+        self, now: float, will_say: Collection[bool], sessions: int, scored: int, *, has_homes: bool = True
+    ) -> bool:
         """`scored` counts all the positions that it has scored.
 
         `will_say` is, for each lane that has sessions and has not let it go, whether it has that capability.
+        A server that has sessions but is the home of none is standing in, so it needs no word to stay.
         """
         if sessions < self._fewest or scored > self._scored:
             self._progressed_at = now
         self._fewest, self._scored = min(self._fewest, sessions), scored
-        patience_s = _LONGEST_S if any(will_say) else _UNTOLD_S
+        patience_s = _LONGEST_S if any(will_say) or not has_homes else _UNTOLD_S
         return not will_say or now - self._began > patience_s or now - self._progressed_at > _STUCK_S

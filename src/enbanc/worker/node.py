@@ -150,7 +150,8 @@ class Worker:
         while True:
             waiting = [self.routes[feed][0] for feed in scorer.in_use - self.relieved]
             will_say = [Capability.LEAVE in uplink.capabilities for uplink in waiting]
-            if drain.is_over(time.monotonic(), will_say, scorer.sessions, report.scored):
+            now, has_homes = time.monotonic(), scorer.homes > 0
+            if drain.is_over(now, will_say, scorer.sessions, report.scored, has_homes=has_homes):
                 return
             await asyncio.sleep(0.05)
 
