@@ -1,7 +1,6 @@
 """One connection: typed messages, opaque payloads, heartbeats and a bounded queue."""
 
 import asyncio
-import fcntl
 import socket
 import sys
 import time
@@ -22,7 +21,6 @@ BEAT_S = 0.25
 _PATIENT_S = 4.0
 """With such a timeout a heartbeat goes only at every other beat, which is under the least timeout that a peer
 may have. So a firm's link that carries only reports needs none."""
-_SIOCOUTQNSD = 0x894B
 
 _Message = TypeVar("_Message")
 
@@ -118,16 +116,6 @@ class Channel(asyncio.Protocol, Generic[_Message]):
             return
         transport.write(frames)
         self._silent_s = 0.0
-
-    def unsent(self) -> int:
-        """The bytes that the kernel has yet to put on the wire. Only Linux tells; elsewhere it is 0."""
-        if self._transport is None or self._transport.is_closing() or sys.platform != "linux":
-            return 0
-        try:
-            count = fcntl.ioctl(self._transport.get_extra_info("socket").fileno(), _SIOCOUTQNSD, bytes(4))
-        except (OSError, ValueError):
-            return 0
-        return int.from_bytes(count, sys.byteorder)
 
     def bear_with(self, busy_s: float) -> None:
         """Allow `busy_s` of silence while the peer's machine still acknowledges our heartbeats.

@@ -50,6 +50,7 @@ from enbanc.wire.link import (
 )
 from enbanc.wire.reuse import Erased, Published, Reused
 from enbanc.wire.texts import Part, Sought
+from enbanc.wire.window import Window
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.dialler import Dialler
@@ -72,8 +73,8 @@ _QUIET_S = 3.0
 """A coordinator that has been silent for this long keeps only the room that no other wants."""
 _LEAST_PASSES = 3
 _MOST_SUMMONSES = 256
-_BACKLOG = 256 << 10
-_STUCK_S = 0.25
+_STUCK_S = 0.75
+"""A coordinator that works is heard more often than this."""
 _BUSY_S = 30.0
 """Hanging up on an overloaded coordinator would only make it send every session again."""
 _log = structlog.get_logger()
@@ -214,7 +215,7 @@ class Worker:
             for answer in await self._pacer.run(work.run, work.tokens, started):
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
-                    uplink.write(frame(lane, answer.payload))
+                    uplink.answer(frame(lane, answer.payload))
                     if self._record:
                         self._record.add(uplink.identity.name, model, answer)
             self._report.passes += 1
@@ -245,7 +246,7 @@ class Worker:
 
     def _send_evaluated(self, feed: int, answer: Evaluated) -> None:
         (uplink, _, model), frames, count = self.routes[feed], encode(answer), len(answer.codes)
-        uplink.write(frames)
+        uplink.answer(frames)
         if self._record and count:
             self._record.add(uplink.identity.name, model, Answer(feed, frames, count, count))
 
@@ -285,8 +286,8 @@ class Uplink(Channel[ToWorker]):
         """Those that both ends have named."""
         self._worker = worker
         self._feeds: dict[int, int] = {}
-        self._backlog = 0
-        self._moved_at = 0.0
+        self._window = Window(least=16 << 10, first=32 << 10, most=link.MAX_ANSWER, target_s=0.25)
+        """For answers, in bytes. What waits here and not on the link can still be dropped or overtaken."""
         self._round_trip_s = math.inf
 
     def report(self, work: Report, pass_s: float) -> None:
@@ -294,13 +295,19 @@ class Uplink(Channel[ToWorker]):
             work = replace(work, quickest_s=quickest_s, round_trip_s=self._round_trip_s)
         self.send(replace(work, sent_at=time.monotonic()))
 
+    def answer(self, frames: bytes) -> None:
+        self.write(frames)
+        self._window.spend(len(frames))
+        if self._window.wants_mark:
+            self._window.mark(time.monotonic())
+            self.ping()
+
+    def on_pong(self) -> None:
+        self._window.acknowledge(self.heard_at)
+
     def congested(self) -> bool:
         """Whether another pass would only queue behind earlier answers. A stuck link holds up nobody."""
-        backlog, now = self.unsent(), time.monotonic()
-        if backlog < self._backlog or self._backlog <= _BACKLOG:
-            self._moved_at = now
-        self._backlog = backlog
-        return backlog > _BACKLOG and now - self._moved_at < _STUCK_S
+        return not self._window.room and self.quiet_s < _STUCK_S
 
     def on_open(self) -> None:
         self.bear_with(_BUSY_S)
