@@ -214,6 +214,25 @@ async def test_a_link_that_dies_behind_a_relay_is_replaced_after_its_timeout(sit
         assert 3 < time.monotonic() - lost_at < 8
 
 
+@pytest.mark.parametrize("names", [True, False])
+async def test_a_dial_that_hangs_holds_up_no_other(site: Site, names: bool) -> None:
+    """As behind a proxy that has picked a dead front. The dials that lose are ended."""
+    own, hung = await site.add("first", names=names), []
+
+    async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if len(hung) < 2:
+            hung.append(reader)
+            await reader.read()
+        else:
+            await splice(reader, writer, own)
+
+    async with serving(carry) as relay, site.worker(relay, link_timeout_s=600):
+        await site.all_linked()
+        await until(lambda: all(each.at_eof() for each in hung))
+        await site.reports("first", 4)
+        assert site.dials["first"] == 1
+
+
 async def test_a_coordinator_that_stands_still_keeps_its_link(site: Site) -> None:
     target, awake = await site.add("only"), asyncio.Event()
 

@@ -21,7 +21,7 @@ from enbanc.worker.routes import Route, Routes
 
 _TICK_S = 0.05
 _HEAD_START_S = 1.0
-"""What the likeliest routes get before the others are tried."""
+"""What the likeliest routes get before the others are tried, and a dial before another is made beside it."""
 _UNWANTED_S = 3.0
 """A route's back-off is forgotten once it has not been wanted for so long."""
 _DRAW_HASTE = 4
@@ -106,14 +106,15 @@ class Dialler:
             if call.channel.bytes_in:
                 self._replace(call)
         wanted = self._wanted(now)
+        busy = {call.route for call in self._sound() if call.channel.peer and not call.told}
         for call in self._calls.values():
-            if call.task and call.route not in wanted and not call.channel.peer:
+            if call.task and not call.channel.peer and (call.route in busy or call.route not in wanted):
                 call.task.cancel()
         for route, delay_s in wanted.items():
             if now - self._wanted_at.get(route, -_UNWANTED_S) >= _UNWANTED_S:
                 self._backoffs[route] = Backoff(due_at=now + delay_s)
             self._wanted_at[route] = now
-        busy = {call.route for call in self._sound() if not call.told}
+        busy |= {call.route for call in self._sound() if not call.told and now - call.began < _HEAD_START_S}
         busy |= {call.route for call in self._calls.values() if call.is_over}
         return [route for route in wanted if route not in busy and self._backoffs[route].due_at <= now]
 
@@ -132,7 +133,8 @@ class Dialler:
         return wanted
 
     async def _call(self, call: _Call, backoff: Backoff) -> None:
-        target, turn = call.route.address, backoff.failures
+        hanging = sum(each.route == call.route and not each.channel.peer for each in self._calls.values()) - 1
+        target, turn = call.route.address, backoff.failures + hanging
         label = self._routes.label(call.route, turn)
         reason = await connect(target, call.channel, proxy=self._config.proxy, label=label, turn=turn)
         spare = call.told is not None and call.told.spare
