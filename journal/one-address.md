@@ -70,3 +70,9 @@ That store was small. With 100,000 sessions in PostgreSQL the migration took 34 
 most of it in reading and decoding every session's request. So the 15 s that were the goal hold up to some 80,000 sessions, on a machine with a load of 25.
 
 When a front's machine vanished, lawyers waited 1.2 s if only its coordinator's links went through it, and 4.3 s if the survivor's did. Sending each link through its own coordinator's machine would make it the former always. That is not built.
+
+## What a check found
+
+A model that wrote none of this ran three firms: behind tinyproxy with a password, behind HAProxy (round robin, then least connections), and through the front. Each figure is of one run.
+An added coordinator had sessions 2.3 to 3.3 s after it listened. When a front's machine vanished, streams waited for up to 7.7 s: the proxy picked the dead address, and a route had one dial at a time, of 5 s.
+A dial that hangs now gets another beside it each second, and the longest such wait was 5.0 s. A front that is frozen, and so still accepts, cost 7.3 s before and after: each dial is a draw, and one coordinator needs a link to every firm.

@@ -32,3 +32,12 @@ What is left: most of a firm's servers are wrong alike on a text, and right on t
 Only the coordinator that found a dispute has its text, and keeps it in memory. If it dies first, the parties wait for the operator, as before.
 
 Considered and not built: comparing each server with one fixed partner only, so that a fault takes two servers at most. A copy that stands in is compared with whichever home it serves, and ignoring a contradiction that was seen is worse than a pause.
+
+## What a check found
+
+A model that wrote none of this stopped a firm's servers in turn, with caps of 64 to 256 and prompts of up to 15,000 words at 100 µs a token. With three and four servers the longest pause was 2.1 s.
+
+With coordinators of e57d2b1, which never say `MayLeave`, a server left after 5 s while its twin was still reading, and sessions paused for 5.4 s. That release's own worker had stayed.
+A server that is the home of none of its sessions needs no word to know that it has a twin, so it now stays: 1.0 s.
+
+A server that began to score wrongly under load was the only one left out, among three and among four. In the run with four, 4 sessions had wrong tokens, which the manual allows before a disagreement shows; the one that was traced came from that server.

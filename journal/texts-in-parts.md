@@ -32,3 +32,19 @@ A text that fits in the window still goes with its opening, so the usual prompt 
 
 The model's script, once, on a machine with a load of 20 to 40 on 32 cores, before takeovers had any back-off: 1,075 tokens/s before three kills and 1,107 after, no takeover for being cut off, and a longest pause of 2 s.
 I did not separate the window's part from that of not sending again.
+
+## What a check found
+
+A model that wrote none of this ran three firms on real processes, with a load of 13 to 70 on 32 cores. Each figure is of one run.
+
+| Found | Change | Afterwards |
+| --- | --- | --- |
+| Deleting a session in the middle of its text closed the link, 4 times in 40 deletions at 1 Mbit/s. From reading, so would a text that waited for 120 s | The sender notes a deletion as it sends it. A text expires only once its sender has dropped it or gone | No closed link in 40 |
+| A precedent went whole, on every connection at once, whenever a byte of the window was free | It goes in parts, after the sessions' texts | Four of 15,000 words on nine connections at 1 Mbit/s: a longest pause of 1.5 s, with no drafts |
+| The same circle on the way up, with no fault: 30 short sessions, three coordinators, and a firm of three servers at 4 Mbit/s and 150 ms. Answers to drafts filled the link before the firm's price had risen, and each heir began with whole trees. 0 to 192 tokens/s, and 95 takeovers in 30 s. At 1 Mbit/s e57d2b1 did the same | A server's answers have a window too, set for 0.25 s. So the queue stays at the server, where a dropped draft costs nothing | 320 to 447 tokens/s, no takeover, and a longest pause of 1.8 s |
+
+The old limit, 256 KiB unsent in the kernel, saw neither a relay's buffers nor the firm's other connections.
+Holding passes while every report's echo was 0.25 s late was tried first: 32 takeovers in 30 s at 1 Mbit/s, since two reports a second come too late.
+The window gave none there, but pauses of 3.5 s: it does not bound one pass's answers. At 100 Mbit/s with 200 sessions it held passes for about 0.1 s in all.
+
+With `parts`, about 70 sessions, most of 15,000 words, on a 4 Mbit/s link that was reset every 3 s wrote on with pauses of at most 4.5 s. Without it, or with workers of e57d2b1, some stood for all 24 s of that, and one coordinator's crash paused some for 8 to 10 s.
