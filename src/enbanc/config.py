@@ -123,17 +123,33 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     cache_mib: Annotated[int, _help("The most memory that those may take, in MiB.", ge=0)] = DEFAULT_CACHE_MIB
     record: Annotated[str | None, _help("A file to note what was disclosed in.", extra=_PATH)] = None
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
+    twins: Annotated[
+        list[str],
+        _help(
+            "A list with each of the firm's servers' host:port, by number.",
+            max_length=63,
+            extra=_ADDRESS,
+        ),
+    ] = []
+    """With these, servers hand each other state and a text is read once, which is a third quicker or more.
+    It is off because it opens a port on a network that only the firm can name. Set it wherever a firm has
+    several servers. See journal/reading-once.md."""
     without: Annotated[
         list[Capability], _help(f"A list of the capabilities to turn off: {', '.join(Capability)}.")
     ] = []
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0
     position_us: Annotated[float, _help("Injected: the microseconds that each token adds.", ge=0)] = 0.0
+    state_us: Annotated[float, _help("Injected: the microseconds of a port for a token's state.", ge=0)] = 0.0
     stall_rate: Annotated[float, _help("Injected: the share of passes that stall.", ge=0, le=1)] = 0.0
     stalls_per_s: Annotated[float, _help("Injected: stalls a second, at random times.", ge=0)] = 0.0
     stall_ms: Annotated[
         tuple[float, float], _help("Injected: the shortest and the longest stall, as [200, 800].")
     ] = (0.0, 0.0)
     stall_seed: Annotated[int | None, _help("Injected: a whole number that fixes the stalls.")] = None
+
+    def __post_init__(self) -> None:
+        if self.twins and self.server >= len(self.twins):
+            raise ConfigError(f"twins: it has no address for this server, whose number is {self.server}")
 
 
 _Config = TypeVar("_Config", bound=Config)

@@ -53,6 +53,19 @@ class Tuning:
     overdue_server_s: float = 1.0
     """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
 
+    # How a firm's servers hand each other state: worker/twins/, journal/reading-once.md
+    state_every_s: float = 0.08
+    """The least time between two sendings. Each costs both servers processor time, whatever it holds."""
+    state_patience_s: float = 1.0
+    state_slower: float = 2
+    """States are awaited for the first, plus this multiple of the time that reading all late ones would take.
+    They may be slower than reading, since they leave the model free."""
+    beat_s: float = 0.04
+    longest_beat_s: float = 0.15
+    """The time between beats outside a pass, and the most within one. A pass's beat is due at its end."""
+    beat_grace_s: float = 0.03
+    """A twin whose beat is this late is reported as frozen."""
+
     # Copying from the session's own text: policy/copying.py
     longest_match: int = 32
     """The most tokens that are compared. At 0 nothing is copied."""
@@ -117,6 +130,9 @@ class Tuning:
     """A pass holds at most this multiple of the usual work, so a backlog goes in order of urgency."""
     read_s: float = 0.1
     """A pass may always be this long, and reads for no longer unless prompts pile up."""
+    read_share: float = 0.5
+    least_reading: float = 1
+    """A pass reads the first as a share of the queued prompts, and at least the second as one of `read_s`."""
     pile_up: float = 3
     """With this many passes of prompts queued, they come on top of the sessions under way."""
     drain_passes: float = 33

@@ -43,7 +43,7 @@ def test_a_server_may_leave_at_once_if_no_twin_stays(servers: int) -> None:
 
 @pytest.mark.parametrize("health", Health)
 def test_a_server_that_answers_is_prompt_again_from_every_state(health: Health) -> None:
-    for sign in (Sign.NOT_DUE, Sign.CAUGHT_UP):
+    for sign in (Sign.NOT_DUE, Sign.WOKE, Sign.CAUGHT_UP):
         health = TRANSITIONS[health].get(sign, health)
     assert health is Health.PROMPT
 

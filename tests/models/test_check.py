@@ -78,7 +78,7 @@ def failures(tmp_path, monkeypatch):
 
 def test_a_standin_passes():
     findings = {finding.name: finding for finding in check(build_standins(3).firms[0])}
-    assert [finding.passed for finding in findings.values()] == [True] * 9
+    assert [finding.passed for finding in findings.values()] == [True] * 10
     assert 1 < float(findings["loss on built-in text"].detail.split()[0]) < 6
 
 
@@ -89,7 +89,7 @@ def test_a_standin_passes():
         ("Logits", {"gives probabilities"}),
         ("Noisy", {"same in one batch of draft trees", "same after a rollback"}),
         ("Stale", {"same after a rollback"}),
-        ("Lossy", {"same from a shared prefix"}),
+        ("Lossy", {"same from a shared prefix", "same from a twin's states"}),
         ("Garbled", {"loss on built-in text"}),
         ("Unsteady", {"same after a restart"}),
     ],

@@ -116,7 +116,7 @@ def test_the_number_of_threads_changes_no_bit(tmp_path, monkeypatch):
 def test_it_passes_the_worker_check(tmp_path):
     save_tiny(tmp_path)
     findings = {finding.name: finding.passed for finding in check(tmp_path)}
-    assert list(findings.values()) == [True] * 10
+    assert list(findings.values()) == [True] * 11
     assert "same from a shared prefix" in findings
 
 

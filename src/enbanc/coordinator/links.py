@@ -40,7 +40,9 @@ from enbanc.wire.link import (
     Echo,
     Enrol,
     FromWorker,
+    Frozen,
     Hello,
+    Linked,
     MayLeave,
     Needed,
     Notice,
@@ -190,6 +192,7 @@ class Downlink(Channel[FromWorker]):
         """By lane."""
         self._links = links
         self._carriers: dict[int, Carrier] = {}
+        self._linked: frozenset[int] = frozenset()
         self._report = Report()
         self._delays = Delays()
         self._answered: tuple[Panel, int] | None = None
@@ -223,6 +226,14 @@ class Downlink(Channel[FromWorker]):
                     self._carry()
             case Testimony() if self.hello:
                 self._links.on_testimony(ServerId(self.hello.firm, self.hello.server), message)
+            case Linked(twins) if self.hello:
+                self._linked = twins
+                for panel, seat in self._lanes.values():
+                    panel.engine.note_twins(seat, twins)
+                self._links.on_work()
+            case Frozen(twin) if self.hello:
+                if sum(panel.engine.alarm(seat, twin) for panel, seat in self._lanes.values()):
+                    self._links.on_work()
             case Reused() if self.hello:
                 self._links.on_reuse(self.hello.firm, message)
             case Evaluated() if self.hello:
@@ -365,6 +376,9 @@ class Downlink(Channel[FromWorker]):
             max_entries=hello.max_entries,
             evaluations=hello.evaluations,
             delays=self._delays,
+            taken=report.taken,
+            alarms=report.alarms,
+            false_alarms=report.false_alarms,
             release=hello.release,
             lacks=sorted(all_but(self.capabilities)),
         )
@@ -392,7 +406,8 @@ class Downlink(Channel[FromWorker]):
             return
         self.capabilities = known(hello.capabilities)
         if self.capabilities:
-            self.send(Welcome(self.capabilities))
+            root = self._links.notary.credentials.firms_root.pem()
+            self.send(Welcome(self.capabilities, root * (Capability.TWINS in self.capabilities)))
         rival = self._links.servers.get((hello.firm, hello.server))
         if self._links.directory.greet(
             self, hello, rival if rival and rival.quiet_s < _REPLACEABLE_S else None
@@ -423,6 +438,7 @@ class Downlink(Channel[FromWorker]):
         carrier = self._carriers[lane] = Carrier(self.window, lane, tell)
         self.publishers[lane] = Publisher(self.window, self.send, in_parts=tell is not None)
         panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
+        panel.engine.note_twins(seat, self._linked)
 
     def _object(self, objection: str, hello: Hello) -> None:
         if objection and objection != self._objection:

@@ -19,6 +19,9 @@ _LINK_TOTALS = {
     "stalls": ("stalls", "Waits that were much longer than is usual for the server."),
 }
 _SERVER_TOTALS = {
+    "taken": "Tokens whose states a server got from its twins.",
+    "alarms": "Times that a server reported a twin as frozen.",
+    "false_alarms": "Those after which it heard from the twin within 0.1 s.",
     "passes": "Passes that the server has run.",
     "scored": "Tokens that the server has scored.",
     "read": "Prefix tokens that the server has read without scoring them.",

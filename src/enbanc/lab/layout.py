@@ -1,5 +1,6 @@
 """How each process of a cluster is configured."""
 
+import math
 import sys
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -26,8 +27,9 @@ from enbanc.wire.authority import Authority
 from enbanc.wire.capabilities import Capability
 from enbanc.wire.credentials import Role
 from enbanc.wire.proxies import DIRECT
+from enbanc.wire.twins import MAX_TWINS
 
-PORTS = {"gateway": 1, "coordinator": 2, "store": replica.PORTS, "worker": 0}
+PORTS = {"gateway": 1, "coordinator": 2, "store": replica.PORTS, "worker": 1}
 """How many consecutive ports a node of each role listens on."""
 
 
@@ -148,6 +150,10 @@ class Layout:
         firm, targets = self._conditions.firms[index], self._of("coordinator")
         if self._links is not None:
             targets = [Address(HOST, route.port) for route in self._links.routes if route.firm == index]
+        twins = [
+            self._addresses[each] for each in of_role("worker", self._addresses) if seat_of(each)[0] == index
+        ]
+        linked = 1 < len(twins) <= MAX_TWINS and server < len(twins) and firm.state_us < math.inf
         return WorkerConfig(
             firm=firm_name(index),
             server=server,
@@ -161,6 +167,8 @@ class Layout:
             cache_tokens=self._conditions.cache_tokens,
             pass_ms=firm.pass_ms,
             position_us=firm.position_us,
+            twins=[str(twin) for twin in twins] if linked else [],
+            state_us=firm.state_us if linked else 0,
             stall_rate=firm.stall_rate,
             stalls_per_s=firm.stalls_per_s,
             stall_ms=firm.stall_ms,

@@ -108,7 +108,7 @@ def _addresses(hosts: Hosts, port: int) -> dict[str, Address]:
     """No two nodes share a port, so hosts may share an address."""
     machines = {node: host.address for host in hosts.hosts for node in host.nodes}
     addresses = {}
-    for role in "gateway", "coordinator", "store":
+    for role in "gateway", "coordinator", "store", "worker":
         for node in of_role(role, machines):
             addresses[node] = Address(machines[node], port)
             port += PORTS[role]

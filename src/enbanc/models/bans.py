@@ -6,7 +6,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from enbanc.decoding.arrays import F32, I32, Batch
-from enbanc.models.base import Model, States
+from enbanc.models.base import Model, States, Stretches
 from enbanc.wire.errors import ProtocolError
 
 
@@ -36,6 +36,12 @@ class _Rebanned(Model):
 
     def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
         self._model.restore(handle, prefix, states)
+
+    def export(self, stretches: Stretches) -> States:
+        return self._model.export(stretches)
+
+    def absorb(self, stretches: Stretches, states: States) -> None:
+        self._model.absorb(stretches, states)
 
 
 _in_use: WeakValueDictionary[tuple[int, tuple[int, ...]], Model] = WeakValueDictionary()

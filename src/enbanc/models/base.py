@@ -2,17 +2,50 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from enbanc.decoding.arrays import F32, I32, Batch, Lists
+from enbanc.decoding.arrays import F32, I32, Batch, Lists, Records
 from enbanc.decoding.select import select_rows
 from enbanc.domain.roster import Vocabulary
+from enbanc.jit import kernel
 
 States = NDArray[Any]
 """What a model computed for a run of tokens, such as keys and values. The first axis is the token."""
+
+STRETCH = np.dtype([("handle", np.int64), ("trunk", np.int64), ("start", np.int64), ("end", np.int64)])
+"""Some tokens of the session whose text begins at `trunk`."""
+
+
+@kernel
+def _spell(tokens: I32, rows: Records) -> I32:
+    spelt, count = np.empty((rows["end"] - rows["start"]).sum(), np.int32), 0
+    for row in rows:
+        for at in range(row["trunk"] + row["start"], row["trunk"] + row["end"]):
+            spelt[count], count = tokens[at], count + 1
+    return spelt
+
+
+class Stretches(NamedTuple):
+    """A stretch of each of several sessions, whose states pass between a firm's servers together."""
+
+    tokens: I32
+    rows: Records
+
+    @property
+    def size(self) -> int:
+        return int((self.rows["end"] - self.rows["start"]).sum())
+
+    def spelt(self) -> I32:
+        """Their tokens, one stretch after another."""
+        return _spell(self.tokens, self.rows)
+
+    def each(self) -> Iterator[tuple[int, I32, int]]:
+        """Its handle, the text up to its end, and its start."""
+        for handle, trunk, start, end in self.rows.tolist():
+            yield handle, self.tokens[trunk : trunk + end], start
 
 
 class Model(ABC):
@@ -67,6 +100,24 @@ class Model(ABC):
         Joined, `states` have one row for each token of `prefix`. They are shared, so must not be changed.
         """
         raise NotImplementedError
+
+    def extend(self, handle: int, prefix: I32, start: int, states: States) -> None:
+        """Add the states of `prefix[start:]` to the cache of `handle`, which should hold the rest.
+
+        Override it, since this copies the whole cache.
+        """
+        self.restore(handle, prefix, [self.save(handle, prefix[:start], 0), states] if start else [states])
+
+    def export(self, stretches: Stretches) -> States:
+        """As `save`, for many sessions."""
+        return np.concatenate([self.save(*each) for each in stretches.each()])
+
+    def absorb(self, stretches: Stretches, states: States) -> None:
+        """As `extend`, for many sessions."""
+        for handle, prefix, start in stretches.each():
+            size = len(prefix) - start
+            self.extend(handle, prefix, start, states[:size])
+            states = states[size:]
 
     def rows(self, batch: Batch) -> Iterator[F32]:
         """The probabilities of every position of a pass, in order. Override it to batch."""

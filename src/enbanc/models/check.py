@@ -18,7 +18,7 @@ from enbanc.decoding.codes import UNIT
 from enbanc.decoding.nucleus import checked
 from enbanc.domain.outline import Outline, other_conventions, other_tokens
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.models.base import Model
+from enbanc.models.base import STRETCH, Model, Stretches
 from enbanc.models.card import backend_of, load_tokenizer
 from enbanc.models.firms import load_model
 from enbanc.models.offers import offers_of
@@ -135,6 +135,21 @@ class _Bench:
             sessions.append((joined, session))
         return self._pass(sessions)
 
+    def handed_over(self) -> _Scores:
+        """Each cache is built up from another's states in two parts, with a pass after the first."""
+        model, sessions = self._model, []
+        for session in self._sessions:
+            trunk, (home, copy) = np.array(session.trunk, np.int32), itertools.islice(self._handles, 2)
+            self._pass([(home, session)])
+            for start, end in itertools.pairwise(sorted({0, len(trunk) // 2, len(trunk)})):
+                given, taken = (np.array([(each, 0, start, end)], STRETCH) for each in (home, copy))
+                model.absorb(Stretches(trunk, taken), model.export(Stretches(trunk, given)))
+                if end < len(trunk):
+                    self._pass([(copy, _Session(session.trunk[:end], [(), session.trunk[:1]]))])
+            model.forget(home)
+            sessions.append((copy, session))
+        return self._pass(sessions)
+
     def _pass(self, sessions: Sequence[tuple[int, _Session]]) -> _Scores:
         tokens: list[int] = []
         places = []
@@ -175,6 +190,7 @@ def check(folder: Path) -> Iterator[Finding]:
         yield _attempt("same after a rollback", lambda: bench.compare(bench.rolled_back()))
         if model.state_bytes:
             yield _attempt("same from a shared prefix", lambda: bench.compare(bench.restored()))
+            yield _attempt("same from a twin's states", lambda: bench.compare(bench.handed_over()))
         else:
             yield Finding("shares no prefixes", True, "so it reads every prompt anew", note=True)
         yield _attempt("same after a restart", lambda: bench.compare(_restarted(folder, model.fingerprint)))

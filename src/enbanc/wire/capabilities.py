@@ -21,6 +21,8 @@ class Capability(enum.StrEnum):
     """Long texts travel in parts, and not at all if the server has them."""
     HEARINGS = "hearings"
     """The server helps to find which of two twins in dispute is the faulty one."""
+    TWINS = "twins"
+    """A firm's servers hand each other their state, and say when one of them is frozen."""
 
 
 def known(names: Iterable[str]) -> frozenset[Capability]:

@@ -46,7 +46,8 @@ def require_begun(certificate: x509.Certificate) -> None:
 class Credentials:
     """Files that change in the folder take effect within a second, with no restart."""
 
-    def __init__(self, folder: Path | str, role: Role) -> None:
+    def __init__(self, folder: Path | str, role: Role, firms_root: bytes = b"") -> None:
+        """With `firms_root` they are for a firm's servers among themselves, and trust no other node."""
         self.folder = Path(folder)
         self.revocations = b""
         """The longest signed list seen. Grants are never taken off, so the longest is the newest."""
@@ -57,8 +58,11 @@ class Credentials:
         try:
             self.trust = trust = (self.folder / TRUST).read_bytes()
             self._root = x509.load_pem_x509_certificate(trust)
-            self.client = _context(ssl.PROTOCOL_TLS_CLIENT, trust)
+            self.client = _context(ssl.PROTOCOL_TLS_CLIENT, firms_root or trust)
             self._contexts = [self.client]
+            if firms_root:
+                self.for_twins = _context(ssl.PROTOCOL_TLS_SERVER, firms_root)
+                self._contexts.append(self.for_twins)
             if role == Role.COORDINATOR:
                 self.firms_root = Root.load((self.folder / FIRMS_ROOT).read_bytes())
                 self.for_gateways = _context(ssl.PROTOCOL_TLS_SERVER, trust)

@@ -78,6 +78,10 @@ class ServerStatus(msgspec.Struct):
     evaluations: Stance = "blended"
     delays: Delays = Delays()
     """Since the server connected."""
+    taken: int = 0
+    alarms: int = 0
+    false_alarms: int = 0
+    """These three are the server's own too."""
     release: str = ""
     lacks: list[str] = []
     """The coordinator's capabilities that it does not have, or has turned off."""

@@ -37,6 +37,10 @@ class Deframer:
         """The lane of the frame that has begun to arrive, or CONTROL if none has."""
         return self._buffer[0] if self._greeted and self._buffer else CONTROL
 
+    @property
+    def is_amid_frame(self) -> bool:
+        return bool(self._buffer)
+
     def feed(self, data: bytes) -> Iterator[tuple[int, bytes]]:
         """The frames that `data` completes, as (lane, body)."""
         buffer = self._buffer

@@ -14,6 +14,7 @@ from enbanc.wire.hearing import Summons, Testimony
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 from enbanc.wire.texts import Found, Part, Sought
+from enbanc.wire.twins import Twin
 
 MAX_MESSAGE = 1 << 20
 MAX_REQUEST = 1 << 30
@@ -78,6 +79,20 @@ class Welcome(msgspec.Struct, tag=50):
     """The capabilities that both ends have, if there are any. It is the first answer to `Hello`."""
 
     capabilities: _Capabilities
+    firms_root: bytes = b""
+    """With `twins`: the certificate by which a firm's servers know each other."""
+
+
+class Linked(msgspec.Struct, tag=57):
+    """The twins that this server can now exchange state with, and watches."""
+
+    twins: frozenset[Twin]
+
+
+class Frozen(msgspec.Struct, tag=58):
+    """This twin has missed a beat. It shows that it is not frozen by answering."""
+
+    twin: Twin
 
 
 class Coordinators(msgspec.Struct, tag=60, frozen=True):
@@ -115,6 +130,11 @@ class Report(msgspec.Struct, tag=2):
     pass_s: _Seconds = 0.0
     """The median length of its latest passes."""
     load: Load = Load()
+    taken: _Count = 0
+    """The tokens whose states it got from its twins."""
+    alarms: _Count = 0
+    false_alarms: _Count = 0
+    """How often it reported a twin as frozen, and how often it then heard from that one within 0.1 s."""
 
 
 class Serve(msgspec.Struct, tag=3):
@@ -197,7 +217,19 @@ class Recorded(msgspec.Struct, tag=43):
 
 
 FromWorker = (
-    Hello | Offers | Describe | Report | Enrol | Reused | Evaluated | Lease | Accused | Found | Testimony
+    Hello
+    | Offers
+    | Describe
+    | Report
+    | Enrol
+    | Reused
+    | Evaluated
+    | Lease
+    | Accused
+    | Found
+    | Testimony
+    | Linked
+    | Frozen
 )
 ToWorker = (
     Description

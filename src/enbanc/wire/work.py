@@ -25,10 +25,12 @@ ABSENT, STANDBY, STAND_IN, HOME = range(4)
 """A server's role in a session.
 
 ABSENT    its mirror does not hold the session
-STANDBY   it keeps the text read, and scores only a new session's first token
+STANDBY   it keeps the text's states. If it has no source it reads them, and scores a first token
 STAND_IN  it scores the session for now, as the home does
 HOME      it scores the session
 """
+
+NO_SOURCE = 255
 
 MAX_NAMED = 64
 FOLLOW_UPS = ((128, 4), (128, 16), (2048, 32), ((1 << 31) - 1, MAX_NAMED))
@@ -128,6 +130,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     """Of the sessions that it opens, and of those that the mirror held if theirs have changed."""
     skipped: Annotated[int, Meta(ge=0)] = 0
     """How many serials since this mirror's last were never sent to it. Any other gap is a lost message."""
+    sources: bytes = b""
+    """For each slot, the twin from which to take its states, or `NO_SOURCE`. Empty if there is none."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -140,10 +144,11 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
             raise ProtocolError(f"malformed work: {error}") from None
 
 
-def unpack_roles(packed: bytes, slots: int) -> U8:
+def unpack_roles(packed: bytes, slots: int, usual: int = HOME) -> U8:
+    """Or sources."""
     if packed and len(packed) != slots:
         raise ProtocolError("the roles are not one for each slot")
-    return np.frombuffer(packed or bytes([HOME]) * slots, np.uint8)
+    return np.frombuffer(packed or bytes([usual]) * slots, np.uint8)
 
 
 def pack_urgencies(urgencies: F64) -> bytes:

@@ -4,6 +4,7 @@ Usually everything that waits fits. After a stall, or in a rush, sessions are se
 for each token, and the rest wait for the next pass. So a backlog never holds up the urgent ones for long.
 """
 
+import math
 import statistics
 from collections import deque
 
@@ -15,7 +16,7 @@ from enbanc.tuning import Tuning
 _PASSES = 32
 """How many recent passes say what is usual."""
 _MOST_HURRIED = 2
-"""A pass reads half of the queued prompts, up to this multiple of its usual reading. A slow server spends
+"""A pass reads a share of the queued prompts, up to this multiple of its usual reading. A slow server spends
 nearly half of its time on prompts anyway, and would otherwise take seconds to clear those of one stall."""
 _LONG_WAIT, _ELDEST_SHARE = 4096, 1 / 4
 """From this urgency, which a first token has after about 2 s, the most urgent prompt gets this share of each
@@ -38,8 +39,10 @@ class Budget:
         """
         tuning, prompts = self._tuning, unread * new
         queued = int(prompts.sum())
-        hurried = min(queued // 2, _MOST_HURRIED * reading)
-        allowance = min(queued, max(reading, hurried, int(queued / tuning.drain_passes)))
+        hurried = min(int(tuning.read_share * queued), _MOST_HURRIED * reading)
+        allowance = min(
+            queued, max(math.ceil(tuning.least_reading * reading), hurried, int(queued / tuning.drain_passes))
+        )
         self._demands.append(int(nodes[unread <= reading].sum()) + allowance)
         reserved = reading * (queued > tuning.pile_up * reading)  # for the sessions under way
         budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading, allowance + reserved)

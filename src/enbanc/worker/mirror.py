@@ -2,19 +2,21 @@
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64, Flags, Records
+from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.jit import kernel
 from enbanc.models.base import Model
 from enbanc.wire import varint
+from enbanc.wire.arena import grown
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.leases import DRAFTS
 from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, HOME, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
+from enbanc.wire.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
+from enbanc.worker.twins.books import BLANK, BOOK
 
 
 @kernel
-def _demands(nodes: Records, slots: Records, mine: Flags) -> tuple[I64, I64]:
+def _demands(nodes: Records, slots: Records, mine: Flags, waits: Flags) -> tuple[I64, I64]:
     unscored, unread = np.zeros(len(slots), np.int64), np.zeros(len(slots), np.int64)
     for node in nodes:
         if node["size"] and node["scored"] != node["level"]:
@@ -22,6 +24,8 @@ def _demands(nodes: Records, slots: Records, mine: Flags) -> tuple[I64, I64]:
             unscored[slot] += mine[slot] or (slots[slot]["opened"] > 0 and node["parent"] == NONE)
     for index, slot in enumerate(slots):
         unread[index] = max(slot["size"] - 1 - slot["read"], 0)
+        if waits[index]:
+            unscored[index] = unread[index] = 0
     return unscored, unread
 
 
@@ -46,6 +50,10 @@ class Mirror:
         self.forest = Forest()
         self.mine: Flags = np.zeros(0, np.bool_)
         """The slots whose trees this server scores. Of the others it scores only a first token."""
+        self.sources: U8 = unpack_roles(b"", 0)
+        self.books: Records = np.zeros(0, BOOK)
+        self.waits: Flags = np.zeros(0, np.bool_)
+        """The slots whose states are to come from a twin. They are neither read nor scored."""
         self.homes = 0
         """How many of its sessions have their home here."""
         self.held = 0
@@ -62,8 +70,11 @@ class Mirror:
         self.forest.widen(work.nodes, work.slots)
         self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
         roles = unpack_roles(work.roles, len(self.forest.slots))
+        self.sources = unpack_roles(work.sources, len(roles), NO_SOURCE)
+        self.books, self.waits = grown(self.books, len(roles)), grown(self.waits, len(roles))
         for opening in work.opens:
             self._open(opening)
+            self.books[opening.slot], self.waits[opening.slot] = BLANK, False
             self.forest.slots["opened"][opening.slot] = opening.new
         numbers = varint.unpack(work.edits)
         if len(numbers) % 4:
@@ -82,18 +93,26 @@ class Mirror:
 
     def demands(self) -> tuple[I64, I64]:
         """For each slot, the nodes to score, and the tokens that must be read first."""
-        return _demands(self.forest.nodes, self.forest.slots, self.mine)
+        return _demands(self.forest.nodes, self.forest.slots, self.mine, self.waits)
+
+    def awaited(self) -> tuple[int, int]:
+        """The tokens that twins owe of the sessions that it is to score: in all, and of those under way."""
+        if not (waiting := self.waits & self.mine).any():
+            return 0, 0
+        slots = self.forest.slots[waiting]
+        unread = slots["size"] - slots["read"]
+        return int(unread.sum()), int(unread[slots["opened"] == 0].sum())
 
     def claim(self, served: Flags) -> I64:
         """Every node of those slots that can be scored now and has not been, parents first.
 
         They count as scored.
         """
-        return _claim(self.forest.nodes, self.forest.slots, self.mine, served, True)
+        return _claim(self.forest.nodes, self.forest.slots, self.mine, served & ~self.waits, True)
 
     def claim_roots(self, served: Flags) -> I64:
         """As `claim`, but no drafts."""
-        return _claim(self.forest.nodes, self.forest.slots, self.mine, served, False)
+        return _claim(self.forest.nodes, self.forest.slots, self.mine, served & ~self.waits, False)
 
     def next_head(self) -> Head:
         self._head, self.owes = self._head._replace(number=self._head.number + 1), False

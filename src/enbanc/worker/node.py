@@ -36,6 +36,7 @@ from enbanc.wire.link import (
     Coordinators,
     Echo,
     Hello,
+    Linked,
     MayLeave,
     Needed,
     Notice,
@@ -64,6 +65,7 @@ from enbanc.worker.pool import Pool
 from enbanc.worker.record import Record
 from enbanc.worker.scorer import Scorer, warm
 from enbanc.worker.testimony import give_testimony
+from enbanc.worker.twins.network import Twins
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
@@ -110,6 +112,9 @@ class Worker:
         self.accusations = Accusations(credentials.folder)
         self.dialler = Dialler(config, credentials.folder)
         self.asked = asyncio.Event()
+        self.twins = Twins(
+            config, self.scorer.exchange, self._tell, self.asked.set, lambda: bool(self.scorer.homes)
+        )
         self._pacer = Pacer(config)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = Report()
@@ -127,7 +132,7 @@ class Worker:
         _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
-            jobs += [self._follow_settings(), self._leases()]
+            jobs += [self._follow_settings(), self._leases(), self.twins.run(self.credentials)]
             jobs += [self.dialler.run(lambda: Uplink(self))]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
@@ -194,6 +199,11 @@ class Worker:
     def _uplinks(self) -> set["Uplink"]:
         return {uplink for uplink, *_ in self.routes.values()}
 
+    def _tell(self, of_twins: msgspec.Struct) -> None:
+        for uplink in self.connections:
+            if Capability.TWINS in uplink.capabilities:
+                uplink.send(of_twins)
+
     async def _passes(self) -> NoReturn:
         while True:
             while sum(uplink.congested() for uplink in self._uplinks()):  # noqa: ASYNC110
@@ -206,18 +216,21 @@ class Worker:
                     async with asyncio.timeout(wait_s):
                         await self.asked.wait()
             started = self._pacer.now()
+            self.twins.deliver()
             work = self.scorer.next_pass(time.monotonic())
             self._report_reuse()
             if work is None:
                 if not await self.evaluations.take_turn(idle=True):
                     await self._idle(started)
                 continue
+            self.twins.begin_pass(self.scorer.lasts_s(work))
             for answer in await self._pacer.run(work.run, work.tokens, started):
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
                     uplink.answer(frame(lane, answer.payload))
                     if self._record:
                         self._record.add(uplink.identity.name, model, answer)
+            self.twins.end_pass()
             self._report.passes += 1
             self._report.scored += work.scored
             self._report.read += work.read
@@ -228,6 +241,7 @@ class Worker:
 
     async def _idle(self, started: float) -> None:
         """Do some of the prefix cache's own work, or else wait to be asked."""
+        self.twins.flush()
         read = self.caches.read_precedents(0)
         if chores := self.caches.take_chores():
             run = partial(run_chores, chores)
@@ -265,7 +279,8 @@ class Worker:
 
     def _send_reports(self) -> None:
         self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
-        self._report.load = self.scorer.load
+        self._report.load, self._report.taken = self.scorer.load, self.scorer.exchange.taken
+        self._report.alarms, self._report.false_alarms = self.twins.alarms, self.twins.false_alarms
         for uplink in self._uplinks():
             uplink.report(self._report, self._pacer.shortest_s)
 
@@ -329,8 +344,11 @@ class Uplink(Channel[ToWorker]):
                 worker.routes[feed] = self, lane, model
                 worker.scorer.attach(feed, served)
                 _log.info("attached", to=self.identity.name, model=model)
-            case Welcome(capabilities):
+            case Welcome(capabilities, firms_root):
                 self.capabilities = known(capabilities) & all_but(worker.config.without)
+                if Capability.TWINS in self.capabilities:
+                    worker.twins.trust(firms_root)
+                    self.send(Linked(worker.scorer.exchange.linked))
             case Coordinators() if Capability.DISCOVERY in self.capabilities:
                 worker.dialler.hear(self, message)
             case Release(lane) if lane in self._feeds:
@@ -370,6 +388,8 @@ class Uplink(Channel[ToWorker]):
                     for uplink in worker.connections - {self}:
                         uplink.send(message)
                     worker.accusations.hold(message)
+                    if worker.scorer.exchange.taken:  # Some may rest on that server's states.
+                        worker.caches.forget_sessions()
             case Recorded(accused):
                 worker.accusations.drop(accused)
             case Revocations(pem):

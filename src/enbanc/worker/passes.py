@@ -36,6 +36,7 @@ class Pass:
     chores: list[Chore] = field(default_factory=list)
     reads: list[tuple[Model, int, I32]] = field(default_factory=list)
     shares: list[Share] = field(default_factory=list)
+    afterwards: list[Chore] = field(default_factory=list)
     read: int = 0
 
     @property
@@ -56,4 +57,5 @@ class Pass:
             lists, remarks = self.disclosure.answer(model, questions)
             payload = encode(head, Columns(nodes, digests, levels, lists, remarks))
             answers.append(Answer(feed, payload, len(nodes), int(lists.ends[-1])))
+        run_chores(self.afterwards)
         return answers

@@ -86,3 +86,7 @@ class Pooled(Model):
     def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
         self._pool.hold({handle: len(prefix)})
         self._model.restore(handle, prefix, states)
+
+    def extend(self, handle: int, prefix: I32, start: int, states: States) -> None:
+        self._pool.hold({handle: len(prefix)})
+        self._model.extend(handle, prefix, start, states)

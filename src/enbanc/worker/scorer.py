@@ -25,6 +25,8 @@ from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass, Share
 from enbanc.worker.recovery import Recovery
 from enbanc.worker.texts import Texts
+from enbanc.worker.twins import books
+from enbanc.worker.twins.exchange import Exchange
 
 _LEAST_TOKEN_S = 1e-9
 """So that a backlog shows before any pass has been timed."""
@@ -40,6 +42,7 @@ class Scorer:
         self._mirrors: dict[int, Mirror] = {}
         self.caches = caches or Caches()
         self.texts = Texts(self._texts_of)
+        self.exchange = Exchange(self._mirrors, self._tuning)
         self._budget = Budget(self._tuning)
         self._recovery = Recovery(self._tuning)
         self._gathering = Gathering()
@@ -114,6 +117,18 @@ class Scorer:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
         self._end_pass(now)
         self._gathering.begin()
+        self.caches.add_chores(self.exchange.take(now, self._meter.token_s))
+        if work := self._plan(now):
+            work.afterwards = self.exchange.give(now)
+        else:
+            self.caches.add_chores(self.exchange.give(now))
+        return work
+
+    def lasts_s(self, work: Pass) -> float:
+        """How long a pass should take."""
+        return self._meter.lasts_s(work.tokens)
+
+    def _plan(self, now: float) -> Pass | None:
         if not (mirrors := self._mirrors.values()):
             return None
         nodes, unread = map(np.concatenate, zip(*(mirror.demands() for mirror in mirrors), strict=True))
@@ -129,6 +144,8 @@ class Scorer:
         else:
             served, drafts = np.ones(len(nodes), np.bool_), False
         left = int((unread - reads).sum() + nodes[~served | (reads < unread) | (not drafts)].sum())
+        awaited = {mirror: mirror.awaited() for mirror in mirrors}
+        left += sum(tokens for tokens, _ in awaited.values())
         backlog_s = left * max(self._meter.token_s, _LEAST_TOKEN_S)
         work, start, load = Pass(self._disclosure), 0, self.load
         for feed, mirror in self._mirrors.items():
@@ -136,7 +153,7 @@ class Scorer:
             self._read(work, mirror, reads[part])
             chosen = mirror.claim(served[part]) if drafts else mirror.claim_roots(served[part])
             if mirror.owes or nodes[part].any() or unread[part].any():  # Even an empty answer shows life.
-                behind = (unread[part] - reads[part])[~new[part]].sum()
+                behind = (unread[part] - reads[part])[~new[part]].sum() + awaited[mirror][1]
                 head = mirror.next_head()._replace(
                     warm=bool(behind <= reading / len(mirrors)),
                     backlog_s=backlog_s,
@@ -192,6 +209,7 @@ def warm() -> None:
     forest = Forest()
     forest.widen(1, 1)
     forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 1, 0, rebuild=UNIFORM, top_k=1), np.zeros(1, np.int64))
+    books.warm(forest.slots, forest.tokens)
     scorer = Scorer(max_entries=1, audits=False)
     scorer.attach(0, FlatModel())
     scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())

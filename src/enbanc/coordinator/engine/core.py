@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import KeysView, Sequence
+from collections.abc import Iterable, KeysView, Sequence
 
 import numpy as np
 
@@ -50,6 +50,7 @@ COUNTERS = (
     "drafter_positions",
     "parked",
     "space_waits",
+    "alarms",
 )
 _FIRST_TOKEN_S = 30.0
 """Until then, a session with no token is taken to be in the firms' queues and not to have stalled."""
@@ -217,6 +218,18 @@ class Engine:
     def overhear(self, link: int, load: Load) -> None:
         """Note the load that a server reports."""
         self._dispatch.overhear(link, load)
+
+    def note_twins(self, link: int, linked: Iterable[int]) -> None:
+        """The twins that a server exchanges state with, and watches."""
+        self._dispatch.note_twins(link, linked)
+        self._policy.wanted = True
+
+    def alarm(self, link: int, twin: int) -> bool:
+        """A server says that its twin is frozen. Returns whether that calls for a step."""
+        if news := self._dispatch.alarm(link, twin):
+            self.counters["alarms"] += 1
+            self._policy.wanted = True
+        return news
 
     def may_leave(self, link: int) -> bool:
         """Whether a server that is leaving is of no more use to its twins."""

@@ -1,7 +1,7 @@
 """The engine's connected servers: what each holds, what it owes, and the work that goes to it."""
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -23,7 +23,7 @@ from enbanc.tuning import Tuning
 from enbanc.wire.link import Load
 from enbanc.wire.scores import Head
 from enbanc.wire.spans import Span
-from enbanc.wire.work import ABSENT, STAND_IN, Tagged
+from enbanc.wire.work import ABSENT, NO_SOURCE, STAND_IN, STANDBY, Tagged
 
 _INSPECT_S = 0.2
 _OVERDUE_ANSWERS = 3
@@ -43,11 +43,18 @@ class _Link:
     at_hand: list[Server] = field(default_factory=list)
     """Those that are not hung, and itself."""
     contents: Contents = field(default_factory=Contents)
-    roles: bytes = b""
+    roles: tuple[bytes, bytes] = b"", b""
+    """As it was last sent them, with its sources."""
     serial: int = 0
     """Of the last work that it was sent."""
     holds: bool = False
     """Whether its mirror holds a session. If not it is sent nothing, and only its reports say its load."""
+    works: bool = False
+    """Whether it reads or scores any of them. If it only takes their states, it is asked for no answer."""
+    linked: int = 0
+    """As in `SERVER`."""
+    stalled_serial: int = 0
+    """Of the first work since it last stalled."""
     heard_at: float | None = None
     """None until its snapshot has been sent."""
     head: Head = field(default_factory=lambda: Head(0, 0, b"", 0, warm=False))
@@ -91,7 +98,9 @@ class Dispatch:
         if former := self._links.get(link):
             self._retire(former)
         self._links[link] = held = _Link(server, Source(server.firm), carrier, budget)
+        held.linked = former.linked if former else 0
         self.sources.append(held.source)
+        self._homes.note_arrival(server.firm, server.server)
         self._enter(held)
         self._regroup(server.firm)
         self._debts, self.pressing = None, True
@@ -122,11 +131,24 @@ class Dispatch:
             self._enter(held)
 
     def overhear(self, link: int, load: Load) -> None:
-        """The answers of a server that holds our sessions are fresher, and do not count those."""
-        if (held := self._links.get(link)) and (load.leaving or not held.holds):
-            told = held.head if held.holds else held.head._replace(elsewhere=load.homes, token_s=load.token_s)
+        """The answers of a server that works for us are fresher, and do not count those."""
+        if (held := self._links.get(link)) and (load.leaving or not held.works):
+            told = held.head if held.works else held.head._replace(elsewhere=load.homes, token_s=load.token_s)
             held.head = told._replace(leaving=load.leaving)
             self._enter(held)
+
+    def note_twins(self, link: int, linked: Iterable[int]) -> None:
+        if held := self._links.get(link):
+            held.linked = sum(1 << number for number in linked)
+            self._enter(held)
+
+    def alarm(self, link: int, twin: int) -> bool:
+        """A server says that its twin is frozen. Returns whether that is news."""
+        firm = self._links[link].server.firm
+        for held in self._links.values():
+            if held.works and (held.server.firm, held.server.server) == (firm, twin):
+                return self._note(held, Sign.ALARM)
+        return False
 
     def may_leave(self, link: int) -> bool:
         held = self._links[link]
@@ -167,6 +189,8 @@ class Dispatch:
         held.silent_since = math.inf
         if held.heard_at is not None:
             held.heard_at = now
+        if taken.head.warm and taken.head.serial >= held.stalled_serial:
+            self._note(held, Sign.WOKE)
         self._enter(held)
         for slot in taken.referred:
             self._homes.refer(slot, held.server.firm, held.at_hand)
@@ -228,33 +252,39 @@ class Dispatch:
         editor, self._debts = self._editor, None
         for held in self._links.values():
             self._note(held, Sign.FELL_BEHIND if held.source.late else Sign.CAUGHT_UP)
-        roles = self._homes.review(self._servers)
-        updates, holding = (
-            Updates(editor, worth, self._tags, self._retagged),
-            roles.max(axis=2, initial=0).tolist(),
-        )
+        roles, sources = self._homes.review(self._servers)
+        updates = Updates(editor, worth, self._tags, self._retagged)
+        holding = (roles.max(axis=2, initial=0) > 0).tolist()
+        working = np.max(roles > STANDBY * (sources != NO_SOURCE), axis=2, initial=False).tolist()
         due, changed, self.pressing = [], self.pressing or editor.changed, False
         for link, held in self._links.items():
             firm, number = held.server.firm, held.server.server
-            if (holds := holding[firm][number] > 0) or held.holds or held.heard_at is None:
-                update = self._update(held, updates, roles[firm, number])
-                changed = changed or held.roles != update.work.roles or not update.is_empty
-                due.append((-(held.source.quickest_s or 0), link, held, update, holds))
+            if (holds := holding[firm][number]) or held.holds or held.heard_at is None:
+                told = sources[firm, number].tobytes() if held.linked else b""
+                update = self._update(
+                    held, updates, Order(roles[firm, number].tobytes(), held.source.price, told)
+                )
+                changed = changed or held.roles != (update.work.roles, told) or not update.is_empty
+                due.append((not working[firm][number], -(held.source.quickest_s or 0), link, update, holds))
         if not changed:
             return []
         sends, payloads, serial = [], {}, editor.serial
-        for _, link, held, update, holds in sorted(due):
+        for rests, _, link, update, holds in sorted(due):
+            held = self._links[link]
             mirror = held.server.mirror if held.heard_at is None else None
             skipped, held.serial = (serial - held.serial - 1 if mirror is None else 0), serial
-            # An overdue or silent server is left a question, so that it stays in debt until it shows life.
-            doubted = held.overdue or held.silent_since < math.inf
-            asks = (awaited and holds) or (doubted and held.source.lag.oldest[1] == math.inf)
+            # A stalled or silent server is left a question, so that it stays in debt until it shows life.
+            doubted = held.health >= Health.STALLED or held.silent_since < math.inf
+            needed = holds and not (rests and held.head.warm)
+            asks = (awaited and needed) or (doubted and held.source.lag.oldest[1] == math.inf)
             if (key := (id(update), mirror, skipped, asks)) not in payloads:
                 work = replace(update.work, mirror=mirror, awaited=asks, urgencies=urgencies)
                 payloads[key] = replace(work, skipped=skipped).encode()
             sends.append((link, payloads[key]))
-            held.contents, held.roles, held.holds = update.contents, update.work.roles, holds
-            held.heard_at = held.heard_at if mirror is None else self._now
+            if mirror is not None or (held.holds and not (held.works or rests)):
+                held.heard_at = self._now
+            held.contents, held.roles = update.contents, (update.work.roles, update.work.sources)
+            held.holds, held.works = holds, not rests
             if asks:
                 held.source.lag.asked(serial, self._now)
         self._apportion(roles)
@@ -262,9 +292,9 @@ class Dispatch:
         editor.flush()
         return sends
 
-    def _update(self, held: _Link, updates: Updates, roles: U8) -> Update:
+    def _update(self, held: _Link, updates: Updates, order: Order) -> Update:
         """A session whose text is still on its way is left out."""
-        update = updates.of(held.contents, order := Order(roles.tobytes(), held.source.price))
+        update = updates.of(held.contents, order)
         opens, carrier = update.work.opens, held.carrier
         if carrier is None or not (opens or carrier.is_busy):
             return update
@@ -272,7 +302,7 @@ class Dispatch:
             return update
         if unsent := list({each.slot for each in opens} - {each.slot for each in ready}):
             self._homes.await_texts(unsent, held.server.firm, held.server.server)
-            roles = roles.copy()
+            roles = np.frombuffer(order.roles, np.uint8).copy()
             roles[unsent] = ABSENT
             update = updates.of(held.contents, order._replace(roles=roles.tobytes()))
         return update._replace(work=replace(update.work, opens=ready))
@@ -286,7 +316,7 @@ class Dispatch:
         for held in self._links.values():
             source = held.source
             source.part = parts[held.server.firm][held.server.server]
-            if held.holds or source.late or source.lag.oldest[1] < math.inf:
+            if held.works or source.late or source.lag.oldest[1] < math.inf:
                 self.sources.append(source)
         if self._servers.shape[1] > 1:
             self.overdue_at = min(self.overdue_at, self._now + self._tuning.overdue_server_s)
@@ -300,7 +330,7 @@ class Dispatch:
     def _time_all(self, now: float) -> None:
         self.overdue_at, self._heard = math.inf, False
         for link, held in list(self._links.items()) if self._servers.shape[1] > 1 else ():
-            owing = held.holds or held.overdue or held.source.lag.oldest[1] < math.inf
+            owing = held.works or held.overdue or held.source.lag.oldest[1] < math.inf
             if owing and held is self._links[link]:
                 self._time(link, held, now)
 
@@ -316,9 +346,12 @@ class Dispatch:
         if now >= due_at + _HUNG_S:
             self._note(held, Sign.LAST_DEADLINE)
 
-    def _note(self, held: _Link, sign: Sign) -> None:
+    def _note(self, held: _Link, sign: Sign) -> bool:
+        """Returns whether its state has changed."""
         if (health := TRANSITIONS[held.health].get(sign)) is None:
-            return
+            return False
+        if health is Health.STALLED:
+            held.stalled_serial = self._editor.serial
         was_hung, held.health = held.hung, health
         self._enter(held)
         self.pressing |= held.overdue
@@ -326,6 +359,7 @@ class Dispatch:
             self._regroup(held.server.firm)
         if held.hung:
             self._ask_lesser_twins(held.server)
+        return True
 
     def _ask_lesser_twins(self, lost: Server) -> None:
         """A twin that discloses less could not answer for the firm until now, so it is asked again."""
@@ -353,7 +387,7 @@ class Dispatch:
     def _enter(self, held: _Link) -> None:
         server, head = held.server, held.head
         row = True, head.warm, held.health, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
-        self._servers[server.firm, server.server] = *row, head.token_s, server.caps, held.budget
+        self._servers[server.firm, server.server] = *row, head.token_s, server.caps, held.budget, held.linked
 
     def _retire(self, held: _Link) -> None:
         self._servers[held.server.firm, held.server.server] = 0

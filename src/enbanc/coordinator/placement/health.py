@@ -3,7 +3,8 @@
 | State | The server | Then | Its way out |
 | --- | --- | --- | --- |
 | Prompt | Has answered every batch that has settled | It scores its own sessions | |
-| Late | Has not | Their copies stand in | It catches up |
+| Late | Has not | Copies that cannot watch it stand in | It catches up |
+| Stalled | Has missed a beat to a twin, or was overdue | All its copies stand in | It catches up |
 | Overdue | Has owed an answer for so long that it may be frozen | It also gets no new session | It answers |
 | Hung | Has been overdue for long | Twins with lower caps also answer for the firm | It answers |
 
@@ -17,13 +18,17 @@ from enum import Enum, IntEnum, auto
 class Health(IntEnum):
     PROMPT = 0
     LATE = 1
-    OVERDUE = 2
-    HUNG = 3
+    STALLED = 2
+    OVERDUE = 3
+    HUNG = 4
 
 
 class Sign(Enum):
     FELL_BEHIND = auto()
     CAUGHT_UP = auto()
+    ALARM = auto()
+    WOKE = auto()
+    """It has answered work that was sent since, and has read all its sessions."""
     DEADLINE = auto()
     """Its oldest debt is due."""
     LAST_DEADLINE = auto()
@@ -31,10 +36,12 @@ class Sign(Enum):
     """It has paid that debt."""
 
 
+_STOPS = {Sign.ALARM: Health.STALLED, Sign.DEADLINE: Health.OVERDUE}
 TRANSITIONS: dict[Health, dict[Sign, Health]] = {
-    Health.PROMPT: {Sign.FELL_BEHIND: Health.LATE, Sign.DEADLINE: Health.OVERDUE},
-    Health.LATE: {Sign.CAUGHT_UP: Health.PROMPT, Sign.DEADLINE: Health.OVERDUE},
-    Health.OVERDUE: {Sign.NOT_DUE: Health.LATE, Sign.LAST_DEADLINE: Health.HUNG},
-    Health.HUNG: {Sign.NOT_DUE: Health.LATE},
+    Health.PROMPT: _STOPS | {Sign.FELL_BEHIND: Health.LATE},
+    Health.LATE: _STOPS | {Sign.CAUGHT_UP: Health.PROMPT},
+    Health.STALLED: {Sign.WOKE: Health.LATE, Sign.DEADLINE: Health.OVERDUE},
+    Health.OVERDUE: {Sign.NOT_DUE: Health.STALLED, Sign.LAST_DEADLINE: Health.HUNG},
+    Health.HUNG: {Sign.NOT_DUE: Health.STALLED},
 }
 """A sign that is not listed leaves the state as it is."""

@@ -8,6 +8,7 @@ policy advises, so every root is asked of every firm.
 """
 
 import itertools
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,12 +20,12 @@ from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.decoding.arrays import F64, I64, U8, Records
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.tuning import Tuning
 from enbanc.wire.arena import grown
 from enbanc.wire.forest import NONE
 from enbanc.wire.spans import Affinity, Span
-from enbanc.wire.work import HOME, STAND_IN, STANDBY
+from enbanc.wire.work import HOME, NO_SOURCE, STAND_IN, STANDBY
 
 FEWEST_SESSIONS = 16
 """With fewer, every copy scores: sharing would save less time than it takes to notice a stall."""
@@ -54,8 +55,8 @@ _PLACE = np.dtype(
         ("omissions", np.int64),  # how many homes said that they were done, but left out one root
         ("omitted_size", np.int64),  # its size at that root
         ("least_cap", np.int64),  # a server that discloses less has declined it
-        ("unsent_home", np.int64),  # the home, if the last work left it without the text; else NONE
-        ("unsent_copy", np.int64),
+        ("excused_home", np.int64),  # the home, if the last work left it without the text; else NONE
+        ("excused_copy", np.int64),  # the same, or if it only takes states from the home
         ("checked", np.bool_),
         ("cold", np.bool_),  # its former home has restarted
         ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
@@ -64,25 +65,33 @@ _PLACE = np.dtype(
 _SESSION = np.dtype([("salt", np.int64)])
 
 
+class Roles(NamedTuple):
+    """By firm, server and slot."""
+
+    roles: U8
+    sources: U8
+    """The twin from which the server takes the slot's states, or `NO_SOURCE`."""
+
+
 @kernel
 def _review(
     slots: Records, sessions: Records, places: Records, servers: Records, prices: F64, few: bool
-) -> U8:
-    """Add and drop copies. Returns the role of each firm's each server in each slot.
+) -> tuple[U8, U8]:
+    """Add and drop copies. Returns the `Roles`.
 
     `prices` is, for each firm, what copies would cost as a share of the most that they are worth.
     """
     roles = np.zeros((*servers.shape, len(slots)), np.uint8)
+    sources = np.full(roles.shape, NO_SOURCE, np.uint8)
     for slot in range(len(places)):
         for firm in range(len(servers) if slots[slot]["size"] else 0):
             place, row, session = places[slot, firm], servers[firm], sessions[slot]
-            place["unsent_home"] = place["unsent_copy"] = NONE
+            place["excused_home"] = place["excused_copy"] = NONE
             if place["home"] == NONE:
                 continue
             home, copy = row[place["home"]], place["copy"]
             has_read = home["warm"] and home["serial"] >= place["since"]
-            reliable = has_read and home["health"] == Health.PROMPT
-            if reliable:
+            if has_read and home["health"] <= (Health.LATE if _are_linked(row, place) else Health.PROMPT):
                 place["proven"] = place["since"] + 1
             if copy != NONE and has_read and row[copy]["leaving"] and not is_overdue(home):
                 place["copy"] = copy = NONE
@@ -98,11 +107,40 @@ def _review(
                         place["copy"] = other
             elif place["proven"] > place["since"]:
                 place["copy"] = NONE
-            roles[firm, place["home"], slot] = HOME
-            if place["copy"] != NONE:
-                idle = reliable and not (few or place["checked"])
-                roles[firm, place["copy"], slot] = STANDBY if idle else STAND_IN
-    return roles
+            _cast(place, row, few, roles[firm, :, slot], sources[firm, :, slot])
+    return roles, sources
+
+
+@lean_kernel
+def _are_linked(row: Records, place: np.void) -> bool:
+    return bool(
+        place["copy"] != NONE and place["home"] < 63 and row[place["copy"]]["linked"] >> place["home"] & 1
+    )
+
+
+@lean_kernel
+def _cast(place: np.void, row: Records, few: bool, roles: U8, sources: U8) -> None:
+    """Give one session's home and copy their roles. At most one takes states from the other.
+
+    A copy that watches its home stands in only if that has stalled, or has yet to get the text. Any other
+    cannot tell a stall from a long pass, so it stands in whenever the home is late or has text to read.
+    """
+    home, copy, linked = place["home"], place["copy"], _are_linked(row, place)
+    roles[home] = HOME
+    if copy == NONE:
+        return
+    if linked:
+        reliable = row[home]["health"] <= Health.LATE and (
+            place["proven"] > place["since"] or not place["since"]
+        )
+    else:
+        has_read = row[home]["warm"] and row[home]["serial"] >= place["since"]
+        reliable = has_read and row[home]["health"] == Health.PROMPT
+    roles[copy] = STANDBY if reliable and not (few or place["checked"]) else STAND_IN
+    if linked and roles[copy] == STANDBY:
+        sources[copy], place["excused_copy"] = home, copy
+    elif linked and not (reliable or place["checked"]):
+        sources[home] = copy
 
 
 @kernel
@@ -117,7 +155,7 @@ def _debts(trees: Trees, places: Records, servers: Records) -> tuple[F64, I64]:
             if trees.cells[root, firm]["state"] >= LISTED or place["home"] == NONE:
                 continue
             for number in (place["home"], place["copy"]):
-                if number not in (NONE, place["unsent_home"], place["unsent_copy"]):
+                if number not in (NONE, place["excused_home"], place["excused_copy"]):
                     oldest[firm, number] = min(oldest[firm, number], asked_at)
             home = servers[firm, place["home"]]
             done = asked_at < home["done_at"] and place["since"] <= home["done_serial"]
@@ -192,6 +230,11 @@ class Homes:
     def recall(self, slot: int, servers: bytes) -> None:
         """A slot that has just been placed had its last token from these servers, one of each firm."""
         self._places["former"][slot] = np.frombuffer(servers, np.uint8)
+        self._places["since"][slot] = self._editor.serial
+
+    def note_arrival(self, firm: int, server: int) -> None:
+        """A server has a new mirror, and must show anew that it has read the sessions that are still its."""
+        self._places["since"][:, firm][self._places["home"][:, firm] == server] = self._editor.serial
 
     def note_restart(self, firm: int, server: int) -> None:
         self._places["cold"][:, firm] |= self._places["former"][:, firm] == server
@@ -208,8 +251,7 @@ class Homes:
         take_back(trees, places, servers, spare_room(trees.slots, places, servers))
         return bool((before != places["home"]).any())
 
-    def review(self, servers: Records) -> U8:
-        """Returns the roles by firm, server and slot."""
+    def review(self, servers: Records) -> Roles:
         self.replace_lost(servers)
         slots = self._editor.forest.slots
         sizes, prices = slots["size"], np.full(len(servers), np.inf)
@@ -220,9 +262,9 @@ class Homes:
             prices = (means_s + 1e-9) / self._tuning.copy_reading_s
         few = int(np.count_nonzero(sizes)) < FEWEST_SESSIONS
         copies = self._places["copy"].copy() if is_limited(servers) else None
-        roles = _review(slots, self._sessions, self._places, servers, prices, few)
+        roles = Roles(*_review(slots, self._sessions, self._places, servers, prices, few))
         if copies is not None:
-            trim_copies(slots, self._places, copies, servers, roles)
+            trim_copies(slots, self._places, copies, servers, *roles)
         return roles
 
     def await_texts(self, slots: list[int], firm: int, server: int) -> None:
@@ -230,9 +272,9 @@ class Homes:
         for slot in slots:
             place = self._places[slot, firm]
             if place["home"] == server:
-                place["unsent_home"], place["since"] = server, self._editor.serial + 1
+                place["excused_home"], place["since"] = server, self._editor.serial + 1
             else:
-                place["unsent_copy"] = server
+                place["excused_copy"] = server
 
     def debts(self, servers: Records) -> tuple[F64, I64]:
         """For each server, when the oldest root that it owes was asked, or infinity.

@@ -23,6 +23,7 @@ SERVER = np.dtype(
         ("token_s", np.float64),  # its time for one more token, or 0 if that is not known
         ("caps", np.int64, 2),  # as `Server.caps`
         ("budget", np.float64),  # the tokens of open sessions that it can hold for us; infinite if unlimited
+        ("linked", np.int64),  # a bit for each twin that it exchanges state with, and watches
     ]
 )
 """A table has a row for each firm, and a column for each server's number."""

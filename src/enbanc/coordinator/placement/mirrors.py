@@ -31,6 +31,7 @@ class Order(NamedTuple):
     roles: bytes
     """One for each slot."""
     price: float
+    sources: bytes = b""
 
 
 class Update(NamedTuple):
@@ -129,7 +130,7 @@ class Updates:
         opens = [self._opening(slot) for slot in opened.tolist()]
         tags = [self._tags[slot] for slot in (*retagged, *opened.tolist()) if slot in self._tags]
         changes = opens, varint.pack(edits), follow_ups, order.roles
-        work = Work(editor.serial, None, len(nodes), len(slots), *changes, tags=tags)
+        work = Work(editor.serial, None, len(nodes), len(slots), *changes, tags=tags, sources=order.sources)
         return Update(Contents(has.tobytes(), (roots + 1).tobytes()), work)
 
     def _opening(self, slot: int) -> Open:

@@ -18,7 +18,7 @@ from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.jit import kernel
 from enbanc.wire.forest import NONE
 from enbanc.wire.leases import DRAFTS, FILL, Lease
-from enbanc.wire.work import ABSENT
+from enbanc.wire.work import ABSENT, NO_SOURCE
 
 __all__ = ["DRAFTS", "FILL", "Room", "is_limited", "spare_room", "trim_copies"]
 
@@ -42,7 +42,7 @@ def _used(takes: I64, places: Records, servers: Records) -> F64:
 
 
 @kernel
-def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8) -> None:
+def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8, sources: U8) -> None:
     used = _used(takes, places, servers)
     for new in (False, True):
         for slot, firm in np.ndindex(places.shape):
@@ -52,6 +52,7 @@ def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8)
                     used[firm, copy] += takes[slot]
                 else:
                     places[slot, firm]["copy"], roles[firm, copy, slot] = NONE, ABSENT
+                    sources[firm, :, slot] = NO_SOURCE
 
 
 def spare_room(slots: Records, places: Records, servers: Records) -> F64:
@@ -59,9 +60,11 @@ def spare_room(slots: Records, places: Records, servers: Records) -> F64:
     return np.asarray(servers["budget"] - _used(_takes(slots), places, servers))
 
 
-def trim_copies(slots: Records, places: Records, former: I64, servers: Records, roles: U8) -> None:
+def trim_copies(
+    slots: Records, places: Records, former: I64, servers: Records, roles: U8, sources: U8
+) -> None:
     """Drop the copies that do not fit. Those that were among the `former` ones have the first claim."""
-    _trim(_takes(slots), places, former, servers, roles)
+    _trim(_takes(slots), places, former, servers, roles, sources)
 
 
 class Room:

@@ -63,6 +63,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     bytes_per_token: float | None
     scored_per_firm_per_token: float | None
     read_per_firm_per_token: float | None
+    taken_per_firm_per_token: float | None
+    """The tokens whose states passed between a firm's servers."""
     reused: float | None
     """The share of prompt tokens that no firm had to read."""
     acceptance: float | None
@@ -125,6 +127,7 @@ def assemble(
         bytes_per_token=_ratio(totals.get("link_up", totals.get("server_bytes_in")), tokens),
         scored_per_firm_per_token=_ratio(totals.get("server_scored"), tokens * firms),
         read_per_firm_per_token=_ratio(totals.get("server_read"), tokens * firms),
+        taken_per_firm_per_token=_ratio(totals.get("server_taken"), tokens * firms),
         reused=_ratio(totals.get("engine_cached_tokens"), totals.get("engine_prompt_tokens")),
         acceptance=_ratio(totals.get("engine_accepted"), totals.get("engine_drafted")),
         repeated_8grams=_repeated_8grams(played.records),
@@ -163,6 +166,10 @@ def lines(report: Report) -> Iterator[str]:
     yield f"bytes into the coordinators per token: {shown(report.bytes_per_token, ',.0f')}"
     yield f"tokens scored per firm per token: {shown(report.scored_per_firm_per_token, '.2f')}"
     yield f"tokens read per firm per token: {shown(report.read_per_firm_per_token, '.2f')}"
+    if report.taken_per_firm_per_token:
+        yield f"states handed over per firm per token: {report.taken_per_firm_per_token:.2f}"
+        alarms, false = (report.counters.get(f"server_{name}", 0) for name in ("alarms", "false_alarms"))
+        yield f"twins reported as frozen: {alarms:,.0f} times, {false:,.0f} of them falsely"
     yield f"prompt tokens reused: {shown(report.reused, '.1%')}"
     yield f"draft acceptance: {shown(report.acceptance, '.1%')}"
     yield f"repeated 8-grams: {shown(report.repeated_8grams, '.1%')}"

@@ -16,8 +16,11 @@ from enbanc.lab.links.shaping import Cap
 from enbanc.lab.sim.drafter import DrafterNode, Timed
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.tuning import Tuning
+from enbanc.wire.twins import Beat
+from enbanc.worker.cache import run_chores
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
+from enbanc.worker.twins.port import Port
 
 
 @dataclass(frozen=True)
@@ -101,6 +104,10 @@ class Coordinator:
         self._inbox.append((link, payload))
         self.wake(self._time.now)
 
+    def hear_alarm(self, link: int, twin: int) -> None:
+        if self.engine.alarm(link, twin):
+            self.wake(self._time.now)
+
     def wake(self, when: float) -> None:
         if (when := max(when, self._free_at)) < self._wake_at:
             self._wake_at = when
@@ -157,6 +164,9 @@ class Server:
         self.scorer = Scorer(max_entries=128, audits=False, tuning=tuning)
         self.up, self.down = paths
         self.coordinators: list[Coordinator] = []
+        self.twins: list[Server] = []
+        """All of the firm's servers, by number, if they can reach each other."""
+        self._port, self._tuning, self._poll_at = Port(firm.state_us / 1e6), tuning, 0.0
         self.totals: defaultdict[str, float] = defaultdict(float)
         self._time, self._link, self._firm, self._costs = time, link, firm, costs
         self._random = random.Random(f"stalls {seed} {link}")
@@ -178,11 +188,47 @@ class Server:
         if self._passing:
             return
         if wait_s := max(self._frozen_until - time.now, 0) or self.scorer.linger(time.now):
-            time.at(time.now + wait_s + 1e-9, self._begin)
-        elif work := self.scorer.next_pass(time.now):
+            self._poll(wait_s + 1e-9)
+            return
+        for number, parcel in self._port.arrived(time.now):
+            self.scorer.exchange.deliver(number, parcel)
+        if work := self.scorer.next_pass(time.now):
+            self._beat()
             self._passing = True
-            lasts = self._charge(work)
-            time.at(time.now + lasts, self._end, work, self._frozen_s, True)
+            time.at(time.now + self._charge(work), self._end, work, self._frozen_s, True)
+        elif self.twins:
+            run_chores(self.scorer.caches.take_chores())
+            if self.scorer.exchange.has_news:
+                self._beat()
+            if self._port.is_busy:
+                self._poll(self._tuning.beat_s)
+
+    def _poll(self, wait_s: float) -> None:
+        if not self._time.now < self._poll_at <= self._time.now + wait_s:
+            self._poll_at = self._time.now + wait_s
+            self._time.at(self._poll_at, self._begin)
+
+    def _beat(self) -> None:
+        """Only the beats that carry something are played. The rest show in when an alarm comes."""
+        for number, beat in self.scorer.exchange.beats(0):
+            self._port.send(beat, self._time.now)
+            self.totals["taken"] += sum(parcel.shape[0] for parcel in beat.parcels)
+            self._time.at(self._time.now + self._costs.hop, self.twins[number]._hear_twin, self, beat)
+
+    def _hear_twin(self, twin: "Server", beat: Beat) -> None:
+        if self._time.now < self._frozen_until:
+            self._time.at(self._frozen_until, self._hear_twin, twin, beat)
+            return
+        self.scorer.exchange.hear(number := self.twins.index(twin), beat, self._time.now)
+        self._port.receive(number, beat, self._time.now)
+        if beat.wants or beat.parcels:
+            self._begin()
+
+    def _miss(self, twin: "Server") -> None:
+        if self._frozen_until <= self._time.now < twin._frozen_until:
+            self.scorer.exchange.miss(number := self.twins.index(twin))
+            for coordinator in self.coordinators:
+                self.up.send(self._costs.frame_bytes, coordinator.hear_alarm, self._link, number)
 
     def _charge(self, work: Pass) -> float:
         """Add a pass to the totals, and return how long it lasts."""
@@ -201,7 +247,7 @@ class Server:
 
     def _end(self, work: Pass, frozen_s: float, may_stall: bool) -> None:
         if may_stall and self._random.random() < self._firm.stall_rate:
-            self._freeze()
+            self._freeze(self._costs.hop)
         if self._frozen_s > frozen_s:
             self._time.at(self._time.now + self._frozen_s - frozen_s, self._end, work, self._frozen_s, False)
             return
@@ -215,11 +261,14 @@ class Server:
         self._begin()
 
     def _stall_by_time(self) -> None:
-        self._freeze()
+        self._freeze(self._random.uniform(0, max(self._firm.pass_ms / 1e3, self._tuning.beat_s)))
         self._time.at(self._time.now + self._random.expovariate(self._firm.stalls_per_s), self._stall_by_time)
 
-    def _freeze(self) -> None:
+    def _freeze(self, beat_due_s: float) -> None:
         seconds = self._random.uniform(*self._firm.stall_ms) / 1e3
         self._frozen_s += seconds
         self._frozen_until = max(self._frozen_until, self._time.now) + seconds
         self.totals["stalled_s"] += seconds
+        for twin in self.twins:
+            if twin is not self:
+                self._time.at(self._time.now + beat_due_s + self._tuning.beat_grace_s, twin._miss, self)

@@ -17,7 +17,7 @@ from enbanc.decoding.rule import Rule
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.settings import Settings
 from enbanc.jit import kernel
-from enbanc.models.base import Model, States
+from enbanc.models.base import Model, States, Stretches
 
 CANDIDATES = 12
 _FROM_DRAFTER = 6
@@ -115,6 +115,12 @@ class Replay(Model):
 
     def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
         """A recording needs no state."""
+
+    def export(self, stretches: Stretches) -> States:
+        return stretches.spelt()
+
+    def absorb(self, stretches: Stretches, states: States) -> None:
+        """Nor here."""
 
     def score(self, batch: Batch) -> Lists:
         return Lists(*_replay(self._codes, batch.asks), np.zeros(len(batch.asks)))

@@ -4,6 +4,7 @@ It has no follow-ups, published precedents or faults other than stalls, and the 
 """
 
 import itertools
+import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -104,6 +105,8 @@ class World:
                     coordinator.engine.attach(link, index, twin, max_entries=128, audits=False)
                     coordinator.engine.expect(link, (firm.rtt_ms + firm.pass_ms) / 1e3 + 2 * costs.hop)
                     coordinator.wake(0)
+            if servers[index] > 1 and firm.state_us < math.inf:
+                self._link(len(self.servers) - servers[index], self.servers[-servers[index] :])
         self._playing: dict[str, _Playing] = {}
         self._records: list[Record] = []
         self._prompt_tokens = 0
@@ -130,6 +133,14 @@ class World:
         for playing in self._playing.values():
             playing.record.ended = time.now
         return list(filter(timing.counts, self._records)), used
+
+    def _link(self, first_link: int, twins: list[Server]) -> None:
+        for own, server in enumerate(twins):
+            server.twins = twins
+            for number in set(range(len(twins))) - {own}:
+                server.scorer.exchange.link(number)
+            for coordinator in self.coordinators:
+                coordinator.engine.note_twins(first_link + own, server.scorer.exchange.linked)
 
     def _tell_spenders(self) -> None:
         accounts, now = [coordinator.engine.fairness for coordinator in self.coordinators], self.time.now

@@ -81,6 +81,12 @@ class TransformersModel(Model):
             cache.write(cache.computed + np.arange(len(part)), part)
             cache.computed += len(part)
 
+    def extend(self, handle: int, prefix: I32, start: int, states: States) -> None:
+        cache = self._rooted(handle, prefix)
+        if start <= cache.computed < len(prefix):  # With a gap, the text is read when it is needed.
+            cache.write(np.arange(cache.computed, len(prefix)), states[cache.computed - start :])
+            cache.computed = len(prefix)
+
     def rows(self, batch: Batch) -> Iterator[F32]:
         """Sessions share a forward pass while they fit in it."""
         group: dict[int, _Asked] = {}

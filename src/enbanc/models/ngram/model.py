@@ -20,7 +20,7 @@ from enbanc.decoding.select import (
     select_among,
 )
 from enbanc.jit import inline_kernel, lean_kernel, prefetch
-from enbanc.models.base import Model, States
+from enbanc.models.base import Model, States, Stretches
 from enbanc.models.ngram.folder import Arrays, read_model
 from enbanc.models.ngram.luck import SHORT_ROW, Tiers, name_lucky, new_tiers
 from enbanc.models.ngram.mixture import (
@@ -174,6 +174,13 @@ class NgramModel(Model):
     def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
         if not np.array_equal(np.concatenate([prefix[:0], *states]), prefix):
             raise ValueError("these are the states of another prefix")
+
+    def export(self, stretches: Stretches) -> States:
+        return stretches.spelt()
+
+    def absorb(self, stretches: Stretches, states: States) -> None:
+        if not np.array_equal(states, stretches.spelt()):
+            raise ValueError("these are the states of other tokens")
 
     def score(self, batch: Batch) -> Lists:
         lists, terms = new_lists(batch.asks, self.vocabulary.size), np.empty(len(batch.asks), TERMS)

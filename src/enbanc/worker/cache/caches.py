@@ -174,6 +174,19 @@ class Caches:
         self._shelf.expire(now)
         self._library.expire(now)
 
+    def forget_sessions(self) -> None:
+        """Drop all that was read or taken for sessions, open or ended. Published texts stay."""
+        for (model, handle), places in self._open.items():
+            self._chores.append(partial(model.forget, handle))
+            for place in places:
+                place.row["read"] = 0
+        self._chores += [partial(model.forget, handle) for model, handle in self._orphans]
+        self._orphans.clear()
+        self._shelf.keep_only(())
+
+    def add_chores(self, chores: list[Chore]) -> None:
+        self._chores += chores
+
     def take_chores(self) -> list[Chore]:
         """They must run in this order, before the model does anything else."""
         chores, self._chores[:] = self._chores[:], []

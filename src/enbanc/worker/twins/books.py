@@ -1,0 +1,167 @@
+"""For each slot of a mirror, whose states it is waiting for, and who is waiting for its own."""
+
+import numpy as np
+
+from enbanc.decoding.arrays import I32, I64, U8, Flags, Records
+from enbanc.decoding.noise import mix
+from enbanc.jit import kernel, lean_kernel
+from enbanc.models.base import STRETCH, Stretches
+from enbanc.wire.forest import NONE
+from enbanc.wire.twins import RUN, WANT
+
+BOOK = np.dtype(
+    [
+        ("asked", np.int64),  # the twin that is sending it states, or NONE
+        ("told", np.int64),  # how much that twin believes it has, or NONE if it must be told
+        ("missed", np.bool_),  # it has been told of a gap, and nothing has fitted since
+        ("moved_at", np.float64),  # when it last asked, or got any
+        ("level_at", np.float64),  # when it was last not behind; NaN in a new slot
+        ("asker", np.int64),  # the twin that it is sending states to, or NONE
+        ("feed", np.int64),  # this and the next are that twin's
+        ("slot", np.int64),
+        ("sent", np.int64),
+        ("hashed", np.int64),  # how many tokens `digest` covers
+        ("digest", np.int64),
+    ]
+)
+BLANK = NONE, NONE, False, 0.0, np.nan, NONE, 0, 0, 0, 0, 0
+
+SLIGHT = 32
+"""A server that is to score a session reads so few tokens itself, since asking would take a pass longer."""
+_RETRY_S = 0.5
+"""A request can come before its session has, and is then ignored."""
+
+
+@lean_kernel
+def _digest(book: np.void, slot: np.void, tokens: I32, end: int) -> int:
+    if end < book["hashed"]:
+        book["hashed"] = book["digest"] = 0
+    for at in range(book["hashed"], end):
+        book["digest"] = mix(book["digest"], tokens[slot["start"] + at])
+    book["hashed"] = end
+    return int(book["digest"])
+
+
+@lean_kernel
+def _want(wants: Records, twins: I64, count: int, twin: int, handle: int, slot: int, start: int) -> int:
+    twins[count] = twin
+    wants[count]["handle"], wants[count]["slot"], wants[count]["start"] = handle, slot, start
+    return count + 1
+
+
+@kernel
+def choose(
+    slots: Records, books: Records, sources: U8, mine: Flags, usable: int, now: float, patience_s: float
+) -> tuple[Flags, int, Records, I64]:
+    """Which slots wait for their states, and are not read. `usable` has a bit for each twin that may send.
+
+    Also returns the tokens that are overdue in this way, and what to ask of which twin.
+    """
+    waits, behind, count = np.zeros(len(slots), np.bool_), 0, 0
+    wants, twins = np.empty(2 * len(slots), WANT), np.empty(2 * len(slots), np.int64)
+    for index, slot in enumerate(slots):
+        if not slot["size"]:
+            continue
+        book, source, unread = books[index], int(sources[index]), slot["size"] - 1 - slot["read"]
+        offered = source < 63 and usable >> source & 1 == 1
+        # A copy cannot expect the states of a prompt until its home has read that.
+        due = offered and unread > SLIGHT and (mine[index] or not slot["opened"])
+        if not due or np.isnan(book["level_at"]):
+            book["level_at"] = now
+        waits[index] = offered and (due or not mine[index]) and now - book["level_at"] <= patience_s
+        behind += unread * due
+        wanted = source if waits[index] else NONE
+        if book["asked"] not in (wanted, NONE):
+            count = _want(wants, twins, count, book["asked"], slot["handle"], index, NONE)
+        stuck = unread > 0 and now - book["moved_at"] > _RETRY_S
+        if waits[index] and (book["asked"] != wanted or book["told"] != slot["read"] or stuck):
+            count = _want(wants, twins, count, wanted, slot["handle"], index, slot["read"])
+            book["told"], book["moved_at"] = slot["read"], now
+        book["asked"] = wanted
+    return waits, behind, wants[:count], twins[:count]
+
+
+@kernel
+def subscribe(slots: Records, books: Records, wants: Records, twin: int, feed: int) -> None:
+    for want in wants:
+        for index, slot in enumerate(slots):
+            book = books[index]
+            if not slot["size"] or slot["handle"] != want["handle"]:
+                continue
+            if want["start"] >= 0:
+                book["asker"], book["feed"], book["slot"], book["sent"] = (
+                    twin,
+                    feed,
+                    want["slot"],
+                    want["start"],
+                )
+            elif book["asker"] == twin and book["feed"] == feed:
+                book["asker"] = NONE
+
+
+@kernel
+def due_runs(slots: Records, books: Records, tokens: I32, room: I64) -> tuple[Records, Records, I64]:
+    """What to send now, within each twin's `room`, which is used up. Those that lack least go first.
+
+    Returns the runs as the twins and as the model take them, and for each its twin and feed as one number.
+    """
+    runs, stretches, count = np.empty(len(slots), RUN), np.empty(len(slots), STRETCH), 0
+    places, lacking = np.empty(len(slots), np.int64), np.zeros(len(slots), np.int64)
+    for index, slot in enumerate(slots):
+        if slot["size"] and books[index]["asker"] != NONE:
+            lacking[index] = slot["read"] - books[index]["sent"]
+    some = np.flatnonzero(lacking > 0)
+    for at in some[np.argsort(lacking[some], kind="mergesort")]:
+        slot, book, run, stretch = slots[at], books[at], runs[count], stretches[count]
+        size = min(lacking[at], room[book["asker"]])
+        if size <= 0:
+            continue
+        room[book["asker"]] -= size
+        run["handle"], run["slot"], run["start"] = slot["handle"], book["slot"], book["sent"]
+        book["sent"] += size
+        run["end"], run["digest"] = book["sent"], _digest(book, slot, tokens, book["sent"])
+        stretch["handle"], stretch["trunk"] = slot["handle"], slot["start"]
+        stretch["start"], stretch["end"] = run["start"], run["end"]
+        places[count], count = book["feed"] << 6 | book["asker"], count + 1
+    return runs[:count], stretches[:count], places[:count]
+
+
+@kernel
+def accept(
+    slots: Records, books: Records, tokens: I32, runs: Records, twin: int, now: float
+) -> tuple[Records, Flags, Records]:
+    """Raise `read` by each run that was asked for and continues the very same text.
+
+    Returns those for the model, a flag for each row of states that they use, and the runs to stop.
+    """
+    stretches, stops, count, stopped = np.empty(len(runs), STRETCH), np.empty(len(runs), WANT), 0, 0
+    used, row = np.zeros((runs["end"] - runs["start"]).sum(), np.bool_), 0
+    for run in runs:
+        index, start, end = run["slot"], run["start"], run["end"]
+        row += end - start
+        if not (0 <= index < len(slots) and slots[index]["size"] and slots[index]["handle"] == run["handle"]):
+            stops[stopped]["handle"], stops[stopped]["slot"], stops[stopped]["start"] = run["handle"], 0, NONE
+            stopped += 1
+            continue
+        slot, book, stretch = slots[index], books[index], stretches[count]
+        if book["asked"] != twin or end <= slot["read"]:
+            continue
+        if start > slot["read"] or end > slot["size"] or _digest(book, slot, tokens, end) != run["digest"]:
+            book["told"], book["missed"] = book["told"] if book["missed"] else NONE, True
+            continue
+        stretch["handle"], stretch["trunk"] = slot["handle"], slot["start"]
+        stretch["start"], stretch["end"], count = slot["read"], end, count + 1
+        used[row - (end - slot["read"]) : row] = True
+        slot["read"] = book["told"] = end
+        book["missed"], book["moved_at"] = False, now
+    return stretches[:count], used, stops[:stopped]
+
+
+def warm(slots: Records, tokens: I32) -> None:
+    """Load the kernels, with a forest's columns."""
+    books, sources = np.array([BLANK] * len(slots), BOOK), np.frombuffer(bytes(len(slots)), np.uint8)
+    wants = choose(slots, books, sources, np.zeros(len(slots), np.bool_), 1, 0.0, 1.0)[2]
+    subscribe(slots, books, wants, 0, 0)
+    runs, stretches, _ = due_runs(slots, books, tokens, np.ones(1, np.int64))
+    accept(slots, books, tokens, runs, 0, 0.0)
+    Stretches(tokens, stretches).spelt()

@@ -1,0 +1,258 @@
+"""A server's connections to its twins, and its watch over them.
+
+Each server dials every other at the address in its own settings, and sends only there. So its states go
+nowhere that the firm has not named, whatever a coordinator says and whoever holds a certificate.
+
+Each beat says when the next is due. A twin that misses that is reported as frozen.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from typing import NoReturn
+
+import msgspec
+import structlog
+
+from enbanc.config import WorkerConfig
+from enbanc.tuning import Tuning
+from enbanc.wire import address
+from enbanc.wire.channel import Channel, Guard
+from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.dialling import dial
+from enbanc.wire.errors import ProtocolError
+from enbanc.wire.link import Frozen, Linked
+from enbanc.wire.twins import MAX_MESSAGE, Beat, Greeting
+from enbanc.worker.twins.exchange import Exchange
+from enbanc.worker.twins.port import Port
+
+_INBOX: msgspec.msgpack.Decoder[Greeting | Beat] = msgspec.msgpack.Decoder(Greeting | Beat)
+_TIMEOUT_S = 2.0
+_IDLE_S = 0.25
+"""Between the beats of a server that has no session."""
+_LAST_LOOK_S = 0.002
+"""Timers fire before sockets are read, so a server that was frozen itself would accuse all its twins."""
+_FALSE_S = 0.1
+"""An alarm counts as false if the twin is heard within this time of it."""
+_RETRY_S = 2.0
+_log = structlog.get_logger()
+
+
+class Twins:
+    def __init__(
+        self,
+        config: WorkerConfig,
+        exchange: Exchange,
+        tell: Callable[[msgspec.Struct], None],
+        wake: Callable[[], None],
+        has_sessions: Callable[[], bool],
+    ) -> None:
+        """`tell` sends to the coordinators, and `wake` has a pass planned."""
+        self.alarms = self.false_alarms = 0
+        self.config, self._exchange, self._tuning = config, exchange, Tuning()
+        self._tell, self._wake, self._has_sessions = tell, wake, has_sessions
+        self._port = Port(config.state_us / 1e6)
+        self._root: asyncio.Queue[bytes] = asyncio.Queue(1)
+        self.outgoing: dict[int, _Outgoing] = {}
+        self.incoming: dict[int, _Incoming] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._promised_until = self._overrun_at = -math.inf
+        self._passing = False
+
+    def trust(self, firms_root: bytes) -> None:
+        """The root that signs firms' certificates, which only coordinators have at first."""
+        if firms_root and self._root.empty():
+            self._root.put_nowait(firms_root)
+
+    async def run(self, credentials: Credentials) -> None:
+        config = self.config
+        if not config.twins:
+            return
+        guard = Guard(Credentials(credentials.folder, Role.FIRM, await self._root.get()), (Role.FIRM,))
+        listener = await self._listen(guard)
+        try:
+            async with asyncio.TaskGroup() as group:
+                for number in set(range(len(config.twins))) - {config.server}:
+                    group.create_task(self._dial(number, guard))
+        finally:
+            listener.close()
+            for channel in list(self.incoming.values()):
+                channel.close("shutting down")
+
+    def deliver(self) -> None:
+        """Before a pass is planned."""
+        for number, parcel in list(self._port.arrived(time.monotonic())):
+            try:
+                if number in self.incoming:
+                    self._exchange.deliver(number, parcel)
+            except ProtocolError as error:
+                self.incoming[number].close(f"protocol error: {error}")
+
+    def begin_pass(self, lasts_s: float) -> None:
+        self._beat(min(lasts_s, self._tuning.longest_beat_s))
+        self._passing, self._overrun_at = True, time.monotonic() + lasts_s + max(lasts_s, self._tuning.read_s)
+
+    def end_pass(self) -> None:
+        self._passing = False
+        if time.monotonic() >= self._promised_until:
+            self._renew()
+
+    def flush(self) -> None:
+        """Between passes."""
+        if self._exchange.has_news:
+            self._renew()
+
+    def review(self, number: int) -> None:
+        """A twin is linked while both connections are open. They end together, since they share the books."""
+        is_open = number in self.outgoing and number in self.incoming
+        if is_open == (number in self._exchange.linked):
+            return
+        _log.info("twin linked" if is_open else "twin lost", server=number)
+        if is_open:
+            self._exchange.link(number)
+            self._renew()
+        else:
+            self._exchange.unlink(number)
+            self._port.forget(number)
+            for channel in filter(None, (self.outgoing.get(number), self.incoming.get(number))):
+                channel.close("its other connection has ended")
+        self._tell(Linked(self._exchange.linked))
+        self._wake()
+
+    def hear(self, number: int, beat: Beat, now: float) -> None:
+        if number not in self._exchange.linked:  # Ours will soon be open too, and it will ask again.
+            return
+        self._exchange.hear(number, beat, now)
+        self._port.receive(number, beat, now)
+        if beat.wants or beat.parcels:
+            self._wake()
+
+    def miss(self, number: int) -> bool:
+        if linked := number in self._exchange.linked:
+            self.alarms += 1
+            self._exchange.miss(number)
+            self._tell(Frozen(number))
+        return linked
+
+    async def _listen(self, guard: Guard) -> asyncio.Server:
+        where, complaint = self.config.twins[self.config.server], ""
+        while True:
+            try:
+                return await asyncio.get_running_loop().create_server(
+                    lambda: _Incoming(self, guard, self._tuning),
+                    *address.split(where),
+                    ssl=guard.credentials.for_twins,
+                    ssl_handshake_timeout=10,
+                )
+            except OSError as error:
+                if complaint != (complaint := str(error)):
+                    _log.error(
+                        "twins cannot connect, so texts are read twice", listen=where, reason=complaint
+                    )
+            await asyncio.sleep(_RETRY_S)
+
+    async def _dial(self, number: int, guard: Guard) -> NoReturn:
+        await dial(self.config.twins[number], lambda: _Outgoing(self, guard, number))
+
+    def _renew(self) -> None:
+        """A pass that takes far longer than expected may never end, so the beats stop."""
+        if not (self._passing and time.monotonic() >= self._overrun_at):
+            self._beat(self._tuning.beat_s if self._passing or self._has_sessions() else _IDLE_S)
+        if self._port.is_busy or self._has_sessions():  # A wait for states may have ended.
+            self._wake()
+
+    def _beat(self, next_s: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if not self._exchange.linked:
+            return
+        now = time.monotonic()
+        for number, beat in list(self._exchange.beats(next_s, parcels=not self._passing)):
+            self._port.send(beat, now)
+            self.outgoing[number].send(beat)
+        self._promised_until = now + next_s
+        self._timer = asyncio.get_running_loop().call_later(next_s, self._renew)
+
+
+class _Line(Channel[Greeting | Beat]):
+    def __init__(self, twins: Twins, guard: Guard) -> None:
+        super().__init__(_INBOX, guard, timeout_s=_TIMEOUT_S, max_message=1024, max_queue=MAX_MESSAGE)
+        self._twins = twins
+
+    def is_of_firm(self) -> bool:
+        if not (own := self.identity.name == self._twins.config.firm):
+            self.close(f"the certificate there is {self.identity.name}'s")
+        return own
+
+
+class _Outgoing(_Line):
+    def __init__(self, twins: Twins, guard: Guard, number: int) -> None:
+        super().__init__(twins, guard)
+        self._number = number
+
+    def on_open(self) -> None:
+        if self.is_of_firm():
+            self.send(Greeting(self._twins.config.server))
+
+    def on_message(self, message: Greeting | Beat) -> None:
+        if message != Greeting(self._number):
+            raise ProtocolError(f"server {self._number} is not the one at its address in `twins`")
+        self._twins.outgoing[self._number] = self
+        self._twins.review(self._number)
+
+    def on_close(self, reason: str) -> None:
+        if self._twins.outgoing.get(self._number) is self:
+            del self._twins.outgoing[self._number]
+            self._twins.review(self._number)
+
+
+class _Incoming(_Line):
+    def __init__(self, twins: Twins, guard: Guard, tuning: Tuning) -> None:
+        super().__init__(twins, guard)
+        self._grace_s = tuning.beat_grace_s
+        self._number: int | None = None
+        self._alarm: asyncio.TimerHandle | None = None
+        self._missed_at = -math.inf
+
+    def on_open(self) -> None:
+        self.is_of_firm()
+
+    def on_message(self, message: Greeting | Beat) -> None:
+        twins, config = self._twins, self._twins.config
+        match message:
+            case Beat(next_s) if self._number is not None:
+                twins.false_alarms += self.heard_at - self._missed_at < _FALSE_S
+                self._missed_at = -math.inf
+                twins.hear(self._number, message, self.heard_at)
+                self._expect(next_s + self._grace_s)
+            case Greeting(number) if self._number is None and config.server != number < len(config.twins):
+                if former := twins.incoming.get(number):
+                    former.close("it has connected again")
+                self._number, self.frames.max_message, twins.incoming[number] = number, MAX_MESSAGE, self
+                self.send(Greeting(config.server))
+                twins.review(number)
+            case _:
+                raise ProtocolError(f"an unexpected {type(message).__name__}")
+
+    def on_close(self, reason: str) -> None:
+        if self._alarm:
+            self._alarm.cancel()
+        if self._number is not None:
+            del self._twins.incoming[self._number]
+            self._twins.review(self._number)
+
+    def _expect(self, within_s: float, *, last: bool = False) -> None:
+        if self._alarm:
+            self._alarm.cancel()
+        self._alarm = asyncio.get_running_loop().call_later(within_s, self._look, last)
+
+    def _look(self, last: bool) -> None:
+        """A beat that is on its way behind its own states is not missed."""
+        assert self._number is not None
+        if self.frames.is_amid_frame and (left_s := self.heard_at + self._grace_s - time.monotonic()) > 0:
+            self._expect(left_s)
+        elif not last:
+            self._expect(_LAST_LOOK_S, last=True)
+        elif self._twins.miss(self._number):
+            self._missed_at = time.monotonic()

@@ -1,0 +1,90 @@
+"""A firm's servers find each other over real sockets, and only each other."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+
+import pytest
+
+from enbanc.config import ConfigError, WorkerConfig
+from enbanc.lab.ports import Ports
+from enbanc.tuning import Tuning
+from enbanc.wire.credentials import Role
+from enbanc.wire.link import Frozen, Linked
+from enbanc.worker.twins.exchange import Exchange
+from enbanc.worker.twins.network import Twins
+from tests.coordinator.court import Court, until
+
+
+@dataclass
+class Running:
+    twins: Twins
+    task: asyncio.Task[None]
+    told: list = field(default_factory=list)
+
+
+class Firm:
+    def __init__(self, court: Court, ports: Ports) -> None:
+        self.court, self.running = court, []
+        self.addresses = [f"127.0.0.1:{ports.reserve()}" for _ in range(3)]
+
+    def start(self, server: int, firm: str = "a", addresses: list[str] | None = None) -> Running:
+        settings = {"identity": "", "models": ["m"], "coordinators": ["c:1"]}
+        config, told = (
+            WorkerConfig(firm=firm, server=server, twins=addresses or self.addresses, **settings),
+            [],
+        )
+        twins = Twins(config, Exchange({}, Tuning()), told.append, lambda: None, lambda: True)
+        twins.trust(self.court.credentials.firms_root.pem())
+        task = asyncio.create_task(twins.run(self.court.issue(Role.FIRM, firm)))
+        self.running.append(Running(twins, task, told))
+        return self.running[-1]
+
+
+@pytest.fixture
+async def firm(court: Court) -> AsyncIterator[Firm]:
+    with contextlib.closing(Ports()) as ports:
+        yield (firm := Firm(court, ports))
+        for each in firm.running:
+            each.task.cancel()
+        await asyncio.gather(*(each.task for each in firm.running), return_exceptions=True)
+
+
+def linked(server: Running) -> frozenset[int]:
+    return next((each.twins for each in reversed(server.told) if isinstance(each, Linked)), frozenset())
+
+
+async def test_twins_link_and_tell_the_coordinators_who_comes_and_goes(firm: Firm) -> None:
+    servers = [firm.start(number) for number in range(3)]
+    await until(lambda: [linked(each) for each in servers] == [{1, 2}, {0, 2}, {0, 1}])
+    servers[2].task.cancel()
+    await until(lambda: [linked(each) for each in servers[:2]] == [{1}, {0}])
+    firm.start(2)
+    await until(lambda: linked(servers[0]) == {1, 2})
+
+
+async def test_a_pass_that_never_ends_is_reported(firm: Firm) -> None:
+    watcher, hung = firm.start(0), firm.start(1)
+    await until(lambda: linked(watcher) and linked(hung))
+    watcher.told.clear()
+    hung.twins.begin_pass(0.01)
+    await until(lambda: Frozen(1) in watcher.told)
+
+
+@pytest.mark.parametrize("stranger", ["another firm's", "another number's"])
+async def test_nothing_is_sent_to_a_stranger_at_a_twins_address(firm: Firm, stranger: str, capsys) -> None:
+    own, (first, second, third) = firm.start(0), firm.addresses
+    firm.start(*((1, "b") if stranger == "another firm's" else (2, "a", [first, third, second])))
+    printed, words = (
+        [],
+        "certificate there" if stranger == "another firm's" else "is not the one at its address",
+    )
+    await until(lambda: printed.append("".join(capsys.readouterr())) or words in "".join(printed))
+    assert not own.twins.outgoing
+    assert not any(isinstance(each, Linked) for each in own.told)
+
+
+def test_the_list_must_have_this_servers_own_address() -> None:
+    with pytest.raises(ConfigError, match="no address for this server"):
+        WorkerConfig(firm="a", identity="", models=["m"], coordinators=["c:1"], server=1, twins=["a:1"])
