@@ -89,13 +89,13 @@ class Linked(Rig):
         while self.beats[link]:
             scorer.exchange.hear(*(heard := self.beats[link].popleft()), self.now)
             port.receive(*heard, self.now)
-        for twin, parcel in port.arrived(self.now):
-            scorer.exchange.deliver(twin, parcel)
+        for arrived in port.arrived(self.now):
+            scorer.exchange.deliver(*arrived)
         if work := scorer.next_pass(self.now):
             self.reads[link] += work.read
             self.up[link] += [answer.payload for answer in work.run()]
         run_chores(scorer.caches.take_chores())
-        for twin, beat in scorer.exchange.beats(STEP_S):
+        for twin, beat in scorer.exchange.beats(self.now, STEP_S):
             port.send(beat, self.now)
             if beat := self.tamper(beat):
                 self.beats[twin].append((link, beat))
@@ -191,7 +191,15 @@ def test_a_server_that_returns_empty_is_filled_by_state():
     rig.assert_ends_right()
 
 
-def test_a_checked_session_is_read_by_both(monkeypatch):
+def test_with_few_sessions_both_score_and_still_only_one_reads():
+    rig = Linked(sessions=3)
+    rig.rounds(10)
+    assert sum(rig.reads) < 3 * (PROMPT + 20)
+    assert len(rig.rounds(2, without=[0])) == len(rig.rounds(2, without=[1])) == 3
+    rig.assert_ends_right()
+
+
+def test_a_checked_session_is_read_by_both():
     rig = Linked()
     rig.step()
     rig.engine._dispatch._homes._places["checked"] = True

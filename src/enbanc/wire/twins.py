@@ -53,8 +53,8 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
 class Beat(msgspec.Struct, tag=2, omit_defaults=True):
     next_s: _Seconds
     """The next will follow within this time, unless the server is frozen."""
-    taken: Count = 0
-    """How many more parcels the server has finished with."""
+    taken: list[_Seconds] = []
+    """For each further parcel that the server has finished with, how long ago it arrived."""
     wants: list[Wants] = []
     parcels: list[Parcel] = []
 

@@ -31,9 +31,11 @@ class Window:
         self._unacknowledged += amount
         self._unmarked += amount
 
-    def mark(self, now: float) -> None:
-        self._marks.append((now, self._unmarked, self._unacknowledged >= self.size / 2))
-        self._unmarked = 0
+    def mark(self, now: float, amount: int | None = None) -> None:
+        """It covers `amount`, or else all that has been spent since the last."""
+        amount = self._unmarked if amount is None else amount
+        self._marks.append((now, amount, self._unacknowledged >= self.size / 2))
+        self._unmarked -= amount
 
     def acknowledge(self, now: float) -> None:
         if not self._marks:

@@ -137,9 +137,11 @@ def _cast(place: np.void, row: Records, few: bool, roles: U8, sources: U8) -> No
         has_read = row[home]["warm"] and row[home]["serial"] >= place["since"]
         reliable = has_read and row[home]["health"] == Health.PROMPT
     roles[copy] = STANDBY if reliable and not (few or place["checked"]) else STAND_IN
-    if linked and roles[copy] == STANDBY:
-        sources[copy], place["excused_copy"] = home, copy
-    elif linked and not (reliable or place["checked"]):
+    if not linked or place["checked"]:
+        return
+    if reliable:
+        sources[copy], place["excused_copy"] = home, NONE if few else copy
+    elif row[copy]["health"] <= Health.LATE:
         sources[home] = copy
 
 

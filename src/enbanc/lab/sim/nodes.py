@@ -190,8 +190,8 @@ class Server:
         if wait_s := max(self._frozen_until - time.now, 0) or self.scorer.linger(time.now):
             self._poll(wait_s + 1e-9)
             return
-        for number, parcel in self._port.arrived(time.now):
-            self.scorer.exchange.deliver(number, parcel)
+        for arrived in self._port.arrived(time.now):
+            self.scorer.exchange.deliver(*arrived)
         if work := self.scorer.next_pass(time.now):
             self._beat()
             self._passing = True
@@ -210,7 +210,7 @@ class Server:
 
     def _beat(self) -> None:
         """Only the beats that carry something are played. The rest show in when an alarm comes."""
-        for number, beat in self.scorer.exchange.beats(0):
+        for number, beat in self.scorer.exchange.beats(self._time.now, 0):
             self._port.send(beat, self._time.now)
             self.totals["taken"] += sum(parcel.shape[0] for parcel in beat.parcels)
             self._time.at(self._time.now + self._costs.hop, self.twins[number]._hear_twin, self, beat)

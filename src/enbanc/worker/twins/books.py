@@ -64,11 +64,11 @@ def choose(
             continue
         book, source, unread = books[index], int(sources[index]), slot["size"] - 1 - slot["read"]
         offered = source < 63 and usable >> source & 1 == 1
-        # A copy cannot expect the states of a prompt until its home has read that.
-        due = offered and unread > SLIGHT and (mine[index] or not slot["opened"])
+        lacks = offered and unread > SLIGHT
+        due = lacks and not slot["opened"]  # A prompt may still be in the twin's queue.
         if not due or np.isnan(book["level_at"]):
             book["level_at"] = now
-        waits[index] = offered and (due or not mine[index]) and now - book["level_at"] <= patience_s
+        waits[index] = (lacks or (offered and not mine[index])) and now - book["level_at"] <= patience_s
         behind += unread * due
         wanted = source if waits[index] else NONE
         if book["asked"] not in (wanted, NONE):

@@ -25,24 +25,27 @@ from enbanc.worker.cache import Chore
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.twins import books
 
-_UNIT_BYTES = 32 << 10
-"""A window counts a token once for each of these, so at most 256 MiB is on its way to a twin."""
+_UNIT_BYTES = 128 << 10
+"""A window counts a token once for each of these, so at most 2 GiB is on its way to a twin."""
 _SHUNNED_S = 60.0
 _MOST_WAITING = 4096
 
 
 @dataclass(slots=True, eq=False)
 class _Twin:
-    window: Window = field(default_factory=lambda: Window(least=256, first=4096, most=8192, target_s=0.4))
+    window: Window = field(default_factory=lambda: Window(least=256, first=8192, most=16384, target_s=0.3))
     silent: bool = False
     shunned_until: float = -math.inf
     """Its states did not fit the model."""
     its_wants: list[Wants] = field(default_factory=list)
-    arrived: list[tuple[Parcel, Records, States]] = field(default_factory=list)
-    taken: int = 0
+    arrived: list[tuple[Parcel, Records, States, float]] = field(default_factory=list)
+    taken: list[float] = field(default_factory=list)
+    """When each of the parcels that it has finished with arrived."""
     wants: list[Wants] = field(default_factory=list)
+    unsent: deque[int] = field(default_factory=deque)
+    """What each parcel that has yet to go has spent of the window."""
     packed: deque[Parcel] = field(default_factory=deque)
-    """The model's thread adds to it. This and the two above go with the next beat."""
+    """The model's thread adds to it. This, `wants` and `taken` go with the next beat."""
 
 
 class Exchange:
@@ -81,12 +84,12 @@ class Exchange:
         twin = self._twins[number]
         twin.silent = False
         twin.its_wants += beat.wants
-        for _ in range(min(beat.taken, _MOST_WAITING)):
-            twin.window.acknowledge(now)
+        for waited_s in beat.taken:  # for a pass, which says nothing of the network
+            twin.window.acknowledge(now - waited_s)
         if any(len(each.wants) % WANT.itemsize for each in beat.wants):
             raise ProtocolError("a twin's request is cut short")
 
-    def deliver(self, number: int, parcel: Parcel) -> None:
+    def deliver(self, number: int, parcel: Parcel, arrived_at: float) -> None:
         runs, twin = records(parcel.runs, RUN), self._twins[number]
         try:
             states = np.frombuffer(parcel.states, parcel.dtype).reshape(parcel.shape)
@@ -98,7 +101,7 @@ class Exchange:
         )
         if not whole or runs["start"].min() < 0 or len(twin.arrived) >= _MOST_WAITING:
             raise ProtocolError("a twin's states are not those of its runs")
-        twin.arrived.append((parcel, runs, states))
+        twin.arrived.append((parcel, runs, states, arrived_at))
 
     def take(self, now: float, token_s: float) -> list[Chore]:
         """Before a pass is planned: take what has come, and set each mirror's `waits`.
@@ -139,16 +142,19 @@ class Exchange:
                 twin, chosen = self._twins[place & 63], places == place
                 part = Stretches(forest.tokens, stretches[chosen])
                 twin.window.spend(part.size * units)
-                twin.window.mark(now)
                 chores.append(partial(_pack, mirror.model, part, place >> 6, runs[chosen], twin.packed))
+                twin.unsent.append(part.size * units)
         self._sent_at = now if chores else self._sent_at
         return chores
 
-    def beats(self, next_s: float, *, parcels: bool = True) -> Iterator[tuple[int, Beat]]:
+    def beats(self, now: float, next_s: float, *, parcels: bool = True) -> Iterator[tuple[int, Beat]]:
         """One for each twin. No `parcels` may go while the pass that packs them is under way."""
         for number, twin in self._twins.items():
             packed = [twin.packed.popleft() for _ in range(len(twin.packed) * parcels)]
-            beat, twin.taken, twin.wants = Beat(next_s, twin.taken, twin.wants, packed), 0, []
+            for _ in packed:
+                twin.window.mark(now, twin.unsent.popleft())
+            waited = [min(max(now - arrived_at, 0), 3600) for arrived_at in twin.taken]
+            beat, twin.taken, twin.wants = Beat(next_s, waited, twin.wants, packed), [], []
             yield number, beat
 
     def _ask(self, number: int, model: str, feed: int, wants: Records) -> None:
@@ -165,8 +171,9 @@ class Exchange:
 
     def _unpack(self, number: int, now: float) -> Iterator[Chore]:
         twin = self._twins[number]
-        arrived, twin.arrived, twin.taken = twin.arrived, [], twin.taken + len(twin.arrived)
-        for parcel, runs, states in arrived:
+        arrived, twin.arrived = twin.arrived, []
+        for parcel, runs, states, arrived_at in arrived:
+            twin.taken.append(arrived_at)
             mirror = self._mirrors.get(parcel.feed)
             if mirror is None or mirror.model.fingerprint != parcel.model:
                 stops = np.array([(handle, 0, NONE) for handle in runs["handle"]], WANT)

@@ -82,10 +82,10 @@ class Twins:
 
     def deliver(self) -> None:
         """Before a pass is planned."""
-        for number, parcel in list(self._port.arrived(time.monotonic())):
+        for number, parcel, arrived_at in list(self._port.arrived(time.monotonic())):
             try:
                 if number in self.incoming:
-                    self._exchange.deliver(number, parcel)
+                    self._exchange.deliver(number, parcel, arrived_at)
             except ProtocolError as error:
                 self.incoming[number].close(f"protocol error: {error}")
 
@@ -168,7 +168,7 @@ class Twins:
         if not self._exchange.linked:
             return
         now = time.monotonic()
-        for number, beat in list(self._exchange.beats(next_s, parcels=not self._passing)):
+        for number, beat in list(self._exchange.beats(now, next_s, parcels=not self._passing)):
             self._port.send(beat, now)
             self.outgoing[number].send(beat)
         self._promised_until = now + next_s

@@ -20,7 +20,7 @@ class Port:
         self._out_free_at = self._in_free_at = -math.inf
         self._coming: list[tuple[float, int, int, Parcel]] = []
         """By when each begins to leave its sender."""
-        self._passing: deque[tuple[float, int, Parcel]] = deque()
+        self._passing: deque[tuple[int, Parcel, float]] = deque()
         self._order = itertools.count()
 
     @property
@@ -38,15 +38,16 @@ class Port:
 
     def forget(self, twin: int) -> None:
         self._coming = sorted(each for each in self._coming if each[2] != twin)
-        self._passing = deque(each for each in self._passing if each[1] != twin)
+        self._passing = deque(each for each in self._passing if each[0] != twin)
 
-    def arrived(self, now: float) -> Iterator[tuple[int, Parcel]]:
+    def arrived(self, now: float) -> Iterator[tuple[int, Parcel, float]]:
+        """Each with its twin, and when it arrived."""
         while self._coming and self._coming[0][0] <= now:
             begins_at, _, twin, parcel = heapq.heappop(self._coming)
             self._in_free_at = max(self._in_free_at, begins_at) + self._lasts_s(parcel)
-            self._passing.append((self._in_free_at, twin, parcel))
-        while self._passing and self._passing[0][0] <= now:
-            yield self._passing.popleft()[1:]
+            self._passing.append((twin, parcel, self._in_free_at))
+        while self._passing and self._passing[0][2] <= now:
+            yield self._passing.popleft()
 
     def _lasts_s(self, parcel: Parcel) -> float:
         return self._token_s * sum(parcel.shape[:1])
