@@ -6,6 +6,7 @@ import random
 import shutil
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 
@@ -121,12 +122,16 @@ async def write_everywhere(rig: Rig) -> None:
     await store.sessions.delete(session.id)
 
 
+def assert_none_wrong(reads: list[Read], found: list[tuple[int, str]], right: list[tuple[int, str]]) -> None:
+    for (_, path, _), each, expected in zip(reads, found, right, strict=True):
+        assert each == expected or each[0] in (503, 504), path  # 504 in a failover
+
+
 async def recovers(trio: Trio, reads: list[Read], right: list[tuple[int, str]]) -> None:
     """Nobody is asked to act, and no answer is wrong meanwhile."""
     async with asyncio.timeout(180):
         while (found := await answers(reads)) != right:
-            for (_, path, _), each, expected in zip(reads, found, right, strict=True):
-                assert each == expected or each[0] in (503, 504), path  # 504 in a failover
+            assert_none_wrong(reads, found, right)
             await asyncio.sleep(0.1)
         while True:
             await trio.healthy()
@@ -207,9 +212,43 @@ async def test_a_primary_that_has_lost_a_page_makes_way_at_the_first_read(
     primary, seen = await spoil(trio, harm, "pages")
     await vacuum(trio, primary, "(DISABLE_PAGE_SKIPPING) pages")
     found = await answers(reads)
+    assert_none_wrong(reads, found, right)
     assert any(is_refusal(*each) for each in found) or seen()
     await recovers(trio, reads, right)
     assert (await trio.healthy())[0] != primary
+
+
+@pytest.mark.parametrize("tables", ["sessions keys", "inventory"])
+async def test_writes_that_missed_a_blank_page_hold_after_a_failover(
+    trio: Trio, rig: Rig, tables: str
+) -> None:
+    """No write uses the page again, so the next primary has its rows as they were before those writes."""
+    store, other = rig.store, await rig.client("Bob")
+    bob, (ended, deleted) = (await other.get("/v1/me"))["id"], [await rig.user.create() for _ in range(2)]
+    await rig.puppet.commit(ended, rig.spell("the last words"))
+    await store.registry.put("rule", b"old")
+    for _ in range(150):  # The first page fills, and at that fillfactor takes no further row.
+        await store.accounts.add_key((await store.accounts.add_user("Cy", "firm-00")).id)
+        await create(store, roster=rig.puppet.roster.id)
+    await store.database.define([f"ALTER TABLE {each} SET (fillfactor = 10)" for each in tables.split()])
+    primary, _ = await spoil(trio, overwritten(0, bytes(PAGE)), *tables.split())
+    await store.ledger.fail(ended, rig.puppet.name, "a reason")
+    assert await store.accounts.revoke(bob)
+    await store.registry.put("rule", b"new")
+    assert await store.sessions.delete(deleted)
+    trio.kill(primary)
+    trio.start(primary)
+    await trio.wait_for(lambda roles: "primary" in roles and roles[primary] != "primary")
+    assert await store.accounts.authenticate(other.key) is None
+    await trio.healthy()
+    assert await command("repair", "--store", trio.address) == (0, ANY)
+    view = await rig.user.get(f"/v1/sessions/{ended}")
+    assert (view["finish_reason"], view["text"].strip()) == ("failed", "the last words")
+    await rig.user.get(f"/v1/sessions/{deleted}", 404)
+    await store.sessions.require_open_whole()
+    assert [each.valid for each in await store.accounts.keys(bob)] == [False]
+    entries = "SELECT content FROM inventory WHERE id || '' = 'rule'"
+    assert [content for (content,) in await store.database.read(entries)] == [b"new"]
 
 
 async def test_an_index_that_lacks_entries_on_every_node_is_rebuilt(trio: Trio, rig: Rig) -> None:

@@ -1,6 +1,7 @@
 """A repair brings back what was lost, as it last was, and nothing that was removed."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -72,7 +73,8 @@ async def test_a_row_comes_back_as_it_last_was(
         await lose(store, address, table)
     await store.ledger.fail(session.id, "first", "a reason")
     assert await store.accounts.revoke(user.id) == 1
-    await store.precedents.withdraw(precedent.id)
+    with pytest.raises(Damaged) if lost_first else contextlib.nullcontext():
+        await store.precedents.withdraw(precedent.id)
     await store.registry.put("retention", b"new")
     await store.rosters.retire(ROSTER.id)
     for table in ("sessions", "keys", "documents") * (not lost_first):
@@ -84,7 +86,8 @@ async def test_a_row_comes_back_as_it_last_was(
     assert [(each.id, each.valid) for each in await store.accounts.keys()] == [(key_id(key), False)]
     assert [bool(each.retired_at) for each in await store.rosters.all()] == [True, False]
     assert await store.registry.get("retention") == b"new"
-    assert await store.precedents.ids() == await store.ledger.leases() == []
+    assert await store.precedents.ids() == [precedent.id] * lost_first
+    assert await store.ledger.leases() == []
 
 
 async def test_an_open_session_goes_on_under_a_new_owner_only(
@@ -145,6 +148,29 @@ async def test_a_backup_and_a_restore_remember_what_is_lost(
     assert (await repair.merge(new, tmp_path / "monday")).missing == []
     async with await open_store(new) as restored:
         assert await tokens(restored, session) == TEXT
+
+
+@pytest.mark.parametrize("later", ["the store", "a record", "a backup"])
+async def test_rows_that_a_later_state_has_lost_neither_undo_a_removal_nor_feign_one(
+    store: Store, address: str, tmp_path: Path, later: str
+) -> None:
+    precedent, removals = await store.precedents.publish("Lease", "The Tenant"), str(tmp_path / "later")
+    await store.registry.put("rule", b"old")
+    await backups.back_up(address, tmp_path / "early")
+    deleted, _ = await written(store), await written(store)
+    await backups.back_up(address, tmp_path / "backup")
+    await store.sessions.delete(deleted.id)
+    await store.registry.put("rule", b"new")
+    for table, where in ("tombstones", "TRUE"), ("precedents", "TRUE"), ("documents", "name = 'rule'"):
+        await lose(store, address, table, where)
+    with contextlib.suppress(Damaged):
+        await backups.back_up(address, Path(removals), removals_only=later == "a record")
+    file, removals = ("early", address) if later == "the store" else ("backup", removals)
+    await backups.restore(tmp_path / file, str(tmp_path / "new.db"), removals=removals)
+    async with await open_store(tmp_path / "new.db") as new:
+        assert await new.sessions.get(deleted.id) is None and await new.sessions.deleted_at(deleted.id)
+        assert await new.precedents.get(precedent.id) == precedent
+        assert await new.registry.get("rule") == b"new"
 
 
 async def test_the_commands_name_what_is_lost_and_can_give_it_up(store: Store, address: str) -> None:

@@ -5,14 +5,14 @@ from collections.abc import Awaitable, Callable, Iterator
 
 import pytest
 
-from enbanc.store import Store, StoreError, open_store
+from enbanc.store import Damaged, Store, StoreError, checking, open_store, repair
 from enbanc.store.accounts import key_id
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.sessions import Conditions
 from enbanc.store.standing import ServerId, Standings
 from enbanc.store.terms import NEW, Change, Choice
-from tests.store.samples import ROSTER, append, request, roster
+from tests.store.samples import ROSTER, append, create, request, roster
 from tests.store.server import Server
 
 pytestmark = pytest.mark.heavy
@@ -112,3 +112,25 @@ async def test_each_coordinator_is_soon_listed_under_its_own_address(server: Ser
             ("one", "one"),
             ("two", "two"),
         }
+
+
+@pytest.mark.parametrize("matter", [None, "Lease"])
+async def test_indexes_that_lack_a_session_do_not_shorten_her_list(
+    server: Server, matter: str | None
+) -> None:
+    """A primary drops the entries that lead to a blank page, and its successor has the page but not them."""
+    server.sql("DROP SCHEMA IF EXISTS enbanc CASCADE")
+    ready = (
+        "UPDATE pg_index SET indisready = {} WHERE indrelid = 'enbanc.sessions'::regclass AND indnatts > 1"
+    )
+    async with await open_store(address := server.address()) as store:
+        await store.rosters.add(ROSTER)
+        await create(store, matter="Lease")
+        server.sql(ready.format(False))
+        await create(store, matter="Lease")
+        server.sql(ready.format(True))
+        with pytest.raises(Damaged) as refusal:
+            await store.sessions.history("ann", matter=matter)
+        await checking.record(store.database, [str(refusal.value)])
+        assert not (await repair.merge(address, None)).missing
+        assert len(await store.sessions.history("ann", matter=matter)) == 2

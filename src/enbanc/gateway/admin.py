@@ -112,8 +112,10 @@ async def revoke(request: web.Request) -> web.Response:
 
 @routes.delete(f"/v1/admin/sessions/{ID}")
 async def delete_session(request: web.Request) -> web.Response:
-    await (await require_admin(request)).sessions.delete(request.match_info["id"])
-    return reply(views.Deleted(request.match_info["id"]))
+    gateway, session = await require_admin(request), request.match_info["id"]
+    await gateway.store.sessions.progress([session])  # It refuses a lost row, which a standby may still have.
+    await gateway.sessions.delete(session)
+    return reply(views.Deleted(session))
 
 
 @routes.post(f"/v1/admin/sessions/{ID}/audit")

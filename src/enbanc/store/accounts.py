@@ -35,6 +35,9 @@ _LOCK = "keys"
 _VALID = "revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)"
 _USER = "users.id, name, firm, admin, email, issuer"
 _KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
+_NOT_LISTED_AS_REVOKED = f"""(SELECT i.revoked_at FROM inventory AS i
+    WHERE {same("i.id", "keys.id")} AND (i.kind = 'keys') IS TRUE ORDER BY 1 NULLS LAST LIMIT 1) IS NULL"""
+"""A revocation may have missed the row: see `missed_writes.py`."""
 _HER_RULES = f"('{ALWAYS_MASKED}user/' || users.id, '{ALWAYS_MASKED}firm/' || users.firm)"
 _IS_MASKED = f"""EXISTS (SELECT 1 FROM documents AS d WHERE d.name IN {_HER_RULES} AND length(d.content) > 0
     UNION ALL SELECT 1 FROM inventory AS i
@@ -212,7 +215,8 @@ class Accounts:
         asked, valid = "IN (SELECT id FROM {batch})", f"{same('id', 'batch.id')} AND {_VALID}"
         rows = await read_whole(
             self._database,
-            f"SELECT keys.id, {_USER}, {_IS_MASKED} FROM {_KEYS} WHERE keys.id {asked} AND {_VALID}",
+            f"""SELECT keys.id, {_USER}, {_IS_MASKED} FROM {_KEYS}
+                WHERE keys.id {asked} AND {_VALID} AND {_NOT_LISTED_AS_REVOKED}""",
             [
                 in_batch(lost_row("keys", "batch.id", where=_VALID)),
                 in_batch(lost_row("users", f"(SELECT user_id FROM keys WHERE {valid})")),

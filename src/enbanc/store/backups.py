@@ -196,7 +196,7 @@ async def restore(
         if not (backup.stamp.counts and later.stamp.inherits_all_of(backup.stamp)):
             await copying.place_deletions(backup.database, target, tables, is_early=not backup.stamp.counts)
         if knows_all:
-            await copying.update_documents(later.database, target)
+            await copying.update_documents(later.database, target, tables)
             has_texts = not (is_record and later.sealed)
             lost_precedents = await copying.update_precedents(
                 later.database, target, tables, has_texts=has_texts

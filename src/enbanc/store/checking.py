@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Sequence
 
-from enbanc.store import lost_scopes, values
+from enbanc.store import lost_scopes, missed_writes, values
 from enbanc.store.database import Database, Reader
 from enbanc.store.errors import Damaged
 from enbanc.store.inventory import Loss, absent, lost_entries, ranges, same
@@ -47,6 +47,8 @@ def unlisted(table: str) -> str:
 
 
 async def _parts(database: Reader) -> AsyncIterator[list[Loss]]:
+    async for some in missed_writes.losses(database):
+        yield some
     async for rows in lost_entries(database, "kind, id"):
         yield [Loss(*row) for row in rows]
     async for ends in ranges(database, "sessions", "id"):

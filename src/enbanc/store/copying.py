@@ -7,10 +7,13 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequenc
 
 import msgspec
 
-from enbanc.store.database import Batch, Database, Reader, Row, Statement
+from enbanc.store.database import Batch, Database, Reader, Row, Statement, same
 from enbanc.store.inventory import lost_entries, unlisting
 from enbanc.store.layout import SESSION_ID, Layout, Table
+from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.migrations.inventory import LISTED, SINCE
 from enbanc.store.registry import Registry
+from enbanc.store.schema import version
 from enbanc.store.stamps import OWN, document
 from enbanc.store.uptime import MINUTES, Uptime
 
@@ -147,9 +150,9 @@ async def _end(target: Database, endings: Sequence[Row]) -> Endings:
     return {session: (reason, failure) for session, reason, failure in unknown}
 
 
-async def update_documents(later: Reader, target: Database) -> None:
+async def update_documents(later: Reader, target: Database, tables: Layout) -> None:
     """Repeats the deletion of documents, such as a server's cap or dispute."""
-    kept = batch_of("name TEXT", [*await later.read("SELECT name FROM documents"), (_LOST_ENDINGS,)])
+    kept = batch_of("name TEXT", [*await _keys(later, tables["documents"]), (_LOST_ENDINGS,)])
     others = "NOT IN (SELECT name FROM {batch})"
     await target.transact(
         Statement(f"DELETE FROM documents WHERE name NOT IN {OWN} AND name {others}", batch=kept),
@@ -159,7 +162,7 @@ async def update_documents(later: Reader, target: Database) -> None:
 
 async def update_precedents(later: Reader, target: Database, tables: Layout, *, has_texts: bool) -> int:
     """Repeats withdrawals, and returns how many precedents were published later and cannot be restored."""
-    published = await later.read("SELECT id FROM precedents")
+    published = await _keys(later, tables["precedents"])
     kept, withdrawn = batch_of("id TEXT", published), "id NOT IN (SELECT id FROM {batch})"
     await target.transact(
         Statement(f"DELETE FROM precedents WHERE {withdrawn}", batch=kept),
@@ -211,13 +214,14 @@ async def _copy_some(source: Reader, target: Database, table: Table, numbers: Ba
         f"""SELECT {", ".join(f"s.{name}" for name in fixed)},
                    {", ".join(f"coalesce(live.{name}, s.{name})" for name in _MOVING)},
                    coalesce(live.sealed, s.count), coalesce(live.tail, {{no_bytes}}), s.number
-            FROM sessions AS s LEFT JOIN live ON live.id = s.id
+            FROM sessions AS s LEFT JOIN live ON {same("live.id", "s.id")}
             WHERE s.number IN (SELECT number FROM {{batch}})
             {f"AND s.finish_reason IS NOT NULL{keyed}" * ended_only}""",
         batch=numbers,
     )
     pages = await source.read(
-        "SELECT session, start, stop, data FROM {batch} CROSS JOIN pages WHERE pages.session = batch.number",
+        f"""SELECT session, start, stop, data FROM {{batch}} CROSS JOIN pages
+            WHERE {same("pages.session", "batch.number")}""",
         batch=Batch("number BIGINT", [(row[-1],) for row in rows]),
     )
     pages_of: dict[int, list[Row]] = {row[-1]: [] for row in rows}
@@ -284,6 +288,13 @@ async def _copy(source: Reader, target: Database, table: Table, overrule: Iterab
 
 
 async def _read(source: Reader, table: Table, columns: list[str]) -> AsyncIterator[Sequence[Row]]:
+    """With lost rows, if the inventory repeats these columns. A gap would undo a removal, or feign one."""
+    listing = LISTED.get(table.name)
+    if listing and {*columns} <= {listing.key, *listing.kept} and await version(source, MIGRATIONS) >= SINCE:
+        repeated = ", ".join("id" if name == listing.key else name for name in columns)
+        async for rows in lost_entries(source, repeated, [table.name]):
+            if rows:
+                yield rows
     key = ", ".join(table.key)
     select = f"SELECT {', '.join(columns)} FROM {table.name} WHERE {_copied(table)}"
     order = f"ORDER BY {key} LIMIT {_ROWS_AT_ONCE}"
@@ -295,6 +306,10 @@ async def _read(source: Reader, table: Table, columns: list[str]) -> AsyncIterat
             return
         last = [rows[-1][columns.index(name)] for name in table.key]
         rows = await source.read(f"{select} AND ({key}) > ({places}) {order}", *last)
+
+
+async def _keys(source: Reader, table: Table) -> list[Row]:
+    return [row async for rows in _read(source, table, list(table.key)) for row in rows]
 
 
 async def _write(

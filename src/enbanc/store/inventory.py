@@ -5,7 +5,7 @@ A read looks there, in the same statement, for an entry in its range whose row i
 error, and a lost entry changes no answer. Tokens need no entries: a text's pages must meet, up to its count.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
 from enbanc.store.database import Batch, Reader, Row, Statement, Value, rechecked
@@ -26,6 +26,9 @@ _NOUNS = {
     "scopes": "the hidden terms of one matter or draft of user",
     "choice_versions": "the count of the choices of user",
     "session_scopes": "the reference to the hidden terms of session",
+    "ending": "the ending of session",
+    "revocation": "the revocation of key",
+    "deletion": "the deletion of session",
     "inventory": "the inventory's entry for",
     "database": "part of its files:",
 }
@@ -61,9 +64,12 @@ def of_kind(kind: str) -> str:
     return f"i.kind || '' = '{kind}' AND (i.kind = '{kind}') IS TRUE"
 
 
-def lost(table: str, where: str = "TRUE") -> str:
-    """SQL that names one lost row among the entries `i` that meet the condition, or else is NULL."""
-    return _named(table, f"{of_kind(table if table in LISTED else 'sessions')} AND {where}")
+def lost(table: str, where: str = "TRUE", *, gone: str = "") -> str:
+    """SQL that names one lost row among the entries `i` that meet the condition, or else is NULL.
+
+    `gone` replaces the look-up by key, for a read through another index, which may lack a row that is there.
+    """
+    return _named(table, f"{of_kind(table if table in LISTED else 'sessions')} AND {where}", gone)
 
 
 def lost_row(table: str, value: str = "$1", *, by: str = "id", where: str = "TRUE") -> str:
@@ -76,8 +82,9 @@ def in_batch(proof: str) -> str:
     return f"(SELECT max({proof}) FROM {{batch}})"
 
 
-def _named(table: str, where: str) -> str:
-    return f"(SELECT '{table} ' || i.id FROM inventory AS i WHERE {where} AND {absent(table)} LIMIT 1)"
+def _named(table: str, where: str, gone: str = "") -> str:
+    gone = gone or absent(table)
+    return f"(SELECT '{table} ' || i.id FROM inventory AS i WHERE {where} AND {gone} LIMIT 1)"
 
 
 async def read_whole(
@@ -111,9 +118,11 @@ async def require(database: Reader, proof: str, *arguments: Value, batch: Batch 
     await read_whole(database, "SELECT 1", [proof], *arguments, batch=batch)
 
 
-async def lost_entries(database: Reader, columns: str) -> AsyncIterator[Sequence[Row]]:
+async def lost_entries(
+    database: Reader, columns: str, tables: Iterable[str] = LISTED
+) -> AsyncIterator[Sequence[Row]]:
     """Those columns of every entry whose row is gone."""
-    gone = " ".join(f"WHEN '{table}' THEN {absent(table)}" for table in LISTED)
+    gone = " ".join(f"WHEN '{table}' THEN {absent(table)}" for table in tables)
     sql = f"SELECT {columns} FROM inventory AS i WHERE i.id > $1 AND i.id <= $2 AND CASE i.kind {gone} END"
     async for ends in ranges(database, "inventory", "id"):
         yield await database.read(sql, *ends)

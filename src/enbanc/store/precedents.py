@@ -7,7 +7,7 @@ import msgspec
 
 from enbanc.domain.search import distinct_words, query_words
 from enbanc.store.database import Database, Statement
-from enbanc.store.inventory import lost, lost_row, read_whole, same, unlisting
+from enbanc.store.inventory import Loss, lost, lost_row, read_whole, same, unlisting
 from enbanc.store.registry import Registry
 
 MOST_PRECEDENTS = 2000
@@ -58,12 +58,15 @@ class Precedents:
     async def withdraw(self, precedent: str) -> None:
         """Only the publication that it has seen, so that it spares a later one if it lands late."""
         named = same("id", "$1")
-        for (created_at,) in await self._database.read(
+        found = await self._database.read(
             f"""SELECT created_at FROM precedents WHERE {named}
-                UNION SELECT created_at FROM inventory WHERE kind = 'precedents' AND {named}""",
+                UNION ALL SELECT created_at FROM inventory WHERE kind = 'precedents' AND {named}""",
             precedent,
-        ):
-            seen, arguments = f"{named} AND created_at = $2", (precedent, created_at)
+        )
+        if len(found) == 1:  # The other row may come back from a standby, and with it the precedent.
+            raise Loss("precedents", precedent).error()
+        if found:
+            seen, arguments = f"{named} AND created_at = $2", (precedent, found[0][0])
             await self._database.transact(
                 Statement(f"DELETE FROM precedents WHERE {seen}", arguments),
                 unlisting("precedents", seen, arguments),

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.store import backups, checking, lost_scopes, values
+from enbanc.store import backups, checking, lost_scopes, missed_writes, values
 from enbanc.store.copying import batch_of
 from enbanc.store.database import Batch, Database, Reader, Statement
 from enbanc.store.errors import Damaged, StoreError
@@ -50,6 +50,8 @@ async def check_database(database: Reader) -> list[Loss]:
 async def merge(address: str | Path, copy: str | Path | None) -> Merged:
     """`copy` is a full backup or another store. With none, it mends what the store itself still knows."""
     async with await open_store(address, few=True, upgrading=False) as store:
+        if await checking.recorded(store.database):  # No check uses the indexes that her list does.
+            await store.database.reindex("sessions")
         if copy is None:
             return await merge_from(store.database, None)
         async with backups.checked(copy) as source:
@@ -72,6 +74,7 @@ async def merge_from(database: Database, copy: Reader | None) -> Merged:
         for table in _tables_of(fresh):
             await database.reindex(table)
         order = [
+            *missed_writes.KINDS,
             "inventory",
             *LISTED,
             "live",
@@ -113,7 +116,7 @@ async def write_off(address: str | Path) -> list[Loss]:
 
 
 def _tables_of(losses: Sequence[Loss]) -> set[str]:
-    kinds = {loss.kind for loss in losses}
+    kinds = {loss.kind for loss in losses}.difference(missed_writes.KINDS)
     return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
 
 
@@ -132,7 +135,9 @@ async def _installation(database: Reader) -> bytes | None:
 
 async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
     kind, name = loss
-    if kind == "inventory":
+    if kind in missed_writes.KINDS:
+        await missed_writes.repeat(database, loss)
+    elif kind == "inventory":
         await _list_again(database, *name.split(" ", 1))
     elif kind in LISTED:
         await _insert(database, copy, kind, name)

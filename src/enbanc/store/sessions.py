@@ -196,13 +196,16 @@ class Sessions:
         arguments: list[Value] = [limit, user, *([] if before is None else [before])]
         below = "" if before is None else f"AND {{0}}.number < {number_of('$3')}"
         where = f"{same('s.user_id', '$2')} {below.format('s')}"
+        gone = "i.number NOT IN (SELECT number FROM found)"
         if matter is not None:
             arguments.append(matter)
+            gone += f""" AND (SELECT 1 FROM sessions AS r WHERE {same("r.id", "i.id")}
+                              AND r.matter <> ${len(arguments)} LIMIT 1) IS NULL"""
             where += f" AND {same('s.matter', f'${len(arguments)}')}"
         reached = "(SELECT CASE WHEN count(*) < $1 THEN 0 ELSE min(number) END FROM found)"
         return await self._find(
             f"{_SESSIONS} WHERE {where} ORDER BY s.number DESC LIMIT $1",
-            [lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}")],
+            [lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}", gone=gone)],
             *arguments,
         )
 

@@ -23,6 +23,7 @@ from enbanc.replica.timelines import SEGMENT
 from enbanc.store import StoreError, checking, repair
 from enbanc.store.database import Database, closing
 from enbanc.store.inventory import Loss
+from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Connection, Servers, dial, fetch
@@ -41,6 +42,12 @@ _TRUNCATED = """
 _INDEXES = """
     SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
     WHERE indisvalid AND relnamespace = to_regnamespace('enbanc')"""
+_UPSERTED = "inventory", "documents", "users", "choice_versions"
+_SUPERSEDED = """
+    DELETE FROM {table} WHERE ctid = ANY (ARRAY(
+        SELECT place FROM (
+            SELECT ctid AS place, row_number() OVER (PARTITION BY {key} ORDER BY age(xmin)) FROM {table}
+        ) AS ranked WHERE row_number > 1))"""
 _BROKEN = asyncpg.DataCorruptedError, asyncpg.IndexCorruptedError
 
 log = structlog.get_logger()
@@ -53,6 +60,8 @@ class Repairer:
         self._member = member
         self._archiver = archiver
         self._repairing = False
+        self._reconciled = False
+        """Whether this reign has mended what its predecessor may have done for want of a page."""
         self._missing = 0
         self._seen: bytes | None = None
         """The report of damage that was last dealt with. None makes a new primary check the store."""
@@ -85,6 +94,7 @@ class Repairer:
     async def _reign(self) -> NoReturn:
         node, identity = self._config.node, self._disk.identity
         self._seen, self._retry_at, self._pause_s = None, 0.0, _FIRST_RETRY_S
+        self._reconciled = False
         while True:
             with contextlib.suppress(StoreError, *LOST):
                 admin = await dial(node, identity, "postgres", database="enbanc")
@@ -123,6 +133,10 @@ class Repairer:
 
     async def _examine(self, admin: Connection, database: Database, *, suspect: bool) -> None:
         await _forbid_truncation(admin)
+        if not self._reconciled:
+            await _drop_superseded_rows(admin)
+            await _rebuild_broken_indexes(admin)
+            self._reconciled = True
         if not (suspect or await checking.losses(database, rest=_REST)):
             self._missing = 0
             return
@@ -183,6 +197,15 @@ async def _forbid_truncation(admin: Connection) -> None:
     """Vacuum would cut a blank last page off on all three nodes, and each would then count as damaged."""
     for (table,) in await fetch(admin, _TRUNCATED):
         await admin.execute(f"ALTER TABLE {table} SET (vacuum_truncate = off, toast.vacuum_truncate = off)")
+
+
+async def _drop_superseded_rows(admin: Connection) -> None:
+    """A primary that lacked a row may have inserted a newer one. This node would then have both."""
+    for table in layout(MIGRATIONS).values():
+        if table.name in _UPSERTED:
+            async with admin.transaction():
+                await admin.execute("SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = off")
+                await admin.execute(_SUPERSEDED.format(table=table.name, key=", ".join(table.key)))
 
 
 async def _rebuild_broken_indexes(admin: Connection) -> None:
