@@ -13,9 +13,10 @@ from enbanc.domain.session import Session
 from enbanc.store import Damaged, Store, StoreError, backups, open_store, repair
 from enbanc.store.accounts import key_id
 from enbanc.store.inventory import Loss
+from enbanc.store.sessions import Conditions
 from enbanc.store.standing import ServerId, Standings
 from tests.store.harm import lose, unrepaired
-from tests.store.samples import ROSTER, accepts, append, claim, create, roster, tokens
+from tests.store.samples import ROSTER, accepts, append, claim, create, request, roster, tokens
 from tests.store.server import Server
 
 TEXT = list(range(1000, 1610))
@@ -88,6 +89,14 @@ async def test_a_row_comes_back_as_it_last_was(
     assert await store.registry.get("retention") == b"new"
     assert await store.precedents.ids() == [precedent.id] * lost_first
     assert await store.ledger.leases() == []
+
+
+@pytest.mark.parametrize("table", ["keys", "rosters"])
+async def test_a_start_takes_no_lost_row_for_a_revoked_one(store: Store, address: str, table: str) -> None:
+    key = await store.accounts.add_key((await store.accounts.add_user("Ann", "firm-00")).id)
+    await lose(store, address, table)
+    with pytest.raises(Damaged):
+        await store.sessions.create(request(), conditions=Conditions(key_id=key_id(key)))
 
 
 async def test_an_open_session_goes_on_under_a_new_owner_only(

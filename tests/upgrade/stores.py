@@ -21,6 +21,7 @@ from enbanc.client import ApiError, Client, Commit
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm
 from enbanc.lab.home import Home
+from enbanc.wire.frames import VERSION
 
 FIRMS = Conditions((Firm(weight=1, pass_ms=25), Firm(weight=2, pass_ms=25)))
 PROMPT = "The Supplier’s war\u00adranty: the Licensee shall "
@@ -124,6 +125,8 @@ def assert_an_old_worker_is_named(cluster: Cluster, released: dict[str, str]) ->
     file.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
     source = Path(released["PYTHONPATH"], "enbanc/wire/frames.py").read_text()
     [version] = re.findall(r"^VERSION = (\d+)$", source, re.MULTILINE)
+    if int(version) == VERSION:
+        return
     named, command = (
         rf"speaking version {version} of the protocol, not \d+: firm-01\.",
         [sys.executable, "-m", "enbanc"],
@@ -146,6 +149,7 @@ def upgrade(folder: Path, released: dict[str, str], store: str) -> None:
         enbanc("store", "backup", removals, "--removals-only", "--store", address, env=released)
     with Cluster(folder, FIRMS) as cluster:
         assert_whole(cluster, seen)
+        enbanc("store", "check", "--store", address, env={})
         enbanc("audit", seen.open, "--dir", folder, env={})
         assert_an_old_worker_is_named(cluster, released)
 

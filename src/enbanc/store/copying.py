@@ -10,11 +10,9 @@ import msgspec
 from enbanc.store.database import Batch, Database, Reader, Row, Statement, same
 from enbanc.store.inventory import lost_entries, unlisting
 from enbanc.store.layout import SESSION_ID, Layout, Table
-from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.migrations.inventory import LISTED, SINCE
+from enbanc.store.migrations.inventory import LISTED
 from enbanc.store.registry import Registry
-from enbanc.store.schema import version
-from enbanc.store.stamps import OWN, document
+from enbanc.store.stamps import OWN, document, table_names
 from enbanc.store.uptime import MINUTES, Uptime
 
 Progress = Callable[[int], None]
@@ -290,7 +288,7 @@ async def _copy(source: Reader, target: Database, table: Table, overrule: Iterab
 async def _read(source: Reader, table: Table, columns: list[str]) -> AsyncIterator[Sequence[Row]]:
     """With lost rows, if the inventory repeats these columns. A gap would undo a removal, or feign one."""
     listing = LISTED.get(table.name)
-    if listing and {*columns} <= {listing.key, *listing.kept} and await version(source, MIGRATIONS) >= SINCE:
+    if listing and {*columns} <= {listing.key, *listing.kept} and "inventory" in await table_names(source):
         repeated = ", ".join("id" if name == listing.key else name for name in columns)
         async for rows in lost_entries(source, repeated, [table.name]):
             if rows:

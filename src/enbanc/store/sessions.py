@@ -102,8 +102,12 @@ class Sessions:
         proofs = lost_row("sessions"), lost_row("sessions", "$2", by="once")
         for session in await self._find(earlier, proofs, session_id, once):
             return session, session.id == session_id
-        [(unbarred, valid, usable)] = await self._database.read(
-            f"SELECT {_UNBARRED}, {_KEY_VALID}, EXISTS (SELECT 1 FROM rosters WHERE {roster})", *checked
+        [(unbarred, valid, usable)] = await read_whole(
+            self._database,
+            f"""SELECT {_UNBARRED} AS unbarred, {_KEY_VALID} AS valid,
+                       EXISTS (SELECT 1 FROM rosters WHERE {roster}) AS usable""",
+            [lost_row("keys", "$4"), lost_row("rosters", "$6")],
+            *checked,
         )
         if not unbarred:
             raise NoSuchSession(f"session {session_id} was deleted")

@@ -17,7 +17,6 @@ class Listing(NamedTuple):
     where: str = "TRUE"
 
 
-SINCE = 7
 LISTED = {
     "users": Listing("id", ("name", "firm", "email")),
     "keys": Listing("id", ("user_id", "origin", "expires_at", "revoked_at")),
