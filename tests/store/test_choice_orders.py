@@ -4,21 +4,24 @@ The model knows no versions. Each Hide is an object, and a release holds the set
 she chose it.
 """
 
+import contextlib
 import copy
+import functools
 import random
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
 from enbanc.gateway.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.models.standins import standin_tokenizer
-from enbanc.store import backups
+from enbanc.store import StoreError, Unavailable, backups
 from tests.gateway.conftest import rig_on
-from tests.gateway.rig import Rig
+from tests.gateway.rig import Client, Rig
 from tests.store.test_terms import is_all_erased
 
 SPELLINGS = {"elk": ["elk", "ELK"], "kite": ["kite", "Kite"]}
@@ -93,7 +96,36 @@ class Model:
             each.releases_in &= left
 
 
+class Outages:
+    """Starts sessions whose first write, or its answer, may be lost. Such a write may land at any time."""
+
+    def __init__(self, rig: Rig, impatient: Client, draw: random.Random) -> None:
+        self._rig, self._impatient, self._draw = rig, impatient, draw
+        self._late: list[Callable[[], Awaitable[object]]] = []
+
+    async def start(self, body: dict[str, Any]) -> Any:
+        sessions, draw = self._rig.store.sessions, self._draw
+        create, fault = sessions.create, draw.choice(["", "", "lost write", "lost answer"])
+
+        async def faulty(*arguments: Any, **options: Any) -> None:
+            self._late.append(write := functools.partial(create, *arguments, **options))
+            if fault == "lost answer":
+                await write()
+            raise Unavailable(fault)
+
+        if self._late and draw.random() < 0.5:
+            with contextlib.suppress(StoreError):
+                await draw.choice(self._late)()
+        sent = {"json": body, "headers": {"Idempotency-Key": draw.randbytes(8).hex()}}
+        if fault:
+            with patch.object(sessions, "create", faulty):
+                await self._impatient.call("POST", "/v1/sessions", 504, **sent)
+        return await self._rig.user.call("POST", "/v1/sessions", 201, **sent)
+
+
 async def play(rig: Rig, model: Model, pending: list[Request], draw: random.Random) -> None:
+    impatient = Client(rig.http, await rig.gateway(store_wait_s=0), rig.user.key)
+    outages = Outages(rig, impatient, random.Random(repr(draw.getstate())))
     for _ in range(_STEPS):
         hide, release = ({term for term in SPELLINGS if draw.random() < share} for share in (0.15, 0.3))
         mask = await rig.user.releasing(*(draw.choice(SPELLINGS[term]) for term in sorted(release)))
@@ -110,11 +142,13 @@ async def play(rig: Rig, model: Model, pending: list[Request], draw: random.Rand
         for request in [pending[-1]] * (draw.random() < 0.6) + [draw.choice(pending)] * (draw.random() < 0.6):
             if request.body["parent"] not in (None, *model.places):
                 request.body["parent"] = None
-            session = await rig.user.call("POST", "/v1/sessions", 201, json=request.body)
+            session = await outages.start(request.body)
             await rig.store.sessions.cancel(session["id"])
             [scopes] = (await rig.store.scopes.of([session["id"]])).values()
             clear = set(SPELLINGS) & set(session["masking"]["prompt"].split())
             model.land(request, session["id"], clear, len(scopes))
+            stored = await rig.store.database.read("SELECT id FROM sessions")
+            assert {each for (each,) in stored} == model.places.keys()
 
 
 @pytest.mark.parametrize("seed", range(3))

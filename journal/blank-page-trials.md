@@ -1,0 +1,37 @@
+# Trying to break the inventory and the archive
+
+A model that wrote neither ran three firms with twelve lawyers' drafts, an operator's enrolments, revocations and precedents, and two readers, who compared each answer with what had been confirmed.
+It blanked pages of the running primary in 28 rounds, some with a vacuum or a failover, and deleted rows of SQLite by SQL in 16. Each round had to end with every fact right, unaided on the replicated store.
+Reads of lost rows held, but for two cases. **Writes** were the gap: the design had asked only what a read sees.
+
+| Found | By | Fix |
+| --- | --- | --- |
+| Once a blank page was used again, a write by key reached another's row, in 12 of 16 tables. A sign-in returned **another user** | Reading, then `test_stale_indexes.py` | Writes recheck the row as reads do. The test tries each table |
+| `DELETE FROM session_scopes` fired the trigger that erases Hides, and no copy was then accepted | SQLite's last round | Only a tombstone erases a scope |
+| A write that finds no row on a blank page changes only the inventory. The standby then takes over *with* the page: a **revoked key worked again**, and an ended session stayed at 503 for good | Two rounds that never recovered | `store/missed_writes.py`. A key's entry is read with it. Withdrawals and the admin's deletions refuse a lost row |
+| An upsert likewise left two rows with one key, and every repair then failed in `REINDEX` | Reasoning from the last | A new primary keeps the newer row, and checks its indexes |
+| The primary had dropped an index's entry for the blank page, so the successor's list lacked a session that the proof found by id | One answer | The proof compares the inventory with the list itself |
+| A restore took a later state's lost tombstone for no deletion, and its lost precedent for a withdrawal | Losing each table before a restore | Copies take such rows from the inventory |
+| A key that was lost between its check and the session's write gave 401 | Nine answers | That path proves its reads too |
+
+Two other designs for missed writes were not built. Logging the blank page, so that every node loses it and the archive alone repairs, would spare the usual failover but not one after a crash.
+Refusing every such write would stop a whole batch of commits for one session's ending, and would delay a revocation.
+
+## Are the changed fault tests as strict?
+
+| Test | Verdict |
+| --- | --- |
+| The two raw queries of `test_pages.py`, now `test_lost_pages.py` | Stricter, since it demands every answer and equal counts on all nodes. But the first answers after the harm, the old test's very point, were not compared. They are now |
+| `test_a_record_that_nothing_vouches_for_is_not_trusted`, and the record that ends in a later timeline | As strict. They were expected failures. They now accept "unverified", but go on to demand that another seal condemns the wrong bit |
+| The other tests of outcomes | The same assertions after a trusted first seal, and three more that the result is verified or not |
+| The model of elections | The same seeds and faults. Its upgrades from 0.2.0 went with nothing in their place, so [a guard and its test](bug-loss-3-timelines.md) were added |
+| The model of choices | Wider, but it had dropped lost writes, lost answers and late landings. They are back |
+| Restores and damaged texts | As strict. The two deleted tests were of mechanisms that are gone |
+| Upgrades | `test_stores.py` lacked 0.3.0, and has it now |
+
+## Left
+
+- Pages of text that a deletion missed stay on the successor's disk. No read or backup reaches them.
+- If a session's reference to its Hides is on a blank page when the last other session that shares them is deleted, they are lost, and its continuations get 503.
+- A search, or the list of matters, can miss a session between such a failover and the check of the indexes.
+- While a user's row is lost, a backup fails on a foreign key. Repair first.
