@@ -17,6 +17,12 @@ Reads of lost rows held, but for two cases. **Writes** were the gap: the design 
 Two other designs for missed writes were not built. Logging the blank page, so that every node loses it and the archive alone repairs, would spare the usual failover but not one after a crash.
 Refusing every such write would stop a whole batch of commits for one session's ending, and would delay a revocation.
 
+With a file in place of all three archives, 2.2 GB of log went by under load with no commit lost, each node's folder stayed under 1.9 GB, and `store status` exited with 1. The archives were back 15 s after the files went.
+A standby that returned with no seal and a wrong outcome, just as the primary died, did not lead, and copied again.
+
+Stores, backups and records of all four releases, with open, masked and deleted sessions, opened whole in place and through a restore, on SQLite and on the replicated store.
+Schema 7 took 0.8 to 1.8 s on SQLite and 2.7 to 4.8 s on the replicated store, for 10,000 sessions of 60 words that 0.3.0 had made, a third of them masked. Those are three runs each, on 32 cores with a load average of 48 to 126.
+
 ## Are the changed fault tests as strict?
 
 | Test | Verdict |

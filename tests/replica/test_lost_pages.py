@@ -16,7 +16,7 @@ from enbanc.models.standins import standin_tokenizer
 from enbanc.replica.fitness import problems
 from enbanc.replica.status import survey
 from enbanc.store import open_store, repair
-from enbanc.store.postgres.servers import dial
+from enbanc.store.postgres.servers import LOST, dial
 from enbanc.wire.credentials import Role
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Rig
@@ -210,7 +210,10 @@ async def test_a_primary_that_has_lost_a_page_makes_way_at_the_first_read(
     reads, _ = await populate(rig)
     right = await answers(reads)
     primary, seen = await spoil(trio, harm, "pages")
-    await vacuum(trio, primary, "(DISABLE_PAGE_SKIPPING) pages")
+    try:
+        await vacuum(trio, primary, "(DISABLE_PAGE_SKIPPING) pages")
+    except LOST:
+        assert seen()
     found = await answers(reads)
     assert_none_wrong(reads, found, right)
     assert any(is_refusal(*each) for each in found) or seen()

@@ -140,16 +140,21 @@ def assert_an_old_worker_is_named(cluster: Cluster, released: dict[str, str]) ->
             worker.kill()
 
 
+def store_of(folder: Path) -> str:
+    """Its ports change with each start."""
+    return tomllib.loads((folder / "config/gateway-0.toml").read_text())["store"]
+
+
 def upgrade(folder: Path, released: dict[str, str], store: str) -> None:
     backup, removals = folder / "backup", folder / "removals"
     with Cluster(folder, FIRMS, ["--store", store], released) as cluster:
         seen = furnish(cluster)
-        address = tomllib.loads((folder / "config/gateway-0.toml").read_text())["store"]
+        address = store_of(folder)
         enbanc("store", "backup", backup, "--store", address, env=released)
         enbanc("store", "backup", removals, "--removals-only", "--store", address, env=released)
     with Cluster(folder, FIRMS) as cluster:
         assert_whole(cluster, seen)
-        enbanc("store", "check", "--store", address, env={})
+        enbanc("store", "check", "--store", store_of(folder), env={})
         enbanc("audit", seen.open, "--dir", folder, env={})
         assert_an_old_worker_is_named(cluster, released)
 
