@@ -46,7 +46,10 @@ class Relay:
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while data := await reader.read(1 << 16):
                 await self.open[way].wait()
-                writer.write(data)
+                writer.write(await self.pass_on(data))
+
+    async def pass_on(self, data: bytes) -> bytes:
+        return data
 
 
 class Consortium:
