@@ -29,13 +29,19 @@ class Firm:
         self.court, self.running = court, []
         self.addresses = [f"127.0.0.1:{ports.reserve()}" for _ in range(3)]
 
-    def start(self, server: int, firm: str = "a", addresses: list[str] | None = None) -> Running:
+    def start(
+        self,
+        server: int,
+        firm: str = "a",
+        addresses: list[str] | None = None,
+        exchange: Exchange | None = None,
+    ) -> Running:
         settings = {"identity": "", "models": ["m"], "coordinators": ["c:1"]}
         config, told = (
             WorkerConfig(firm=firm, server=server, twins=addresses or self.addresses, **settings),
             [],
         )
-        twins = Twins(config, Exchange({}, Tuning()), told.append, lambda: None, lambda: True)
+        twins = Twins(config, exchange or Exchange({}, Tuning()), told.append, lambda: None, lambda: True)
         twins.trust(self.court.credentials.firms_root.pem())
         task = asyncio.create_task(twins.run(self.court.issue(Role.FIRM, firm)))
         self.running.append(Running(twins, task, told))

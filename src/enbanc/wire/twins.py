@@ -1,6 +1,6 @@
 """What a firm's servers tell each other, on its own network. No coordinator sees any of it."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import numpy as np
@@ -12,7 +12,15 @@ from enbanc.wire.work import Count
 
 MAX_TWINS = 63
 """A set of them is the bits of one number."""
-MAX_MESSAGE = 1 << 30
+MAX_MESSAGE = 64 << 20
+MAX_IN_BEAT = 128 << 10
+"""A parcel with more bytes of states sends them on a pipe."""
+MAX_ANNOUNCED = 4 << 30
+"""The most bytes of states that a server awaits from one twin. An honest one's window is less."""
+PIPES = 2
+PIPE_MARK = b"P"
+"""A pipe's first byte, before TLS, whose own first byte is never this. It is also the answer to a ticket."""
+TICKET_BYTES = 16
 
 WANT = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4")])
 """Send this session's states from `start` on, as they come, or with `NONE` stop. The slot is the asker's."""
@@ -21,12 +29,18 @@ RUN = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4"), ("end", "<
 
 Twin = Annotated[int, Meta(ge=0, lt=MAX_TWINS)]
 _Seconds = Annotated[float, Meta(ge=0, le=3600)]
+if TYPE_CHECKING:
+    _Buffer = bytes | memoryview
+else:  # msgspec encodes either, but decodes only one.
+    _Buffer = bytes
 
 
 class Greeting(msgspec.Struct, tag=1):
     """The first message. A server sends only on the connections that it has dialled."""
 
     server: Twin
+    ticket: bytes = b""
+    """From the server that dialled: random bytes that its pipes will show."""
 
 
 class Wants(msgspec.Struct, array_like=True, gc=False):
@@ -45,9 +59,11 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     dtype: Annotated[str, Meta(pattern=r"^[<>|][fiu]\d$")]
     shape: tuple[Count, ...]
     """Of `states`. The first axis is the token."""
-    states: bytes
+    states: _Buffer
     wait_s: _Seconds = 0.0
     """Injected: how long it queues for its sender's port."""
+    piped: Count = 0
+    """If above 0, `states` are sent empty, and this many bytes come on the next pipe in turn."""
 
 
 class Beat(msgspec.Struct, tag=2, omit_defaults=True):

@@ -18,7 +18,7 @@ from enbanc.models.base import Model, States, Stretches
 from enbanc.tuning import Tuning
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.forest import NONE
-from enbanc.wire.twins import MAX_TWINS, RUN, WANT, Beat, Parcel, Wants, records
+from enbanc.wire.twins import MAX_IN_BEAT, MAX_TWINS, RUN, WANT, Beat, Parcel, Wants, records
 from enbanc.wire.window import Window
 from enbanc.worker import containment
 from enbanc.worker.cache import Chore
@@ -27,6 +27,8 @@ from enbanc.worker.twins import books
 
 _UNIT_BYTES = 128 << 10
 """A window counts a token once for each of these, so at most 2 GiB is on its way to a twin."""
+_PARCEL_BYTES, _MOST_PARCELS = 16 << 20, 16
+"""Of a mirror's states for one twin in one sending. Packing them delays a pass's answers."""
 _SHUNNED_S = 60.0
 _MOST_WAITING = 4096
 
@@ -133,17 +135,9 @@ class Exchange:
         self._subscribe()
         chores: list[Chore] = []
         for mirror in self._mirrors.values():
-            forest, units = mirror.forest, _units(mirror.model.state_bytes)
-            room = np.zeros(MAX_TWINS, np.int64)
-            for number, twin in self._twins.items():
-                room[number] = twin.window.room // units
-            runs, stretches, places = books.due_runs(forest.slots, mirror.books, forest.tokens, room)
-            for place in set(places.tolist()):
-                twin, chosen = self._twins[place & 63], places == place
-                part = Stretches(forest.tokens, stretches[chosen])
-                twin.window.spend(part.size * units)
-                chores.append(partial(_pack, mirror.model, part, place >> 6, runs[chosen], twin.packed))
-                twin.unsent.append(part.size * units)
+            for _ in range(_MOST_PARCELS):
+                if not self._fill_parcels(mirror, chores):
+                    break
         self._sent_at = now if chores else self._sent_at
         return chores
 
@@ -156,6 +150,23 @@ class Exchange:
             waited = [min(max(now - arrived_at, 0), 3600) for arrived_at in twin.taken]
             beat, twin.taken, twin.wants = Beat(next_s, waited, twin.wants, packed), [], []
             yield number, beat
+
+    def _fill_parcels(self, mirror: Mirror, chores: list[Chore]) -> bool:
+        """Add the chores that pack a parcel for each twin. Returns whether more may be due."""
+        forest, units = mirror.forest, _units(mirror.model.state_bytes)
+        room, most = np.zeros(MAX_TWINS, np.int64), -(-_PARCEL_BYTES // (mirror.model.state_bytes or 1))
+        for number, twin in self._twins.items():
+            room[number] = min(twin.window.room // units, most)
+        runs, stretches, places = books.due_runs(forest.slots, mirror.books, forest.tokens, room)
+        sizes = 0
+        for place in set(places.tolist()):
+            twin, chosen = self._twins[place & 63], places == place
+            part = Stretches(forest.tokens, stretches[chosen])
+            twin.window.spend((size := part.size) * units)
+            chores.append(partial(_pack, mirror.model, part, place >> 6, runs[chosen], twin.packed))
+            twin.unsent.append(size * units)
+            sizes += size
+        return sizes >= most
 
     def _ask(self, number: int, model: str, feed: int, wants: Records) -> None:
         self._twins[number].wants.append(Wants(model, feed, wants.tobytes()))
@@ -211,5 +222,5 @@ def _pack(model: Model, part: Stretches, feed: int, runs: Records, packed: deque
     try:
         states = model.export(part)
     finally:
-        shape, dtype = states.shape, states.dtype.str
-        packed.append(Parcel(model.fingerprint, feed, runs.tobytes(), dtype, shape, states.tobytes()))
+        data = states.tobytes() if states.nbytes <= MAX_IN_BEAT else states.ravel().view(np.uint8).data
+        packed.append(Parcel(model.fingerprint, feed, runs.tobytes(), states.dtype.str, states.shape, data))

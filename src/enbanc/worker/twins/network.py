@@ -8,6 +8,8 @@ Each beat says when the next is due. A twin that misses that is reported as froz
 
 import asyncio
 import math
+import secrets
+import socket
 import time
 from collections.abc import Callable
 from typing import NoReturn
@@ -23,7 +25,8 @@ from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.dialling import dial
 from enbanc.wire.errors import ProtocolError
 from enbanc.wire.link import Frozen, Linked
-from enbanc.wire.twins import MAX_MESSAGE, Beat, Greeting
+from enbanc.wire.twins import MAX_IN_BEAT, MAX_MESSAGE, TICKET_BYTES, Beat, Greeting, Parcel
+from enbanc.worker.twins import bulk
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.port import Port
 
@@ -56,6 +59,8 @@ class Twins:
         self._root: asyncio.Queue[bytes] = asyncio.Queue(1)
         self.outgoing: dict[int, _Outgoing] = {}
         self.incoming: dict[int, _Incoming] = {}
+        self.inflows: dict[bytes, bulk.Inflow] = {}
+        """By ticket."""
         self._timer: asyncio.TimerHandle | None = None
         self._promised_until = self._overrun_at = -math.inf
         self._passing = False
@@ -70,11 +75,18 @@ class Twins:
         if not config.twins:
             return
         guard = Guard(Credentials(credentials.folder, Role.FIRM, await self._root.get()), (Role.FIRM,))
-        listener = await self._listen(guard)
+        listener = await self._listen()
         try:
             async with asyncio.TaskGroup() as group:
                 for number in set(range(len(config.twins))) - {config.server}:
                     group.create_task(self._dial(number, guard))
+                while True:
+                    try:
+                        connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    except OSError:  # out of descriptors, or the peer has gone
+                        await asyncio.sleep(_IDLE_S)
+                    else:
+                        group.create_task(self._admit(connection, guard))
         finally:
             listener.close()
             for channel in list(self.incoming.values()):
@@ -124,8 +136,12 @@ class Twins:
         if number not in self._exchange.linked:  # Ours will soon be open too, and it will ask again.
             return
         self._exchange.hear(number, beat, now)
-        self._port.receive(number, beat, now)
-        if beat.wants or beat.parcels:
+        if beat.wants:
+            self._wake()
+
+    def receive(self, number: int, parcels: list[Parcel]) -> None:
+        if number in self._exchange.linked:
+            self._port.receive(number, Beat(0, parcels=parcels), time.monotonic())
             self._wake()
 
     def miss(self, number: int) -> bool:
@@ -135,22 +151,39 @@ class Twins:
             self._tell(Frozen(number))
         return linked
 
-    async def _listen(self, guard: Guard) -> asyncio.Server:
+    async def _listen(self) -> socket.socket:
         where, complaint = self.config.twins[self.config.server], ""
         while True:
             try:
-                return await asyncio.get_running_loop().create_server(
-                    lambda: _Incoming(self, guard, self._tuning),
-                    *address.split(where),
-                    ssl=guard.credentials.for_twins,
-                    ssl_handshake_timeout=10,
+                found = await asyncio.get_running_loop().getaddrinfo(
+                    *address.split(where), type=socket.SOCK_STREAM
                 )
+                listener = socket.create_server(found[0][4], family=found[0][0])
+                listener.setblocking(False)
+                return listener
             except OSError as error:
                 if complaint != (complaint := str(error)):
                     _log.error(
                         "twins cannot connect, so texts are read twice", listen=where, reason=complaint
                     )
             await asyncio.sleep(_RETRY_S)
+
+    async def _admit(self, connection: socket.socket, guard: Guard) -> None:
+        context = guard.credentials.for_twins
+        with connection:  # Whoever keeps it detaches it.
+            try:
+                async with asyncio.timeout(bulk.OPEN_S):
+                    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    if await bulk.is_pipe(connection):
+                        await bulk.admit(connection, context, self.inflows)
+                    else:
+                        await asyncio.get_running_loop().connect_accepted_socket(
+                            lambda: _Incoming(self, guard, self._tuning),
+                            socket.socket(fileno=connection.detach()),
+                            ssl=context,
+                        )
+            except (OSError, ProtocolError) as error:
+                _log.debug("a connection to the twins' port is refused", reason=repr(error))
 
     async def _dial(self, number: int, guard: Guard) -> NoReturn:
         await dial(self.config.twins[number], lambda: _Outgoing(self, guard, number))
@@ -170,7 +203,7 @@ class Twins:
         now = time.monotonic()
         for number, beat in list(self._exchange.beats(now, next_s, parcels=not self._passing)):
             self._port.send(beat, now)
-            self.outgoing[number].send(beat)
+            self.outgoing[number].send_beat(beat)
         self._promised_until = now + next_s
         self._timer = asyncio.get_running_loop().call_later(next_s, self._renew)
 
@@ -189,11 +222,18 @@ class _Line(Channel[Greeting | Beat]):
 class _Outgoing(_Line):
     def __init__(self, twins: Twins, guard: Guard, number: int) -> None:
         super().__init__(twins, guard)
-        self._number = number
+        self._number, self._ticket = number, secrets.token_bytes(TICKET_BYTES)
+        self._outflow = bulk.Outflow(self, twins.config.twins[number], guard.credentials.client, self._ticket)
+
+    def send_beat(self, beat: Beat) -> None:
+        for parcel in beat.parcels:
+            if len(parcel.states) > MAX_IN_BEAT:
+                self._outflow.divert(parcel)
+        self.send(beat)
 
     def on_open(self) -> None:
         if self.is_of_firm():
-            self.send(Greeting(self._twins.config.server))
+            self.send(Greeting(self._twins.config.server, self._ticket))
 
     def on_message(self, message: Greeting | Beat) -> None:
         if message != Greeting(self._number):
@@ -202,6 +242,7 @@ class _Outgoing(_Line):
         self._twins.review(self._number)
 
     def on_close(self, reason: str) -> None:
+        self._outflow.close()
         if self._twins.outgoing.get(self._number) is self:
             del self._twins.outgoing[self._number]
             self._twins.review(self._number)
@@ -212,6 +253,7 @@ class _Incoming(_Line):
         super().__init__(twins, guard)
         self._grace_s = tuning.beat_grace_s
         self._number: int | None = None
+        self._ticket, self._inflow = b"", bulk.Inflow(self, self._arrive)
         self._alarm: asyncio.TimerHandle | None = None
         self._missed_at = -math.inf
 
@@ -225,11 +267,13 @@ class _Incoming(_Line):
                 twins.false_alarms += self.heard_at - self._missed_at < _FALSE_S
                 self._missed_at = -math.inf
                 twins.hear(self._number, message, self.heard_at)
+                self._inflow.expect(message.parcels, self.heard_at)
                 self._expect(next_s + self._grace_s)
             case Greeting(number) if self._number is None and config.server != number < len(config.twins):
                 if former := twins.incoming.get(number):
                     former.close("it has connected again")
                 self._number, self.frames.max_message, twins.incoming[number] = number, MAX_MESSAGE, self
+                self._ticket, twins.inflows[message.ticket] = message.ticket, self._inflow
                 self.send(Greeting(config.server))
                 twins.review(number)
             case _:
@@ -238,9 +282,15 @@ class _Incoming(_Line):
     def on_close(self, reason: str) -> None:
         if self._alarm:
             self._alarm.cancel()
+        self._inflow.close()
         if self._number is not None:
             del self._twins.incoming[self._number]
+            self._twins.inflows.pop(self._ticket, None)
             self._twins.review(self._number)
+
+    def _arrive(self, parcels: list[Parcel]) -> None:
+        assert self._number is not None
+        self._twins.receive(self._number, parcels)
 
     def _expect(self, within_s: float, *, last: bool = False) -> None:
         if self._alarm:

@@ -1,0 +1,188 @@
+"""Large states go beside the beats, in order, to a twin alone, and a fault there only ends the link."""
+
+import asyncio
+import ssl
+import threading
+import time
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+
+from enbanc.lab.bench.twins import mirror_of
+from enbanc.models.base import Model
+from enbanc.tuning import Tuning
+from enbanc.wire import address
+from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.link import Linked
+from enbanc.wire.twins import MAX_ANNOUNCED, PIPE_MARK, TICKET_BYTES, Beat, Parcel
+from enbanc.worker.cache.chores import run_chores
+from enbanc.worker.twins import books, bulk
+from enbanc.worker.twins.exchange import Exchange
+from tests.coordinator.court import until
+from tests.worker.test_twin_network import Firm, firm, linked  # noqa: F401
+
+SESSIONS, TOKENS = 3, 400
+
+
+class Wide(Model):
+    """Every number in its states depends on the token and on its place in the row."""
+
+    fingerprint, state_bytes = "wide", 64 << 10
+
+    def __init__(self) -> None:
+        self.got: list[tuple[int, int, int, bool]] = []
+        self.largest = 0
+
+    def probabilities(self, handle, prefix):
+        raise AssertionError("nothing is scored")
+
+    def save(self, handle, prefix, start):
+        return prefix[start:, None] * 100_000 + np.arange(self.state_bytes // 4, dtype=np.int32)
+
+    def extend(self, handle, prefix, start, states):
+        self.got.append(
+            (handle, start, len(prefix), np.array_equal(states, self.save(handle, prefix, start)))
+        )
+
+    def absorb(self, stretches, states):
+        self.largest = max(self.largest, states.nbytes)
+        super().absorb(stretches, states)
+
+
+class Pair:
+    """Server 1 wants all that server 0 has read."""
+
+    def __init__(self, servers: Firm) -> None:
+        self.firm, self.model = servers, Wide()
+        spare = mirror_of(self.model, 0, 1, 2).forest
+        books.warm(spare.slots, spare.tokens)
+        self.mirrors = [mirror_of(self.model, at, SESSIONS, TOKENS + 1) for at in range(2)]
+        self.exchanges = [Exchange({0: mirror}, Tuning()) for mirror in self.mirrors]
+        self.servers = [servers.start(at, exchange=self.exchanges[at]) for at in range(2)]
+        self.read = self.mirrors[0].forest.slots["read"]
+
+    async def run_until(self, condition: Callable[[], object]) -> None:
+        def step() -> object:
+            for server, exchange in zip(self.servers, self.exchanges, strict=True):
+                server.twins.deliver()
+                run_chores(exchange.take(time.monotonic(), 1.0) + exchange.give(time.monotonic()))
+                server.twins.flush()
+            return condition()
+
+        await until(step)
+
+    async def hand_over(self, tokens: int) -> None:
+        """Up to this many of each session."""
+        self.read[:] = tokens
+        await self.run_until(lambda: self.exchanges[1].taken == SESSIONS * tokens)
+        ends = dict.fromkeys(range(1, SESSIONS + 1), 0)
+        for handle, start, end, is_right in self.model.got:
+            assert (start, is_right) == (ends[handle], True)
+            ends[handle] = end
+
+    @property
+    def losses(self) -> list[int]:
+        return [server.told.count(Linked(frozenset())) for server in self.servers]
+
+
+@pytest.fixture
+async def pair(firm: Firm) -> Pair:  # noqa: F811
+    pair = Pair(firm)
+    await until(lambda: all(map(linked, pair.servers)))
+    return pair
+
+
+def pipe_threads() -> int:
+    return sum(thread.name.startswith("pipe") for thread in threading.enumerate())
+
+
+async def test_large_states_arrive_whole_in_bounded_parcels(pair: Pair) -> None:
+    await pair.hand_over(TOKENS)
+    assert pair.model.largest == 16 << 20
+    assert pair.losses == [0, 0]
+    assert pipe_threads()
+    pair.servers[0].task.cancel()
+    await until(lambda: not pipe_threads())
+
+
+async def test_small_states_open_no_pipe(pair: Pair) -> None:
+    pair.read[0] = 2
+    await pair.run_until(lambda: pair.model.got)
+    assert pair.model.got == [(1, 0, 2, True)]
+    assert not pair.servers[0].twins.outgoing[1]._outflow._tasks
+
+
+async def test_beats_pass_a_slow_parcel_and_later_parcels_do_not(pair: Pair, monkeypatch) -> None:
+    gate, write, writes = threading.Event(), bulk._write, []
+    monkeypatch.setattr(
+        bulk, "_write", lambda *a: (writes.append(1) or len(writes) > 1 or gate.wait(20), write(*a))
+    )
+    waiting = pair.servers[1].twins.incoming[0]._inflow._waiting
+    try:
+        for count, tokens in enumerate((50, 100, 101), 1):  # one for each pipe, then one in a beat
+            pair.read[0] = tokens
+            await pair.run_until(lambda count=count: len(waiting) >= count)
+        await pair.run_until(lambda: waiting[1][1].done)
+        assert not pair.model.got
+    finally:
+        gate.set()
+    await pair.hand_over(101)
+    assert pair.losses == [0, 0]
+
+
+def cut(tls: ssl.SSLSocket, load) -> None:
+    tls.sendall(load.rest[:100_000])
+    raise ConnectionError
+
+
+def corrupt(tls: ssl.SSLSocket, load) -> None:
+    super(ssl.SSLSocket, tls).sendall(b"\x17\x03\x03\x00\x40" + bytes(64))
+
+
+@pytest.mark.parametrize("fault", [cut, corrupt, lambda *_: None], ids=["cut", "corrupt", "stalled"])
+async def test_a_broken_pipe_ends_the_link_and_the_next_link_carries_on(
+    pair: Pair, monkeypatch, fault
+) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr(bulk, "_write", fault)
+        patch.setattr(bulk, "STALLED_S", 60 if fault in (cut, corrupt) else 0.2)
+        pair.read[:] = 10
+        await pair.run_until(lambda: all(pair.losses))
+        assert not pair.model.got
+    await pair.hand_over(10)
+
+
+async def test_a_twin_cannot_announce_more_than_the_limit(pair: Pair) -> None:
+    parcel = Parcel("wide", 0, b"", "|u1", (1 << 30,), b"", piped=1 << 30)
+    line = pair.servers[1].twins.incoming[0]
+    pair.servers[0].twins.outgoing[1].send(Beat(1, parcels=[parcel] * ((MAX_ANNOUNCED >> 30) + 1)))
+    assert "more states than" in await line.ended
+
+
+def credentials_of(servers: Firm, name: str) -> Credentials:
+    root = servers.court.credentials.firms_root.pem()
+    return Credentials(servers.court.issue(Role.FIRM, name).folder, Role.FIRM, root)
+
+
+@pytest.mark.parametrize("wrong", ["nothing", "ticket", "firm"])
+async def test_a_pipe_needs_its_links_ticket_and_certificate(pair: Pair, wrong: str) -> None:
+    line = pair.servers[0].twins.outgoing[1]
+    credentials = credentials_of(pair.firm, "b") if wrong == "firm" else line.guard.credentials
+    reader, writer = await asyncio.open_connection(*address.split(pair.firm.addresses[1]))
+    writer.write(PIPE_MARK)
+    await writer.start_tls(credentials.client)
+    writer.write((bytes(TICKET_BYTES) if wrong == "ticket" else line._ticket) + b"\0")
+    assert await reader.read(1) == (PIPE_MARK if wrong == "nothing" else b"")
+    writer.transport.abort()
+
+
+async def test_no_state_goes_to_another_firm_that_has_taken_the_address(pair: Pair) -> None:
+    own = pair.servers[1].twins.outgoing[0].guard.credentials
+    other = credentials_of(pair.firm, "b").folder
+    own.for_twins.load_cert_chain(other / "cert.pem", other / "key.pem")
+    line = pair.servers[0].twins.outgoing[1]
+    pair.read[:] = 10
+    await pair.run_until(line.ended.done)
+    assert "the certificate there is b's" in line.ended.result()
+    assert not pair.model.got
