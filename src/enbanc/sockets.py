@@ -34,6 +34,20 @@ async def open_socket(host: str, port: int, timeout_s: float | None, turn: int =
     return connection
 
 
+async def open_listeners(host: str, port: int) -> list[socket.socket]:
+    """On each of the name's addresses that can be had, not blocking. Raises OSError if none can."""
+    listeners, refusal = [], OSError()
+    for family, *_, where in await _resolve(host, port):
+        try:
+            listeners.append(socket.create_server(where, family=family))
+            listeners[-1].setblocking(False)
+        except OSError as error:
+            refusal = error
+    if not listeners:
+        raise refusal
+    return listeners
+
+
 async def _resolve(host: str, port: int) -> list[aiohappyeyeballs.AddrInfoType]:
     try:
         try:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 
 import numpy as np
+import psutil
 import pytest
 
 from enbanc.lab.bench.twins import mirror_of
@@ -18,6 +19,7 @@ from enbanc.wire.link import Linked
 from enbanc.wire.twins import MAX_ANNOUNCED, PIPE_MARK, TICKET_BYTES, Beat, Parcel
 from enbanc.worker.cache.chores import run_chores
 from enbanc.worker.twins import books, bulk
+from enbanc.worker.twins.decrypter import SIZE
 from enbanc.worker.twins.exchange import Exchange
 from tests.coordinator.court import until
 from tests.worker.test_twin_network import Firm, firm, linked  # noqa: F401
@@ -101,9 +103,11 @@ async def test_large_states_arrive_whole_in_bounded_parcels(pair: Pair) -> None:
     await pair.hand_over(TOKENS)
     assert pair.model.largest == 16 << 20
     assert pair.losses == [0, 0]
+    decrypters = [each for each in psutil.Process().children() if "decrypter" in " ".join(each.cmdline())]
     assert pipe_threads()
+    assert decrypters
     pair.servers[0].task.cancel()
-    await until(lambda: not pipe_threads())
+    await until(lambda: not pipe_threads() and not any(each.is_running() for each in decrypters))
 
 
 async def test_small_states_open_no_pipe(pair: Pair) -> None:
@@ -114,13 +118,17 @@ async def test_small_states_open_no_pipe(pair: Pair) -> None:
 
 
 async def test_beats_pass_a_slow_parcel_and_later_parcels_do_not(pair: Pair, monkeypatch) -> None:
-    gate, write, writes = threading.Event(), bulk._write, []
-    monkeypatch.setattr(
-        bulk, "_write", lambda *a: (writes.append(1) or len(writes) > 1 or gate.wait(20), write(*a))
-    )
+    gate, write = threading.Event(), bulk._write
+
+    def hold_the_first(tls: ssl.SSLSocket, load) -> None:
+        if not any(load.rest[:4]):
+            gate.wait(60)
+        write(tls, load)
+
+    monkeypatch.setattr(bulk, "_write", hold_the_first)
     waiting = pair.servers[1].twins.incoming[0]._inflow._waiting
     try:
-        for count, tokens in enumerate((50, 100, 101), 1):  # one for each pipe, then one in a beat
+        for count, tokens in enumerate((50, 100, 101), 1):  # two on pipes, then one in a beat
             pair.read[0] = tokens
             await pair.run_until(lambda count=count: len(waiting) >= count)
         await pair.run_until(lambda: waiting[1][1].done)
@@ -132,7 +140,7 @@ async def test_beats_pass_a_slow_parcel_and_later_parcels_do_not(pair: Pair, mon
 
 
 def cut(tls: ssl.SSLSocket, load) -> None:
-    tls.sendall(load.rest[:100_000])
+    tls.sendall(SIZE.pack(len(load.rest)) + load.rest[:100_000])
     raise ConnectionError
 
 
@@ -165,23 +173,37 @@ def credentials_of(servers: Firm, name: str) -> Credentials:
     return Credentials(servers.court.issue(Role.FIRM, name).folder, Role.FIRM, root)
 
 
-@pytest.mark.parametrize("wrong", ["nothing", "ticket", "firm"])
-async def test_a_pipe_needs_its_links_ticket_and_certificate(pair: Pair, wrong: str) -> None:
-    line = pair.servers[0].twins.outgoing[1]
-    credentials = credentials_of(pair.firm, "b") if wrong == "firm" else line.guard.credentials
-    reader, writer = await asyncio.open_connection(*address.split(pair.firm.addresses[1]))
-    writer.write(PIPE_MARK)
+@pytest.mark.parametrize(
+    ("wrong", "words"),
+    [("firm", "certificate there is b's"), ("index", "another link"), ("size", "size that it announced")],
+)
+async def test_a_pipe_must_be_its_links_own(pair: Pair, wrong: str, words: str) -> None:
+    sender, line = pair.servers[0].twins.outgoing[1], pair.servers[1].twins.incoming[0]
+    credentials = credentials_of(pair.firm, "b") if wrong == "firm" else sender.guard.credentials
+    sender.send(Beat(1, parcels=[Parcel("wide", 0, b"", "|u1", (8,), b"", piped=8)]))
+    _, writer = await asyncio.open_connection(*address.split(pair.firm.addresses[1]))
+    writer.write(PIPE_MARK + sender._ticket + b"\0")
     await writer.start_tls(credentials.client)
-    writer.write((bytes(TICKET_BYTES) if wrong == "ticket" else line._ticket) + b"\0")
-    assert await reader.read(1) == (PIPE_MARK if wrong == "nothing" else b"")
+    for block in (sender._ticket + bytes([wrong == "index"]), bytes(8 + (wrong == "size"))):
+        writer.write(SIZE.pack(len(block)) + block)
+    assert words in await line.ended
     writer.transport.abort()
 
 
+@pytest.mark.parametrize("first", [PIPE_MARK + bytes(TICKET_BYTES + 1), PIPE_MARK, b"GET / HTTP/1.1\r\n\r\n"])
+async def test_a_stranger_costs_no_process_and_no_link(pair: Pair, first: bytes) -> None:
+    reader, writer = await asyncio.open_connection(*address.split(pair.firm.addresses[1]))
+    writer.write(first)
+    writer.write_eof()
+    await reader.read()
+    writer.close()
+    assert not pair.servers[1].twins.incoming[0]._inflow._tasks
+    assert pair.losses == [0, 0]
+
+
 async def test_no_state_goes_to_another_firm_that_has_taken_the_address(pair: Pair) -> None:
-    own = pair.servers[1].twins.outgoing[0].guard.credentials
-    other = credentials_of(pair.firm, "b").folder
-    own.for_twins.load_cert_chain(other / "cert.pem", other / "key.pem")
     line = pair.servers[0].twins.outgoing[1]
+    pair.servers[1].twins.incoming[0].guard.credentials.folder = credentials_of(pair.firm, "b").folder
     pair.read[:] = 10
     await pair.run_until(line.ended.done)
     assert "the certificate there is b's" in line.ended.result()

@@ -48,7 +48,7 @@ class Credentials:
 
     def __init__(self, folder: Path | str, role: Role, firms_root: bytes = b"") -> None:
         """With `firms_root` they are for a firm's servers among themselves, and trust no other node."""
-        self.folder = Path(folder)
+        self.folder, self.firms_root_pem = Path(folder), firms_root
         self.revocations = b""
         """The longest signed list seen. Grants are never taken off, so the longest is the newest."""
         self._ignored = b""

@@ -17,9 +17,9 @@ MAX_IN_BEAT = 128 << 10
 """A parcel with more bytes of states sends them on a pipe."""
 MAX_ANNOUNCED = 4 << 30
 """The most bytes of states that a server awaits from one twin. An honest one's window is less."""
-PIPES = 2
+PIPES = 3
 PIPE_MARK = b"P"
-"""A pipe's first byte, before TLS, whose own first byte is never this. It is also the answer to a ticket."""
+"""A pipe's first byte, before TLS, whose own first byte is never this."""
 TICKET_BYTES = 16
 
 WANT = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4")])

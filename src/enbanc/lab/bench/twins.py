@@ -3,7 +3,8 @@
     python -m enbanc.lab.bench.twins [--gbit-s 10] [--rounds 4] [--copy] [--python]
 
 Each server is a process with a worker's own exchange and connections. State flows in every other phase, so
-that passes with and without it see the same load on the machine.
+that passes with and without it see the same load on the machine. A first round, which opens the pipes, is
+not counted.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from sys import setswitchinterval
 from typing import NamedTuple
 
 import numpy as np
+import psutil
 import uvloop
 
 from enbanc.config import WorkerConfig
@@ -80,7 +82,9 @@ class Sample(NamedTuple):
     flows: bool
     seconds: float
     cpu_s: float
-    """Of every thread but the model's."""
+    """Of every thread but the model's, and of its decrypters."""
+    model_s: float
+    """The CPU time of the model's thread, which other programs disturb less than `seconds`."""
     tokens: int
 
 
@@ -126,23 +130,33 @@ async def _serve(config: WorkerConfig, root: bytes, options: argparse.Namespace)
         await asyncio.sleep(0.01)
     watching = asyncio.create_task(_watch(stalls.append))
     samples, lasted_s, slots, turn = [], 0.05, mirror.forest.slots, 0
-    first = int(time.monotonic() / _PHASE_S / 2 + 1) * 2  # Both processes have the one clock.
+    helpers: list[psutil.Process] = []
+    first = int(time.monotonic() / _PHASE_S / 2 + 2) * 2  # Both processes have the one clock.
     while (phase := (began := time.monotonic()) / _PHASE_S - first) < 2 * options.rounds:
-        flows, cpu_s, taken = phase >= 0 and int(phase) % 2 == 1, time.process_time(), exchange.taken
+        flows, cpu_s, taken = phase // 1 % 2 == 1, _cpu_s(helpers), exchange.taken
         if flows and not config.server and (slots["read"] - mirror.books["sent"]).sum() < _BACKLOG:
             turn = (turn + 1) % _SESSIONS
             slots["read"][turn] += min(round(options.gbit_s / 8e-9 * lasted_s / model.state_bytes), _BACKLOG)
         twins.deliver()
         chores = exchange.take(began, 1.0), exchange.give(began)
         twins.begin_pass(lasted_s)
-        cpu_s += await loop.run_in_executor(thread, run_pass, *chores)
+        model_s = await loop.run_in_executor(thread, run_pass, *chores)
         twins.end_pass()
         lasted_s = time.monotonic() - began
-        if phase >= 0 and phase % 1 * _PHASE_S > _SETTLE_S:
-            samples.append(Sample(flows, lasted_s, time.process_time() - cpu_s, exchange.taken - taken))
+        if phase < 0:
+            helpers = await loop.run_in_executor(thread, psutil.Process().children)
+        elif phase % 1 * _PHASE_S > _SETTLE_S:
+            cpu_s = _cpu_s(helpers) - cpu_s - model_s
+            samples.append(Sample(flows, lasted_s, cpu_s, model_s, exchange.taken - taken))
+    await asyncio.sleep(1)  # for the other's last pass
     running.cancel()
     watching.cancel()
     return Result(samples, max(stalls), twins.alarms)
+
+
+def _cpu_s(helpers: list[psutil.Process]) -> float:
+    """Raises psutil.Error if the link has been lost, which spoils the run."""
+    return time.process_time() + sum(sum(each.cpu_times()[:2]) for each in helpers)
 
 
 async def _watch(note: Callable[[float], None]) -> None:
@@ -164,9 +178,11 @@ def _report(sender: Result, receiver: Result) -> None:
     for name, result in (("sender", sender), ("receiver", receiver)):
         quiet, busy = ([x for x in result.samples if x.flows == flows] for flows in (False, True))
         before, after = (statistics.mean(x.seconds for x in part) for part in (quiet, busy))
+        in_cpu = statistics.mean(x.model_s for x in busy) / statistics.mean(x.model_s for x in quiet) - 1
         cores = sum(x.cpu_s for x in busy) / sum(x.seconds for x in busy)
         print(
-            f"{name}: a pass {1e3 * before:.1f} ms, then {1e3 * after:.1f} ({after / before - 1:+.1%}); "
+            f"{name}: a pass {1e3 * before:.1f} ms, then {1e3 * after:.1f} "
+            f"({after / before - 1:+.1%}, and {in_cpu:+.1%} in CPU time); "
             f"{cores / max(gb_s, 1e-3):.2f} CPU s/GB beside the model; "
             f"loop held {1e3 * result.longest_stall_s:.0f} ms at most; {result.alarms} alarms"
         )

@@ -103,9 +103,9 @@ class Cache:
         rows["pages"], rows["parents"] = self._table.ctypes.data, self._parents.ctypes.data
         return rows
 
-    def states(self, slots: I64) -> F32:
-        """A copy of the keys and values of computed slots, a row for each."""
-        states = np.empty((len(slots), self._shape.state_floats), np.float32)
+    def states(self, slots: I64, into: F32 | None = None) -> F32:
+        """A copy of the keys and values of computed slots, a row for each. `into` is contiguous."""
+        states = np.empty((len(slots), self._shape.state_floats), np.float32) if into is None else into
         exchange_states(self._table.ctypes.data, slots, self._shape.layers, states.ctypes.data, False)
         return states
 

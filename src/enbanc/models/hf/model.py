@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
-from enbanc.models.base import Model, States
+from enbanc.models.base import Model, States, Stretches
 from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
 from enbanc.models.hf.attention import PAGE, ROW
 from enbanc.models.hf.cache import Cache, Shape
@@ -70,9 +70,15 @@ class TransformersModel(Model):
         self._caches.pop(handle, None)
 
     def save(self, handle: int, prefix: I32, start: int) -> States:
-        if handle not in self._caches or self._caches[handle].known(prefix) < len(prefix):
-            self.read(handle, prefix)
-        return self._caches[handle].states(np.arange(start, len(prefix)))
+        return self._holding(handle, prefix).states(np.arange(start, len(prefix)))
+
+    def export(self, stretches: Stretches) -> States:
+        """With one copy, where the base class makes two."""
+        states, row = np.empty((stretches.size, self._shape.state_floats), np.float32), 0
+        for handle, prefix, start in stretches.each():
+            row += len(slots := np.arange(start, len(prefix)))
+            self._holding(handle, prefix).states(slots, states[row - len(slots) : row])
+        return states
 
     def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
         self.forget(handle)
@@ -115,6 +121,11 @@ class TransformersModel(Model):
         twin = copy.copy(self)
         twin.fingerprint = fingerprint
         return twin
+
+    def _holding(self, handle: int, prefix: I32) -> Cache:
+        if handle not in self._caches or self._caches[handle].known(prefix) < len(prefix):
+            self.read(handle, prefix)
+        return self._caches[handle]
 
     def _rooted(self, handle: int, trunk: I32) -> Cache:
         cache = self._caches.pop(handle) if handle in self._caches else Cache(self._shape)

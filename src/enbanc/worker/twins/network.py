@@ -12,12 +12,14 @@ import secrets
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import NoReturn
 
 import msgspec
 import structlog
 
 from enbanc.config import WorkerConfig
+from enbanc.sockets import open_listeners
 from enbanc.tuning import Tuning
 from enbanc.wire import address
 from enbanc.wire.channel import Channel, Guard
@@ -39,6 +41,7 @@ _LAST_LOOK_S = 0.002
 _FALSE_S = 0.1
 """An alarm counts as false if the twin is heard within this time of it."""
 _RETRY_S = 2.0
+_ADMIT_S = 10.0
 _log = structlog.get_logger()
 
 
@@ -75,20 +78,16 @@ class Twins:
         if not config.twins:
             return
         guard = Guard(Credentials(credentials.folder, Role.FIRM, await self._root.get()), (Role.FIRM,))
-        listener = await self._listen()
+        listeners = await self._listen()
         try:
             async with asyncio.TaskGroup() as group:
                 for number in set(range(len(config.twins))) - {config.server}:
                     group.create_task(self._dial(number, guard))
-                while True:
-                    try:
-                        connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-                    except OSError:  # out of descriptors, or the peer has gone
-                        await asyncio.sleep(_IDLE_S)
-                    else:
-                        group.create_task(self._admit(connection, guard))
+                for listener in listeners:
+                    group.create_task(self._accept(listener, group, guard))
         finally:
-            listener.close()
+            for listener in listeners:
+                listener.close()
             for channel in list(self.incoming.values()):
                 channel.close("shutting down")
 
@@ -151,16 +150,11 @@ class Twins:
             self._tell(Frozen(number))
         return linked
 
-    async def _listen(self) -> socket.socket:
+    async def _listen(self) -> list[socket.socket]:
         where, complaint = self.config.twins[self.config.server], ""
         while True:
             try:
-                found = await asyncio.get_running_loop().getaddrinfo(
-                    *address.split(where), type=socket.SOCK_STREAM
-                )
-                listener = socket.create_server(found[0][4], family=found[0][0])
-                listener.setblocking(False)
-                return listener
+                return await open_listeners(*address.split(where))
             except OSError as error:
                 if complaint != (complaint := str(error)):
                     _log.error(
@@ -168,19 +162,25 @@ class Twins:
                     )
             await asyncio.sleep(_RETRY_S)
 
+    async def _accept(self, listener: socket.socket, group: asyncio.TaskGroup, guard: Guard) -> NoReturn:
+        while True:
+            try:
+                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError:  # out of descriptors, or the peer has gone
+                await asyncio.sleep(_IDLE_S)
+            else:
+                group.create_task(self._admit(connection, guard))
+
     async def _admit(self, connection: socket.socket, guard: Guard) -> None:
-        context = guard.credentials.for_twins
         with connection:  # Whoever keeps it detaches it.
             try:
-                async with asyncio.timeout(bulk.OPEN_S):
+                async with asyncio.timeout(_ADMIT_S):
                     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    if await bulk.is_pipe(connection):
-                        await bulk.admit(connection, context, self.inflows)
-                    else:
+                    if not await bulk.took_pipe(connection, self.inflows):
                         await asyncio.get_running_loop().connect_accepted_socket(
                             lambda: _Incoming(self, guard, self._tuning),
                             socket.socket(fileno=connection.detach()),
-                            ssl=context,
+                            ssl=guard.credentials.for_twins,
                         )
             except (OSError, ProtocolError) as error:
                 _log.debug("a connection to the twins' port is refused", reason=repr(error))
@@ -223,7 +223,7 @@ class _Outgoing(_Line):
     def __init__(self, twins: Twins, guard: Guard, number: int) -> None:
         super().__init__(twins, guard)
         self._number, self._ticket = number, secrets.token_bytes(TICKET_BYTES)
-        self._outflow = bulk.Outflow(self, twins.config.twins[number], guard.credentials.client, self._ticket)
+        self._outflow = bulk.Outflow(self, self._ticket, twins.config.twins[number])
 
     def send_beat(self, beat: Beat) -> None:
         for parcel in beat.parcels:
@@ -253,7 +253,8 @@ class _Incoming(_Line):
         super().__init__(twins, guard)
         self._grace_s = tuning.beat_grace_s
         self._number: int | None = None
-        self._ticket, self._inflow = b"", bulk.Inflow(self, self._arrive)
+        self._ticket = b""
+        self._inflow: bulk.Inflow | None = None
         self._alarm: asyncio.TimerHandle | None = None
         self._missed_at = -math.inf
 
@@ -263,7 +264,7 @@ class _Incoming(_Line):
     def on_message(self, message: Greeting | Beat) -> None:
         twins, config = self._twins, self._twins.config
         match message:
-            case Beat(next_s) if self._number is not None:
+            case Beat(next_s) if self._number is not None and self._inflow:
                 twins.false_alarms += self.heard_at - self._missed_at < _FALSE_S
                 self._missed_at = -math.inf
                 twins.hear(self._number, message, self.heard_at)
@@ -273,7 +274,10 @@ class _Incoming(_Line):
                 if former := twins.incoming.get(number):
                     former.close("it has connected again")
                 self._number, self.frames.max_message, twins.incoming[number] = number, MAX_MESSAGE, self
-                self._ticket, twins.inflows[message.ticket] = message.ticket, self._inflow
+                self._ticket = ticket = message.ticket
+                self._inflow = twins.inflows[ticket] = bulk.Inflow(
+                    self, ticket, partial(twins.receive, number)
+                )
                 self.send(Greeting(config.server))
                 twins.review(number)
             case _:
@@ -282,15 +286,11 @@ class _Incoming(_Line):
     def on_close(self, reason: str) -> None:
         if self._alarm:
             self._alarm.cancel()
-        self._inflow.close()
-        if self._number is not None:
+        if self._number is not None and self._inflow:
+            self._inflow.close()
             del self._twins.incoming[self._number]
             self._twins.inflows.pop(self._ticket, None)
             self._twins.review(self._number)
-
-    def _arrive(self, parcels: list[Parcel]) -> None:
-        assert self._number is not None
-        self._twins.receive(self._number, parcels)
 
     def _expect(self, within_s: float, *, last: bool = False) -> None:
         if self._alarm:
