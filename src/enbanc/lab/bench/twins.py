@@ -53,6 +53,7 @@ class Heavy(Model):
     def __init__(self, *, copies: bool, in_python: bool) -> None:
         """Without `copies`, states pass by reference, as if an accelerator moved them beside its passes."""
         self._copies, self._in_python = copies, in_python
+        self.exported = 0
         self._layers = np.ones((64, 1024, 2048), np.float32)
         self._cache = np.ones((_BACKLOG * 2, self.state_bytes // 2), np.float16)
 
@@ -67,6 +68,7 @@ class Heavy(Model):
 
     def export(self, stretches: Stretches) -> States:
         states = self._cache[: stretches.size]
+        self.exported += len(states)
         return states.copy() if self._copies else states
 
     def absorb(self, stretches: Stretches, states: States) -> None:
@@ -93,6 +95,8 @@ class Result(NamedTuple):
     longest_stall_s: float
     """Of the event loop, which sends beats and answers."""
     alarms: int
+    moved: int
+    """All the tokens that it sent, or that it used."""
 
 
 def mirror_of(model: Model, server: int, sessions: int, tokens: int) -> Mirror:
@@ -137,6 +141,8 @@ async def _serve(config: WorkerConfig, root: bytes, options: argparse.Namespace)
         if flows and not config.server and (slots["read"] - mirror.books["sent"]).sum() < _BACKLOG:
             turn = (turn + 1) % _SESSIONS
             slots["read"][turn] += min(round(options.gbit_s / 8e-9 * lasted_s / model.state_bytes), _BACKLOG)
+        if phase > -1:  # These texts wait long to be read, which would have their requests repeated.
+            mirror.books["moved_at"] = began
         twins.deliver()
         chores = exchange.take(began, 1.0), exchange.give(began)
         twins.begin_pass(lasted_s)
@@ -151,7 +157,7 @@ async def _serve(config: WorkerConfig, root: bytes, options: argparse.Namespace)
     await asyncio.sleep(1)  # for the other's last pass
     running.cancel()
     watching.cancel()
-    return Result(samples, max(stalls), twins.alarms)
+    return Result(samples, max(stalls), twins.alarms, model.exported + exchange.taken)
 
 
 def _cpu_s(helpers: list[psutil.Process]) -> float:
@@ -174,7 +180,7 @@ def _server(config: WorkerConfig, root: bytes, options: argparse.Namespace) -> R
 def _report(sender: Result, receiver: Result) -> None:
     flowing = [each for each in receiver.samples if each.flows]
     gb_s = sum(x.tokens for x in flowing) * Heavy.state_bytes / 1e9 / sum(x.seconds for x in flowing)
-    print(f"carried {8 * gb_s:.1f} Gbit/s")
+    print(f"carried {8 * gb_s:.1f} Gbit/s; {receiver.moved / sender.moved:.0%} of what was sent was used")
     for name, result in (("sender", sender), ("receiver", receiver)):
         quiet, busy = ([x for x in result.samples if x.flows == flows] for flows in (False, True))
         before, after = (statistics.mean(x.seconds for x in part) for part in (quiet, busy))
