@@ -181,7 +181,7 @@ def _report(sender: Result, receiver: Result) -> None:
     flowing = [each for each in receiver.samples if each.flows]
     gb_s = sum(x.tokens for x in flowing) * Heavy.state_bytes / 1e9 / sum(x.seconds for x in flowing)
     print(
-        f"carried {8 * gb_s:.1f} Gbit/s; {receiver.moved / sender.moved:.0%} of what was sent was used by the end"
+        f"carried {8 * gb_s:.1f} Gbit/s; {receiver.moved / sender.moved:.0%} of all sent was used by the end"
     )
     for name, result in (("sender", sender), ("receiver", receiver)):
         quiet, busy = ([x for x in result.samples if x.flows == flows] for flows in (False, True))
