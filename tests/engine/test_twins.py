@@ -288,3 +288,31 @@ def test_a_server_with_no_twin_linked_reads_as_before():
         rig.engine.note_twins(link, ())
     rig.rounds(10)
     assert min(rig.reads) >= SESSIONS * (PROMPT - 1)
+
+
+def test_a_long_filling_keeps_its_patience_as_the_backlog_shrinks():
+    rig = Linked()
+    rig.rounds(10)
+    rig.restart(0, 1000)
+    rig.link(0)
+    rig.step()
+    rig.scorers[0].receive(0, rig.down[0].popleft())
+    exchange, (mirror,) = rig.scorers[0].exchange, rig.scorers[0]._mirrors.values()
+    for _ in range(2):
+        exchange.take(rig.now, 1e-3)  # Reading all would take about 4 s.
+    mirror.forest.slots["read"][1:] = mirror.forest.slots["size"][1:] - 1
+    for later_s, waits in (4, True), (5, True), (12, False):
+        exchange.take(rig.now + later_s, 1e-3)
+        assert mirror.waits[0] == waits
+
+
+def test_a_window_goes_in_several_parcels_so_that_the_port_need_not_wait_for_acknowledgements():
+    rig, beats = Linked(sessions=48), []
+    rig.rounds(10)
+    rig.restart(0, 1000)
+    rig.link(0)
+    rig.tamper = lambda beat: beats.append([parcel.shape[0] for parcel in beat.parcels]) or beat
+    rig.rounds(8)
+    first = next(filter(None, beats))
+    assert sum(first) > 40 * PROMPT
+    assert max(first) <= sum(first) / 4

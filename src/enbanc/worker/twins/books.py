@@ -16,6 +16,7 @@ BOOK = np.dtype(
         ("missed", np.bool_),  # it has been told of a gap, and nothing has fitted since
         ("moved_at", np.float64),  # when it last asked, or got any
         ("level_at", np.float64),  # when it was last not behind; NaN in a new slot
+        ("patience_s", np.float64),  # the most since then, or the end of a long filling would always be read
         ("asker", np.int64),  # the twin that it is sending states to, or NONE
         ("feed", np.int64),  # this and the next are that twin's
         ("slot", np.int64),
@@ -24,7 +25,7 @@ BOOK = np.dtype(
         ("digest", np.int64),
     ]
 )
-BLANK = NONE, NONE, False, 0.0, np.nan, NONE, 0, 0, 0, 0, 0
+BLANK = NONE, NONE, False, 0.0, np.nan, 0.0, NONE, 0, 0, 0, 0, 0
 
 SLIGHT = 32
 """A server that is to score a session reads so few tokens itself, since asking would take a pass longer."""
@@ -67,8 +68,10 @@ def choose(
         lacks = offered and unread > SLIGHT
         due = lacks and not slot["opened"]  # A prompt may still be in the twin's queue.
         if not due or np.isnan(book["level_at"]):
-            book["level_at"] = now
-        waits[index] = (lacks or (offered and not mine[index])) and now - book["level_at"] <= patience_s
+            book["level_at"], book["patience_s"] = now, 0.0
+        book["patience_s"] = max(book["patience_s"], patience_s)
+        in_time = now - book["level_at"] <= book["patience_s"]
+        waits[index] = (lacks or (offered and not mine[index])) and in_time
         behind += unread * due
         wanted = source if waits[index] else NONE
         if book["asked"] not in (wanted, NONE):

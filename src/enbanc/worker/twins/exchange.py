@@ -29,6 +29,8 @@ _UNIT_BYTES = 128 << 10
 """A window counts a token once for each of these, so at most 2 GiB is on its way to a twin."""
 _PARCEL_BYTES, _MOST_PARCELS = 16 << 20, 16
 """Of a mirror's states for one twin in one sending. Packing them delays a pass's answers."""
+_PARTS = 4
+"""A window goes in at least so many parcels. As one, it would leave the port idle until acknowledged."""
 _SHUNNED_S = 60.0
 _MOST_WAITING = 4096
 
@@ -156,17 +158,15 @@ class Exchange:
         forest, units = mirror.forest, _units(mirror.model.state_bytes)
         room, most = np.zeros(MAX_TWINS, np.int64), -(-_PARCEL_BYTES // (mirror.model.state_bytes or 1))
         for number, twin in self._twins.items():
-            room[number] = min(twin.window.room // units, most)
+            room[number] = min(twin.window.room // units, most, math.ceil(twin.window.size / _PARTS / units))
         runs, stretches, places = books.due_runs(forest.slots, mirror.books, forest.tokens, room)
-        sizes = 0
         for place in set(places.tolist()):
             twin, chosen = self._twins[place & 63], places == place
             part = Stretches(forest.tokens, stretches[chosen])
             twin.window.spend((size := part.size) * units)
             chores.append(partial(_pack, mirror.model, part, place >> 6, runs[chosen], twin.packed))
             twin.unsent.append(size * units)
-            sizes += size
-        return sizes >= most
+        return not room[places & 63].all()
 
     def _ask(self, number: int, model: str, feed: int, wants: Records) -> None:
         self._twins[number].wants.append(Wants(model, feed, wants.tobytes()))
