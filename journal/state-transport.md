@@ -1,7 +1,7 @@
 # Carrying real state between twins
 
 The aim: two servers carry 10 Gbit/s on loopback while their passes slow by under 5%, and large parcels delay no beat.
-**The rate and the 5% are not shown.** The only machine had 32 virtual cores and a load average of 45 to 135, and the whole benchmark got about three of them. Rates and times of passes below say more about that than about the code.
+**The rate and the 5% are not reached.** The best run carried 8.5 Gbit/s, with passes 5 and 8% slower. The only machine had 32 virtual cores and a load average of 29 to 135.
 On a quiet machine with six free cores, `python -m enbanc.lab.bench.twins` settles it.
 
 ## The problem
@@ -20,7 +20,18 @@ One run of two rounds each. CPU seconds are per gigabyte used, outside the model
 | Three pipes, decrypted in processes (chosen) | 124 | 1.9 | 1.4 + 3.0 | +5.8%, -1.6% | 75 ms |
 | A bare blocking TLS socket, for comparison | 99 | 3.5 to 4.2 | 0.8 + 1.25 | | |
 
-That table cannot tell threads from processes, and the threads use less CPU. What decided is the interpreter lock. Python's `send` encrypts all of 16 MiB in one call without it. But `recv_into` returns one record of 16 KiB,
+Later the load fell from 80 to 29, with 4 to 23 tasks runnable:
+
+| Decrypted in | Offered | Carried | CPU s/GB | A pass's length, sender and receiver | Longest hold | Alarms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Processes, three rounds | 10 | 8.5 | 1.6 + 3.3 | +5.2%, +8.4% | 16 ms | 0 |
+| Processes | 12 | 4.6 | 1.6 + 4.9 | +9.4%, +2.8% | 35 ms | 0 |
+| Processes | 6 | 3.9 | 1.6 + 5.1 | +13.7%, +4.9% | 51 ms | 0 |
+| Threads | 12 | 4.8 | 1.5 + 2.2 | +2.3%, +21.4% | 18 ms | 0 |
+
+Why the slower runs fell short, even of 6, is not known. The receiver's CPU rose in them. One untested guess is page faults, since each parcel gets fresh memory; a pool of buffers is the next thing to try.
+
+These tables cannot tell threads from processes, and the threads use less CPU. What decided is the interpreter lock. Python's `send` encrypts all of 16 MiB in one call without it. But `recv_into` returns one record of 16 KiB,
 so 10 Gbit/s takes the lock 76,000 times a second. A back end that drives an accelerator spends its pass in Python. One connection, three times each, alternating, at a load of 130:
 
 | Decrypted in | Gbit/s beside an idle thread | Beside a thread that runs Python | That thread's share of a core |
