@@ -49,6 +49,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
 | [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
 | [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
+| [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
+| [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
 
 ## The first scheduler
 
@@ -82,6 +84,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes; the [fingerprint](bug-wrong-6-fingerprint.md) now covers that record |
 | [conventions](conventions.md) | BOS, EOS and the chat template belong to the roster | Yes |
 | [as-transformers](as-transformers.md) | A folder is read as Transformers reads it, or refused | Yes |
+| [model-folders](model-folders.md) | Everything in a folder is used or refused, and the check shows the loss | Yes |
+| [engines-compared](engines-compared.md) | The Transformers back end's speed beside Transformers and llama.cpp | A record |
 
 ## The gateway and the page
 
@@ -91,12 +95,17 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | Yes, but [fair-shares](fair-shares.md) replaced the engine's half |
 | [shares](shares.md) | Users share a gateway's time and memory | Yes |
 | [responses](responses.md) | The Responses API has one event for each token, so it resumes anywhere | Yes |
-| [tidying](tidying.md) | The gateway tidies text prompts, and holds back a trailing space | Yes |
+| [tidying](tidying.md) | The gateway tidies text prompts, and the first token is drawn again until it brings a trailing space | Yes |
 | [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
 | [documents](documents.md) | Files are read as a reader sees them, with a remark on what is left out | Yes |
 | [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes, but [every sign-in now asks for a login](bug-leak-5-provider-not-asked.md) |
 | [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out, and a start is [held to its preview](bug-leak-4-stale-preview.md) |
 | [search](search.md) | Gateways index ended sessions, with a filter for each block | Yes |
+| [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Yes. It replaces the clocks and copies of many `bug-leak` entries |
+| [names-and-nothing-else](names-and-nothing-else.md) | A first word stays out of a name only if it is surely a verb, and a party has one number | Yes |
+| [fresh-logins](fresh-logins.md) | The gateway demands a recent login and spends it once, and which cases nobody can tell apart | Yes |
+| [unfinished-revisions](unfinished-revisions.md) | A revision's limit, and where a cut-off one broke off | Yes |
+| [markdown-subset](markdown-subset.md) | Markdown is a stated subset | Yes |
 
 ## The store and faults
 
@@ -110,7 +119,12 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [half-working](half-working.md) | A primary that half works is replaced too | Yes |
 | [ownership](ownership.md) | Epochs fence owners, and a session moves only when that helps it | Yes, as "The redesign" leaves it |
 | [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bug-stop-12-hung-servers.md) adds to it |
-| [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes |
+| [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes, and it grows by [capabilities](../docs/protocol.md#capabilities) |
+| [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
+| [takeovers-back-off](takeovers-back-off.md) | Circles of takeovers end, and real ones are no slower | Yes |
+| [inventory](inventory.md) | A read proves that it is whole, and a repair brings back only what the inventory lists | Yes |
+| [archive](archive.md) | Each store node keeps an archive, in which lost rows are found by bisection | Yes |
+| [unverified-outcomes](unverified-outcomes.md) | A record of transactions that cannot be checked is compared with the other nodes' | Yes |
 
 ## Measuring and checking
 
