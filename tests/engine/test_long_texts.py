@@ -13,11 +13,18 @@ from enbanc.wire.errors import ProtocolError
 from enbanc.wire.reuse import Erased, Published, handle_of
 from enbanc.wire.texts import Part, Sought
 from enbanc.wire.window import Window
+from enbanc.wire.work import Work
 from enbanc.worker.texts import Texts
 from tests.engine.rig import STEP_S, MadeUp, Rig
 
 SIZE, SESSIONS, BYTES_A_STEP = 3000, 12, 1000
 PING = None
+
+
+def text_in(message):
+    if isinstance(message, bytes):
+        return sum(len(opening.prefix) for opening in Work.decode(message).opens)
+    return len(message.data) if isinstance(message, Part) else 0
 
 
 class Long(MadeUp):
@@ -52,7 +59,7 @@ class Thin(Rig):
     def put(self, message):
         size = len(message if isinstance(message, bytes) else msgspec.msgpack.encode(message))
         self.wire.append((size, message))
-        self.longest_queue = max(self.longest_queue, sum(size for size, _ in self.wire))
+        self.longest_queue = max(self.longest_queue, sum(text_in(each) for _, each in self.wire))
         if self.window.wants_mark:
             self.ping()
 
@@ -94,7 +101,7 @@ class Thin(Rig):
 
 
 @pytest.mark.parametrize(
-    ("parts", "most_queued"), [(True, 4 * BYTES_A_STEP), (False, SIZE + 4 * BYTES_A_STEP)]
+    ("parts", "most_queued"), [(True, 3 * BYTES_A_STEP), (False, SIZE + 3 * BYTES_A_STEP)]
 )
 def test_a_session_writes_on_while_long_texts_cross_its_link(parts, most_queued):
     rig = Thin(parts)

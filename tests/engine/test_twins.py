@@ -95,7 +95,7 @@ class Linked(Rig):
             self.reads[link] += work.read
             self.up[link] += [answer.payload for answer in work.run()]
         run_chores(scorer.caches.take_chores())
-        for twin, beat in scorer.exchange.beats(self.now, STEP_S):
+        for twin, beat in scorer.exchange.beats(self.now, STEP_S, (link + 1) % self.servers):
             port.send(beat, self.now)
             if beat := self.tamper(beat):
                 self.beats[twin].append((link, beat))
@@ -115,9 +115,7 @@ class Linked(Rig):
         return givers
 
     def freeze(self, link):
-        for twin in set(range(self.servers)) - {link}:
-            self.scorers[twin].exchange.miss(link)
-            self.engine.alarm(twin, link)
+        self.engine.alarm((link + 1) % self.servers, link)
 
     def assert_ends_right(self, **options):
         self.run(**options)
@@ -241,7 +239,7 @@ def of_another_size(beat):
 def test_a_copy_reads_what_its_twin_sends_wrongly_or_not_at_all(tamper):
     rig = Linked(max_tokens=190)
     rig.tamper = tamper
-    rig.rounds(40)
+    rig.rounds(50)
     assert min(rig.reads) >= SESSIONS * (PROMPT - 1)
     assert tamper is spoilt or not any(scorer.exchange.taken for scorer in rig.scorers)
     rig.assert_ends_right()
@@ -249,7 +247,7 @@ def test_a_copy_reads_what_its_twin_sends_wrongly_or_not_at_all(tamper):
 
 def test_a_copy_reads_what_a_slow_network_cannot_bring_in_time():
     rig = Linked(state_s=0.01, max_tokens=190)
-    rig.rounds(40)
+    rig.rounds(50)
     rig.freeze(0)
     read = rig.reads[1]
     assert sum(len(states) >= PROMPT for states in rig.own[1].caches.values()) == SESSIONS

@@ -17,7 +17,7 @@ def fit(budget, sessions, reading=100):
 
 
 def used_to(nodes):
-    budget = Budget(Tuning(catch_up=2))
+    budget = Budget(Tuning(catch_up=2, read_share=0.5, least_reading=1))
     for _ in range(5):
         assert fit(budget, [(nodes, 0, 1)]) == ([0], [True])
     return budget
@@ -30,6 +30,10 @@ def test_a_backlog_is_served_in_order_of_urgency_up_to_twice_the_usual():
 def test_a_long_prompt_is_read_in_parts_and_drafts_go_with_each():
     for unread, read in (150, 100), (300, 150), (1000, 200):
         assert fit(used_to(100), [(5, unread, 99), (20, 0, 1)]) == ([read, 0], [True, True])
+
+
+def test_a_prompt_is_spread_over_passes_but_a_short_one_is_read_whole():
+    assert [fit(Budget(Tuning()), [(1, unread, 99)])[0] for unread in (15, 100)] == [[15], [40]]
 
 
 def test_a_pile_of_urgent_new_sessions_does_not_crowd_out_those_under_way():

@@ -10,7 +10,7 @@ from enbanc.worker.twins.port import Port
 
 
 def send(sender: Port, receiver: Port, tokens: int, now: float = 0) -> None:
-    beat = Beat(0, parcels=[Parcel("model", 0, b"", "<i4", (tokens,), bytes(4 * tokens))])
+    beat = Beat(parcels=[Parcel("model", 0, 0, b"", "<i4", (tokens,), bytes(4 * tokens))])
     sender.send(beat, now)
     receiver.receive(0, beat, now)
 

@@ -162,7 +162,7 @@ async def test_a_broken_pipe_ends_the_link_and_the_next_link_carries_on(
 
 
 async def test_a_twin_cannot_announce_more_than_the_limit(pair: Pair) -> None:
-    parcel = Parcel("wide", 0, b"", "|u1", (1 << 30,), b"", piped=1 << 30)
+    parcel = Parcel("wide", 0, 0, b"", "|u1", (1 << 30,), b"", piped=1 << 30)
     line = pair.servers[1].twins.incoming[0]
     pair.servers[0].twins.outgoing[1].send(Beat(1, parcels=[parcel] * ((MAX_ANNOUNCED >> 30) + 1)))
     assert "more states than" in await line.ended
@@ -180,7 +180,7 @@ def credentials_of(servers: Firm, name: str) -> Credentials:
 async def test_a_pipe_must_be_its_links_own(pair: Pair, wrong: str, words: str) -> None:
     sender, line = pair.servers[0].twins.outgoing[1], pair.servers[1].twins.incoming[0]
     credentials = credentials_of(pair.firm, "b") if wrong == "firm" else sender.guard.credentials
-    sender.send(Beat(1, parcels=[Parcel("wide", 0, b"", "|u1", (8,), b"", piped=8)]))
+    sender.send(Beat(1, parcels=[Parcel("wide", 0, 0, b"", "|u1", (8,), b"", piped=8)]))
     _, writer = await asyncio.open_connection(*address.split(pair.firm.addresses[1]))
     writer.write(PIPE_MARK + sender._ticket + b"\0")
     await writer.start_tls(credentials.client)

@@ -22,8 +22,9 @@ PIPE_MARK = b"P"
 """A pipe's first byte, before TLS, whose own first byte is never this."""
 TICKET_BYTES = 16
 
-WANT = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4")])
-"""Send this session's states from `start` on, as they come, or with `NONE` stop. The slot is the asker's."""
+WANT = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4"), ("afresh", "?")])
+"""Send this session's states from `start` on, as they come, or with `NONE` stop. The slot is the asker's.
+What is already on its way is sent again only if it is asked for `afresh`."""
 RUN = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4"), ("end", "<i8"), ("digest", "<i8")])
 """The states of some tokens, for the asker's slot. The digest is of the whole text up to `end`."""
 
@@ -55,6 +56,8 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
 
     model: str
     feed: Count
+    serial: Annotated[int, Meta(ge=0)]
+    """Of the last work that the sender had. Until the receiver has that, it may not know the tokens."""
     runs: bytes
     dtype: Annotated[str, Meta(pattern=r"^[<>|][fiu]\d$")]
     shape: tuple[Count, ...]
@@ -67,8 +70,8 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
 
 
 class Beat(msgspec.Struct, tag=2, omit_defaults=True):
-    next_s: _Seconds
-    """The next will follow within this time, unless the server is frozen."""
+    next_s: _Seconds | None = None
+    """To the twin that watches the server: the next will follow within this time, unless it is frozen."""
     taken: list[_Seconds] = []
     """For each further parcel that the server has finished with, how long ago it arrived."""
     wants: list[Wants] = []

@@ -19,7 +19,7 @@ from enbanc.wire.dialling import Backoff, connect
 from enbanc.wire.link import Coordinators
 from enbanc.worker.routes import Route, Routes
 
-_TICK_S = 0.05
+_TICK_S, _CALM_TICK_S = 0.05, 0.2
 _HEAD_START_S = 1.0
 """What the likeliest routes get before the others are tried, and a dial before another is made beside it."""
 _UNWANTED_S = 3.0
@@ -78,7 +78,8 @@ class Dialler:
                     call = _Call(route, make(), time.monotonic())
                     self._calls[call.channel] = call
                     call.task = group.create_task(self._call(call, self._backoffs[route]))
-                await asyncio.sleep(_TICK_S)
+                sought = time.monotonic() - max(self._wanted_at.values(), default=0) < _UNWANTED_S
+                await asyncio.sleep(_TICK_S if sought else _CALM_TICK_S)
 
     def _sound(self) -> list[_Call]:
         """Those being dialled, and the links that are not silent.

@@ -54,6 +54,10 @@ class Mirror:
         self.books: Records = np.zeros(0, BOOK)
         self.waits: Flags = np.zeros(0, np.bool_)
         """The slots whose states are to come from a twin. They are neither read nor scored."""
+        self.behind = 0
+        """How many of their tokens are overdue."""
+        self.rests = False
+        """Whether it only keeps copies, and has needed nothing since it last changed. Passes then skip it."""
         self.homes = 0
         """How many of its sessions have their home here."""
         self.held = 0
@@ -62,6 +66,10 @@ class Mirror:
         self.owes = True
         """Whether the coordinator waits for an answer, even if there is nothing to score."""
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
+
+    @property
+    def serial(self) -> int:
+        return self._head.serial
 
     def follow(self, work: Work) -> None:
         """Make the coordinator's changes, which must be the next in order."""
@@ -86,7 +94,7 @@ class Mirror:
             self._check(np.array(question.named, np.int64))
             self.forest.follow_up(question)
         self._head = self._head._replace(serial=work.serial)
-        self.owes |= work.awaited
+        self.owes, self.rests = self.owes or work.awaited, False
         self.mine, self.homes = roles >= STAND_IN, int(np.count_nonzero(roles == HOME))
         sizes = self.forest.slots["size"][roles == HOME]
         self.held = int((sizes[sizes > 0] + DRAFTS).sum())

@@ -105,6 +105,8 @@ class Worker:
         """Where each of the scorer's feeds leads: a connection, a lane and the model that serves it."""
         self.claims: dict[int, Claim] = {}
         """By feed."""
+        self.claimed = asyncio.Event()
+        """Set at the first claim. Only a model with `open_tokens` gets any."""
         self.relieved: set[int] = set()
         """The feeds whose coordinators have let this server leave."""
         self.summonses: deque[tuple[Uplink, Summons]] = deque(maxlen=_MOST_SUMMONSES)
@@ -174,6 +176,7 @@ class Worker:
     async def _leases(self) -> NoReturn:
         told: dict[int, Lease] = {}
         while True:
+            await self.claimed.wait()
             await asyncio.sleep(_LEASE_S)
             told = {feed: lease for feed, lease in told.items() if feed in self.claims}
             for pool, tenants in self._tenants().items():
@@ -364,6 +367,7 @@ class Uplink(Channel[ToWorker]):
                 worker.asked.set()
             case Claim(lane) if lane in self._feeds:
                 worker.claims[self._feeds[lane]] = message
+                worker.claimed.set()
             case Needed(models):
                 self.needed = models
             case Erased(handles):

@@ -118,20 +118,33 @@ class Scorer:
         self._end_pass(now)
         self._gathering.begin()
         self.caches.add_chores(self.exchange.take(now, self._meter.token_s))
-        if work := self._plan(now):
+        idle: list[Mirror] = []
+        if work := self._plan(now, idle):
             work.afterwards = self.exchange.give(now)
         else:
             self.caches.add_chores(self.exchange.give(now))
+        for mirror in idle:
+            mirror.rests = True
         return work
 
     def lasts_s(self, work: Pass) -> float:
         """How long a pass should take."""
         return self._meter.lasts_s(work.tokens)
 
-    def _plan(self, now: float) -> Pass | None:
-        if not (mirrors := self._mirrors.values()):
+    def _plan(self, now: float, idle: list[Mirror]) -> Pass | None:
+        """The mirrors that need nothing are added to `idle`."""
+        feeds, demands = {}, []
+        for feed, mirror in self._mirrors.items():
+            if not mirror.rests:
+                demand = mirror.demands()
+                if mirror.owes or mirror.mine.any() or demand[0].any() or demand[1].any():
+                    feeds[feed] = mirror
+                    demands.append(demand)
+                else:
+                    idle.append(mirror)
+        if not (mirrors := feeds.values()):
             return None
-        nodes, unread = map(np.concatenate, zip(*(mirror.demands() for mirror in mirrors), strict=True))
+        nodes, unread = map(np.concatenate, zip(*demands, strict=True))
         if not (nodes.any() or unread.any() or any(mirror.owes for mirror in mirrors)):
             return None
         reading = self._budget.reading(
@@ -148,14 +161,14 @@ class Scorer:
         left += sum(tokens for tokens, _ in awaited.values())
         backlog_s = left * max(self._meter.token_s, _LEAST_TOKEN_S)
         work, start, load = Pass(self._disclosure), 0, self.load
-        for feed, mirror in self._mirrors.items():
+        for feed, mirror in feeds.items():
             part = slice(start, start := start + len(mirror.mine))
             self._read(work, mirror, reads[part])
             chosen = mirror.claim(served[part]) if drafts else mirror.claim_roots(served[part])
             if mirror.owes or nodes[part].any() or unread[part].any():  # Even an empty answer shows life.
                 behind = (unread[part] - reads[part])[~new[part]].sum() + awaited[mirror][1]
                 head = mirror.next_head()._replace(
-                    warm=bool(behind <= reading / len(mirrors)),
+                    warm=bool(behind <= reading / len(self._mirrors)),
                     backlog_s=backlog_s,
                     token_s=load.token_s,
                     elsewhere=load.homes - mirror.homes,

@@ -282,12 +282,14 @@ class Engine:
         if now >= send_at or self._dispatch.pressing:
             sends, self._policy.wanted = self._send(now), False
             send_at = self._policy.send_at(now)
+        if now >= self._dispatch.copies_at:
+            sends += self._dispatch.update_copies()
         if self.states.waiting and not self._policy.wanted:
             send_at = min(send_at, self.fairness.review_at)
         halted, self._halted = self._halted, []
         self._drafts.report(now)
         wake_at = min(send_at, self._drafts.report_at, self._dispatch.overdue_at, self.states.next_timeout)
-        self._wake_at = wake_at
+        self._wake_at = wake_at = min(wake_at, self._dispatch.copies_at)
         return Step(sends, decided, halted, wake_at if wake_at < math.inf else None)
 
     def owed_since(self, link: int) -> float | None:

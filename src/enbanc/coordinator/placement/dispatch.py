@@ -13,6 +13,7 @@ from enbanc.coordinator.placement.health import TRANSITIONS, Health, Sign
 from enbanc.coordinator.placement.homes import Homes
 from enbanc.coordinator.placement.loads import SERVER, fit_span
 from enbanc.coordinator.placement.mirrors import Contents, Order, Update, Updates
+from enbanc.coordinator.placement.outbox import Outbox, Payloads
 from enbanc.coordinator.placement.room import Room, is_limited
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
@@ -45,8 +46,7 @@ class _Link:
     contents: Contents = field(default_factory=Contents)
     roles: tuple[bytes, bytes] = b"", b""
     """As it was last sent them, with its sources."""
-    serial: int = 0
-    """Of the last work that it was sent."""
+    outbox: Outbox = field(default_factory=Outbox)
     holds: bool = False
     """Whether its mirror holds a session. If not it is sent nothing, and only its reports say its load."""
     works: bool = False
@@ -78,6 +78,8 @@ class Dispatch:
         """The servers in use, which a policy compares: those that held sessions last, or owe an answer."""
         self.overdue_at = math.inf
         """When `inspect` may next find that a server has to be stood in for."""
+        self.copies_at = math.inf
+        """When the work that waits for resting servers must go."""
         self.pressing = False
         """Whether work must go now, whatever the policy says: a server is new or gone, or a session moved."""
         self._editor, self._tuning, self._homes = editor, tuning, Homes(editor, tuning)
@@ -268,29 +270,36 @@ class Dispatch:
                 due.append((not working[firm][number], -(held.source.quickest_s or 0), link, update, holds))
         if not changed:
             return []
-        sends, payloads, serial = [], {}, editor.serial
+        sends: list[tuple[int, bytes]] = []
+        payloads: Payloads = {}
         for rests, _, link, update, holds in sorted(due):
             held = self._links[link]
             mirror = held.server.mirror if held.heard_at is None else None
-            skipped, held.serial = (serial - held.serial - 1 if mirror is None else 0), serial
             # A stalled or silent server is left a question, so that it stays in debt until it shows life.
             doubted = held.health >= Health.STALLED or held.silent_since < math.inf
             needed = holds and not (rests and held.head.warm)
             asks = (awaited and needed) or (doubted and held.source.lag.oldest[1] == math.inf)
-            if (key := (id(update), mirror, skipped, asks)) not in payloads:
-                work = replace(update.work, mirror=mirror, awaited=asks, urgencies=urgencies)
-                payloads[key] = replace(work, skipped=skipped).encode()
-            sends.append((link, payloads[key]))
+            held.outbox.waiting.append(update.work)
+            if rests and holds and not (held.works or asks or update.work.opens or mirror is not None):
+                self.copies_at = min(self.copies_at, self._now + self._tuning.copies_every_s)
+            else:
+                emptied = held.outbox.empty(payloads, mirror=mirror, asks=asks, urgencies=urgencies)
+                sends += [(link, payload) for payload in emptied]
             if mirror is not None or (held.holds and not (held.works or rests)):
                 held.heard_at = self._now
             held.contents, held.roles = update.contents, (update.work.roles, update.work.sources)
             held.holds, held.works = holds, not rests
             if asks:
-                held.source.lag.asked(serial, self._now)
+                held.source.lag.asked(editor.serial, self._now)
         self._apportion(roles)
         self._retagged.clear()
         editor.flush()
         return sends
+
+    def update_copies(self) -> list[tuple[int, bytes]]:
+        payloads: Payloads = {}
+        self.copies_at = math.inf
+        return [(link, each) for link, held in self._links.items() for each in held.outbox.empty(payloads)]
 
     def _update(self, held: _Link, updates: Updates, order: Order) -> Update:
         """A session whose text is still on its way is left out."""

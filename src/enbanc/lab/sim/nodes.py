@@ -16,10 +16,12 @@ from enbanc.lab.links.shaping import Cap
 from enbanc.lab.sim.drafter import DrafterNode, Timed
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.tuning import Tuning
+from enbanc.wire.forest import NONE
 from enbanc.wire.twins import Beat
 from enbanc.worker.cache import run_chores
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
+from enbanc.worker.twins.network import watcher_of
 from enbanc.worker.twins.port import Port
 
 
@@ -198,7 +200,7 @@ class Server:
             time.at(time.now + self._charge(work), self._end, work, self._frozen_s, True)
         elif self.twins:
             run_chores(self.scorer.caches.take_chores())
-            if self.scorer.exchange.has_news:
+            if self.scorer.exchange.has_news(time.now):
                 self._beat()
             if self._port.is_busy:
                 self._poll(self._tuning.beat_s)
@@ -210,7 +212,7 @@ class Server:
 
     def _beat(self) -> None:
         """Only the beats that carry something are played. The rest show in when an alarm comes."""
-        for number, beat in self.scorer.exchange.beats(self._time.now, 0):
+        for number, beat in self.scorer.exchange.beats(self._time.now, 0, NONE):
             self._port.send(beat, self._time.now)
             self.totals["taken"] += sum(parcel.shape[0] for parcel in beat.parcels)
             self._time.at(self._time.now + self._costs.hop, self.twins[number]._hear_twin, self, beat)
@@ -221,12 +223,16 @@ class Server:
             return
         self.scorer.exchange.hear(number := self.twins.index(twin), beat, self._time.now)
         self._port.receive(number, beat, self._time.now)
-        if beat.wants or beat.parcels:
+        if beat.wants:
             self._begin()
+        elif beat.parcels:
+            self._poll(self._tuning.beat_s)
 
     def _miss(self, twin: "Server") -> None:
-        if self._frozen_until <= self._time.now < twin._frozen_until:
-            self.scorer.exchange.miss(number := self.twins.index(twin))
+        if self._time.now < self._frozen_until:
+            self._time.at(self._frozen_until, self._miss, twin)
+        elif self._time.now < twin._frozen_until:
+            number = self.twins.index(twin)
             for coordinator in self.coordinators:
                 self.up.send(self._costs.frame_bytes, coordinator.hear_alarm, self._link, number)
 
@@ -269,6 +275,6 @@ class Server:
         self._frozen_s += seconds
         self._frozen_until = max(self._frozen_until, self._time.now) + seconds
         self.totals["stalled_s"] += seconds
-        for twin in self.twins:
-            if twin is not self:
-                self._time.at(self._time.now + beat_due_s + self._tuning.beat_grace_s, twin._miss, self)
+        if self.twins:
+            watcher = self.twins[watcher_of(self.twins.index(self), self.scorer.exchange.linked)]
+            self._time.at(self._time.now + beat_due_s + self._tuning.beat_grace_s, watcher._miss, self)

@@ -29,7 +29,7 @@ BLANK = NONE, NONE, False, 0.0, np.nan, 0.0, NONE, 0, 0, 0, 0, 0
 
 SLIGHT = 32
 """A server that is to score a session reads so few tokens itself, since asking would take a pass longer."""
-_RETRY_S = 0.5
+_RETRY_S = 1.0
 """A request can come before its session has, and is then ignored."""
 
 
@@ -45,7 +45,7 @@ def _digest(book: np.void, slot: np.void, tokens: I32, end: int) -> int:
 
 @lean_kernel
 def _want(wants: Records, twins: I64, count: int, twin: int, handle: int, slot: int, start: int) -> int:
-    twins[count] = twin
+    twins[count], wants[count]["afresh"] = twin, False
     wants[count]["handle"], wants[count]["slot"], wants[count]["start"] = handle, slot, start
     return count + 1
 
@@ -79,32 +79,38 @@ def choose(
         stuck = unread > 0 and now - book["moved_at"] > _RETRY_S
         if waits[index] and (book["asked"] != wanted or book["told"] != slot["read"] or stuck):
             count = _want(wants, twins, count, wanted, slot["handle"], index, slot["read"])
+            lost = book["missed"] or slot["read"] < book["told"]
+            wants[count - 1]["afresh"] = book["asked"] != wanted or lost
             book["told"], book["moved_at"] = slot["read"], now
         book["asked"] = wanted
     return waits, behind, wants[:count], twins[:count]
 
 
 @kernel
-def subscribe(slots: Records, books: Records, wants: Records, twin: int, feed: int) -> None:
+def subscribe(slots: Records, books: Records, wants: Records, twin: int, feed: int) -> bool:
+    """Returns whether any is for these slots."""
+    found = False
     for want in wants:
         for index, slot in enumerate(slots):
             book = books[index]
             if not slot["size"] or slot["handle"] != want["handle"]:
                 continue
+            found = True
+            known = book["asker"] == twin and book["feed"] == feed
             if want["start"] >= 0:
-                book["asker"], book["feed"], book["slot"], book["sent"] = (
-                    twin,
-                    feed,
-                    want["slot"],
-                    want["start"],
-                )
-            elif book["asker"] == twin and book["feed"] == feed:
+                book["sent"] = max(want["start"], book["sent"] if known and not want["afresh"] else 0)
+                book["asker"], book["feed"], book["slot"] = twin, feed, want["slot"]
+            elif known:
                 book["asker"] = NONE
+    return found
 
 
 @kernel
-def due_runs(slots: Records, books: Records, tokens: I32, room: I64) -> tuple[Records, Records, I64]:
-    """What to send now, within each twin's `room`, which is used up. Those that lack least go first.
+def due_runs(
+    slots: Records, books: Records, tokens: I32, room: I64, least: int
+) -> tuple[Records, Records, I64]:
+    """What to send now, within each twin's `room`, which is used up. Those that lack least go first,
+    but none that lacks under `least`.
 
     Returns the runs as the twins and as the model take them, and for each its twin and feed as one number.
     """
@@ -113,7 +119,7 @@ def due_runs(slots: Records, books: Records, tokens: I32, room: I64) -> tuple[Re
     for index, slot in enumerate(slots):
         if slot["size"] and books[index]["asker"] != NONE:
             lacking[index] = slot["read"] - books[index]["sent"]
-    some = np.flatnonzero(lacking > 0)
+    some = np.flatnonzero(lacking >= least)
     for at in some[np.argsort(lacking[some], kind="mergesort")]:
         slot, book, run, stretch = slots[at], books[at], runs[count], stretches[count]
         size = min(lacking[at], room[book["asker"]])
@@ -131,13 +137,13 @@ def due_runs(slots: Records, books: Records, tokens: I32, room: I64) -> tuple[Re
 
 @kernel
 def accept(
-    slots: Records, books: Records, tokens: I32, runs: Records, twin: int, now: float
+    slots: Records, books: Records, tokens: I32, runs: Records, now: float
 ) -> tuple[Records, Flags, Records]:
-    """Raise `read` by each run that was asked for and continues the very same text.
+    """Raise `read` by each run that continues the very same text.
 
     Returns those for the model, a flag for each row of states that they use, and the runs to stop.
     """
-    stretches, stops, count, stopped = np.empty(len(runs), STRETCH), np.empty(len(runs), WANT), 0, 0
+    stretches, stops, count, stopped = np.empty(len(runs), STRETCH), np.zeros(len(runs), WANT), 0, 0
     used, row = np.zeros((runs["end"] - runs["start"]).sum(), np.bool_), 0
     for run in runs:
         index, start, end = run["slot"], run["start"], run["end"]
@@ -147,7 +153,7 @@ def accept(
             stopped += 1
             continue
         slot, book, stretch = slots[index], books[index], stretches[count]
-        if book["asked"] != twin or end <= slot["read"]:
+        if end <= slot["read"]:
             continue
         if start > slot["read"] or end > slot["size"] or _digest(book, slot, tokens, end) != run["digest"]:
             book["told"], book["missed"] = book["told"] if book["missed"] else NONE, True
@@ -165,6 +171,6 @@ def warm(slots: Records, tokens: I32) -> None:
     books, sources = np.array([BLANK] * len(slots), BOOK), np.frombuffer(bytes(len(slots)), np.uint8)
     wants = choose(slots, books, sources, np.zeros(len(slots), np.bool_), 1, 0.0, 1.0)[2]
     subscribe(slots, books, wants, 0, 0)
-    runs, stretches, _ = due_runs(slots, books, tokens, np.ones(1, np.int64))
-    accept(slots, books, tokens, runs, 0, 0.0)
+    runs, stretches, _ = due_runs(slots, books, tokens, np.ones(1, np.int64), 1)
+    accept(slots, books, tokens, runs, 0.0)
     Stretches(tokens, stretches).spelt()

@@ -2,7 +2,7 @@
 
 A coordinator names, for some of a server's sessions, the twin that has the text or is reading it. The server
 asks that twin for the states, and leaves the text unread. State is never awaited for long: the server reads
-whatever has been late for much longer than reading would take, and whatever a silent twin owes.
+whatever has been late for much longer than reading would take.
 """
 
 import math
@@ -33,12 +33,15 @@ _PARTS = 4
 """A window goes in at least so many parcels. As one, it would leave the port idle until acknowledged."""
 _SHUNNED_S = 60.0
 _MOST_WAITING = 4096
+_EARLY_S = 0.6
+"""The longest that a parcel waits for its mirror to hear of its tokens."""
+_ACKNOWLEDGE_S = 0.4
+"""Acknowledgements wait this long for a beat that goes anyway."""
 
 
 @dataclass(slots=True, eq=False)
 class _Twin:
     window: Window = field(default_factory=lambda: Window(least=256, first=8192, most=16384, target_s=0.3))
-    silent: bool = False
     shunned_until: float = -math.inf
     """Its states did not fit the model."""
     its_wants: list[Wants] = field(default_factory=list)
@@ -51,6 +54,9 @@ class _Twin:
     packed: deque[Parcel] = field(default_factory=deque)
     """The model's thread adds to it. This, `wants` and `taken` go with the next beat."""
 
+    def has_news(self, now: float) -> bool:
+        return bool(self.wants or self.packed or (self.taken and now - self.taken[0] > _ACKNOWLEDGE_S))
+
 
 class Exchange:
     def __init__(self, mirrors: Mapping[int, Mirror], tuning: Tuning) -> None:
@@ -60,15 +66,14 @@ class Exchange:
         self._twins: dict[int, _Twin] = {}
         self._spoilt: deque[tuple[_Twin, Mirror, Records]] = deque()
         """What the model has refused. Its thread adds to it."""
-        self._behind, self._sent_at = 0, -math.inf
+        self._sent_at = self._reviewed_at = -math.inf
 
     @property
     def linked(self) -> frozenset[int]:
         return frozenset(self._twins)
 
-    @property
-    def has_news(self) -> bool:
-        return any(twin.taken or twin.wants or twin.packed for twin in self._twins.values())
+    def has_news(self, now: float) -> bool:
+        return any(twin.has_news(now) for twin in self._twins.values())
 
     def link(self, number: int) -> None:
         self._twins[number] = _Twin()
@@ -79,14 +84,9 @@ class Exchange:
             for name in ("asked", "asker"):
                 mirror.books[name][mirror.books[name] == number] = NONE
 
-    def miss(self, number: int) -> None:
-        """A twin's beat is overdue."""
-        self._twins[number].silent = True
-
     def hear(self, number: int, beat: Beat, now: float) -> None:
         """Its parcels are delivered apart."""
         twin = self._twins[number]
-        twin.silent = False
         twin.its_wants += beat.wants
         for waited_s in beat.taken:  # for a pass, which says nothing of the network
             twin.window.acknowledge(now - waited_s)
@@ -117,54 +117,67 @@ class Exchange:
             twin.shunned_until, slots = now + _SHUNNED_S, mirror.forest.slots
             slots["read"][np.isin(slots["handle"], stretches["handle"])] = 0
         chores = [chore for number in self._twins for chore in self._unpack(number, now)]
-        usable = sum(1 << at for at, x in self._twins.items() if not x.silent and now >= x.shunned_until)
-        patience_s = self._tuning.state_patience_s + self._tuning.state_slower * self._behind * token_s
-        self._behind = 0
+        usable = sum(1 << at for at, x in self._twins.items() if now >= x.shunned_until)
+        behind = sum(mirror.behind for mirror in self._mirrors.values())
+        patience_s = self._tuning.state_patience_s + self._tuning.state_slower * behind * token_s
+        if review := now >= self._reviewed_at + self._tuning.copies_every_s:
+            self._reviewed_at = now
         for feed, mirror in self._mirrors.items():
-            if not (usable or mirror.waits.any()) or not mirror.model.state_bytes:
+            mirror.rests &= not review
+            if mirror.rests or not (usable or mirror.waits.any()) or not mirror.model.state_bytes:
                 continue
             columns = mirror.forest.slots, mirror.books, mirror.sources, mirror.mine
-            mirror.waits, behind, wants, twins = books.choose(*columns, usable, now, patience_s)
-            self._behind += behind
+            mirror.waits, mirror.behind, wants, twins = books.choose(*columns, usable, now, patience_s)
             for number in set(twins.tolist()):
                 self._ask(number, mirror.model.fingerprint, feed, wants[twins == number])
         return chores
 
     def give(self, now: float) -> list[Chore]:
         """After a pass is planned: the chores that pack what the twins lack. They must follow that pass."""
-        if not self._twins or now < self._sent_at + self._tuning.state_every_s:
+        if not self._twins:
             return []
         self._subscribe()
+        if due := now >= self._sent_at + self._tuning.state_every_s:
+            self._sent_at = now
         chores: list[Chore] = []
-        for mirror in self._mirrors.values():
+        for mirror in (mirror for mirror in self._mirrors.values() if not mirror.rests):
             for _ in range(_MOST_PARCELS):
-                if not self._fill_parcels(mirror, chores):
+                if not self._fill_parcels(mirror, 1 if due else books.SLIGHT, chores):
                     break
-        self._sent_at = now if chores else self._sent_at
         return chores
 
-    def beats(self, now: float, next_s: float, *, parcels: bool = True) -> Iterator[tuple[int, Beat]]:
-        """One for each twin. No `parcels` may go while the pass that packs them is under way."""
+    def beats(
+        self, now: float, next_s: float, watcher: int, *, parcels: bool = True
+    ) -> Iterator[tuple[int, Beat]]:
+        """One for the `watcher`, and for each twin that has news.
+
+        No `parcels` may go while the pass that packs them is under way.
+        """
         for number, twin in self._twins.items():
+            if number != watcher and not (parcels and twin.has_news(now)):
+                continue
             packed = [twin.packed.popleft() for _ in range(len(twin.packed) * parcels)]
             for _ in packed:
                 twin.window.mark(now, twin.unsent.popleft())
             waited = [min(max(now - arrived_at, 0), 3600) for arrived_at in twin.taken]
-            beat, twin.taken, twin.wants = Beat(next_s, waited, twin.wants, packed), [], []
+            beat = Beat(next_s if number == watcher else None, waited, twin.wants, packed)
+            twin.taken, twin.wants = [], []
             yield number, beat
 
-    def _fill_parcels(self, mirror: Mirror, chores: list[Chore]) -> bool:
+    def _fill_parcels(self, mirror: Mirror, least: int, chores: list[Chore]) -> bool:
         """Add the chores that pack a parcel for each twin. Returns whether more may be due."""
         forest, units = mirror.forest, _units(mirror.model.state_bytes)
         room, most = np.zeros(MAX_TWINS, np.int64), -(-_PARCEL_BYTES // (mirror.model.state_bytes or 1))
         for number, twin in self._twins.items():
             room[number] = min(twin.window.room // units, most, math.ceil(twin.window.size / _PARTS / units))
-        runs, stretches, places = books.due_runs(forest.slots, mirror.books, forest.tokens, room)
+        runs, stretches, places = books.due_runs(forest.slots, mirror.books, forest.tokens, room, least)
         for place in set(places.tolist()):
             twin, chosen = self._twins[place & 63], places == place
             part = Stretches(forest.tokens, stretches[chosen])
             twin.window.spend((size := part.size) * units)
-            chores.append(partial(_pack, mirror.model, part, place >> 6, runs[chosen], twin.packed))
+            chores.append(
+                partial(_pack, mirror.model, part, place >> 6, mirror.serial, runs[chosen], twin.packed)
+            )
             twin.unsent.append(size * units)
         return not room[places & 63].all()
 
@@ -177,25 +190,28 @@ class Exchange:
                 wants = records(asked.wants, WANT)
                 for mirror in self._mirrors.values():
                     if mirror.model.fingerprint == asked.model and mirror.model.state_bytes:
-                        books.subscribe(mirror.forest.slots, mirror.books, wants, number, asked.feed)
+                        mirror.rests &= not books.subscribe(
+                            mirror.forest.slots, mirror.books, wants, number, asked.feed
+                        )
             twin.its_wants.clear()
 
     def _unpack(self, number: int, now: float) -> Iterator[Chore]:
         twin = self._twins[number]
         arrived, twin.arrived = twin.arrived, []
         for parcel, runs, states, arrived_at in arrived:
-            twin.taken.append(arrived_at)
             mirror = self._mirrors.get(parcel.feed)
+            if mirror and mirror.serial < parcel.serial and now - arrived_at < _EARLY_S:
+                twin.arrived.append((parcel, runs, states, arrived_at))
+                continue
+            twin.taken.append(arrived_at)
             if mirror is None or mirror.model.fingerprint != parcel.model:
-                stops = np.array([(handle, 0, NONE) for handle in runs["handle"]], WANT)
+                stops = np.array([(handle, 0, NONE, False) for handle in runs["handle"]], WANT)
             elif states.nbytes != len(states) * mirror.model.state_bytes:
                 twin.shunned_until = now + _SHUNNED_S
                 continue
             else:
-                forest = mirror.forest
-                stretches, used, stops = books.accept(
-                    forest.slots, mirror.books, forest.tokens, runs, number, now
-                )
+                forest, mirror.rests = mirror.forest, False
+                stretches, used, stops = books.accept(forest.slots, mirror.books, forest.tokens, runs, now)
                 if len(stretches):
                     part = Stretches(forest.tokens, stretches)
                     self.taken += (size := part.size)
@@ -216,11 +232,15 @@ def _units(state_bytes: int) -> int:
     return max(-(-state_bytes // _UNIT_BYTES), 1)
 
 
-def _pack(model: Model, part: Stretches, feed: int, runs: Records, packed: deque[Parcel]) -> None:
+def _pack(
+    model: Model, part: Stretches, feed: int, serial: int, runs: Records, packed: deque[Parcel]
+) -> None:
     """Each mark of the window needs its parcel. One with no bytes makes the twin read the texts instead."""
     states = np.empty((part.size, 0), np.uint8)
     try:
         states = model.export(part)
     finally:
         data = states.tobytes() if states.nbytes <= MAX_IN_BEAT else states.ravel().view(np.uint8).data
-        packed.append(Parcel(model.fingerprint, feed, runs.tobytes(), states.dtype.str, states.shape, data))
+        packed.append(
+            Parcel(model.fingerprint, feed, serial, runs.tobytes(), states.dtype.str, states.shape, data)
+        )

@@ -3,7 +3,8 @@
 Each server dials every other at the address in its own settings, and sends only there. So its states go
 nowhere that the firm has not named, whatever a coordinator says and whoever holds a certificate.
 
-Each beat says when the next is due. A twin that misses that is reported as frozen.
+Each is watched by the next in order of number, and its beats to that one say when the next is due. One that
+misses that is reported as frozen.
 """
 
 import asyncio
@@ -33,7 +34,7 @@ from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.port import Port
 
 _INBOX: msgspec.msgpack.Decoder[Greeting | Beat] = msgspec.msgpack.Decoder(Greeting | Beat)
-_TIMEOUT_S = 2.0
+_TIMEOUT_S = 4.0
 _IDLE_S = 0.25
 """Between the beats of a server that has no session."""
 _LAST_LOOK_S = 0.002
@@ -43,6 +44,10 @@ _FALSE_S = 0.1
 _RETRY_S = 2.0
 _ADMIT_S = 10.0
 _log = structlog.get_logger()
+
+
+def watcher_of(server: int, linked: frozenset[int]) -> int:
+    return min(linked, key=lambda twin: (twin < server, twin))
 
 
 class Twins:
@@ -111,7 +116,7 @@ class Twins:
 
     def flush(self) -> None:
         """Between passes."""
-        if self._exchange.has_news:
+        if self._exchange.has_news(time.monotonic()):
             self._renew()
 
     def review(self, number: int) -> None:
@@ -140,13 +145,13 @@ class Twins:
 
     def receive(self, number: int, parcels: list[Parcel]) -> None:
         if number in self._exchange.linked:
-            self._port.receive(number, Beat(0, parcels=parcels), time.monotonic())
-            self._wake()
+            self._port.receive(number, Beat(parcels=parcels), time.monotonic())
+            if any(len(parcel.states) > MAX_IN_BEAT for parcel in parcels):  # The rest await a beat.
+                self._wake()
 
     def miss(self, number: int) -> bool:
         if linked := number in self._exchange.linked:
             self.alarms += 1
-            self._exchange.miss(number)
             self._tell(Frozen(number))
         return linked
 
@@ -200,8 +205,8 @@ class Twins:
             self._timer.cancel()
         if not self._exchange.linked:
             return
-        now = time.monotonic()
-        for number, beat in list(self._exchange.beats(now, next_s, parcels=not self._passing)):
+        now, watcher = time.monotonic(), watcher_of(self.config.server, self._exchange.linked)
+        for number, beat in list(self._exchange.beats(now, next_s, watcher, parcels=not self._passing)):
             self._port.send(beat, now)
             self.outgoing[number].send_beat(beat)
         self._promised_until = now + next_s
@@ -269,7 +274,10 @@ class _Incoming(_Line):
                 self._missed_at = -math.inf
                 twins.hear(self._number, message, self.heard_at)
                 self._inflow.expect(message.parcels, self.heard_at)
-                self._expect(next_s + self._grace_s)
+                if next_s is not None:
+                    self._expect(next_s + self._grace_s)
+                elif self._alarm:
+                    self._alarm.cancel()
             case Greeting(number) if self._number is None and config.server != number < len(config.twins):
                 if former := twins.incoming.get(number):
                     former.close("it has connected again")
