@@ -81,21 +81,21 @@ class Tuning:
     """A pass reads prompts for at most this multiple of its fixed time."""
 
     # Who needs speed most: policy/need.py
-    aim: float = 0.9
+    aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""
     caution: float = 0.7
     """The aim is lower by this many standard deviations of each forecast, where lengths are uncertain.
     An aim that most sessions cannot reach would spread the help over all of them."""
-    margin_s: float = 1.0
+    margin_s: float = 1.6
     """Kept in hand for the last commit, which waits for every firm although one may be stalled."""
-    steepness: float = 3.2
+    steepness: float = 4.2
     """Need is e to the power of this times a session's lateness, as a share of the time that it has left."""
     most_early: float = 0.6
     most_late: float = 0.58
     """Limits on that share: a session that is ahead keeps moving, and a hopeless one does not take all."""
     favour: float = 0.88
     """A session that needs more than most has the price over its need, to this power, as its bar."""
-    depth: float = 0.2
+    depth: float = 0.3
     """For the others the depth of a tree, as -log(bar), shrinks with need to this power."""
     written_cost: float = 2
     """A token that is written takes as much of a firm's time as this many of a prompt."""
@@ -128,12 +128,12 @@ class Tuning:
     """Tokens a second. A debt is paid at least this fast, however little the others spend."""
 
     # How much a pass holds: worker/budget.py and worker/gathering.py
-    catch_up: float = 1.3
+    catch_up: float = 1.65
     """A pass holds at most this multiple of the usual work, so a backlog goes in order of urgency."""
     read_s: float = 0.1
     """A pass may always be this long, and reads for no longer unless prompts pile up."""
-    read_share: float = 0.4
-    least_reading: float = 0.15
+    read_share: float = 0.45
+    least_reading: float = 0.25
     """A pass reads the first as a share of the queued prompts, and at least the second as one of `read_s`."""
     pile_up: float = 3
     """With this many passes of prompts queued, they come on top of the sessions under way."""

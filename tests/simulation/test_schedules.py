@@ -11,7 +11,7 @@ from dataclasses import replace
 import pytest
 
 from enbanc.coordinator.placement import homes
-from enbanc.decoding.arrays import U8, Records
+from enbanc.decoding.arrays import Records
 from enbanc.wire.work import STAND_IN
 from tests.sabotage import builds
 from tests.simulation.schedules import (
@@ -79,12 +79,12 @@ def test_nor_does_any_when_servers_share_the_sessions(
     monkeypatch.setattr(homes, "FEWEST_SESSIONS", 1)
     review, shared = homes.Homes.review, []
 
-    def counted(self: homes.Homes, servers: Records) -> U8:
+    def counted(self: homes.Homes, servers: Records) -> homes.Roles:
         servers["token_s"], self._tuning = 100 * token_s, replace(self._tuning, copy_reading_s=1)
-        roles = review(self, servers)
+        roles, sources = review(self, servers)
         spared = (roles < STAND_IN) & servers["present"][:, :, None] & roles.any(axis=(0, 1))
         shared.append(bool(spared.any()))
-        return roles
+        return homes.Roles(roles, sources)
 
     monkeypatch.setattr(homes.Homes, "review", counted)
     assert storms(range(first, first + SHARD))["tokens"] > SHARD
@@ -95,7 +95,7 @@ def twins(monkeypatch: pytest.MonkeyPatch) -> None:
     """With no copies, so that a session has only its home. To withhold a list is not to omit it."""
     review = homes.Homes.review
 
-    def without_copies(self: homes.Homes, servers: Records) -> U8:
+    def without_copies(self: homes.Homes, servers: Records) -> homes.Roles:
         servers["token_s"], self._tuning = 100, replace(self._tuning, copy_reading_s=1)
         return review(self, servers)
 

@@ -33,7 +33,7 @@ def test_a_long_prompt_is_read_in_parts_and_drafts_go_with_each():
 
 
 def test_a_prompt_is_spread_over_passes_but_a_short_one_is_read_whole():
-    assert [fit(Budget(Tuning()), [(1, unread, 99)])[0] for unread in (15, 100)] == [[15], [40]]
+    assert [fit(Budget(Tuning()), [(1, unread, 99)])[0] for unread in (25, 100)] == [[25], [45]]
 
 
 def test_a_pile_of_urgent_new_sessions_does_not_crowd_out_those_under_way():

@@ -76,6 +76,7 @@ class Session(_Overview, frozen=True, kw_only=True):
     tokens: list[int]
     text: str
     unknown_placeholders: list[str] = []
+    carried_placeholders: list[str] = []
 
 
 class Summary(_Overview, frozen=True, kw_only=True):
