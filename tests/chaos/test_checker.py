@@ -12,11 +12,11 @@ from enbanc.lab.chaos.faults import schedule
 from enbanc.lab.chaos.record import (
     Call,
     ChaosError,
-    Commit,
     Done,
     Episode,
-    Record,
-    Span,
+    RecordedCommit,
+    RecordedSpan,
+    Recording,
     Story,
     View,
     load_episodes,
@@ -27,35 +27,35 @@ from enbanc.lab.chaos.report import pauses
 ROSTER = Roster((Member("firm-00", 1, "a"), Member("firm-01", 2, "b")), Vocabulary("t", 9, 2, (0, 1)), 99)
 
 
-def sound() -> Record:
+def sound() -> Recording:
     workers = [("firm-00", "firm-00/0", "a", 1.0), ("firm-01", "firm-01/1", "b", 2.0)]
     events = [
-        Commit(11, 0, [3, 4], "ab"),
+        RecordedCommit(11, 0, [3, 4], "ab"),
         View(11.1, 2, [3, 4], "ab", None),
         Call(12, 0, "GET stream", 503, ""),
-        Commit(30, 2, [5], ""),
+        RecordedCommit(30, 2, [5], ""),
         Done(30, "length", 3, "c"),
         View(40, 3, [3, 4, 5], "abc", "length"),
     ]
-    story = Story(user="u", body={}, submitted=10, id="s", events=events, spans=[Span(0, 3, workers)])
+    story = Story(user="u", body={}, submitted=10, id="s", events=events, spans=[RecordedSpan(0, 3, workers)])
     away = Episode(fault="firm-away", began=11.5, start=12, end=28, outage=True, away=["firm-01"])
-    return Record(roster=ROSTER, stories=[story], histories={"u": ["s"]}, episodes=[away])
+    return Recording(roster=ROSTER, stories=[story], histories={"u": ["s"]}, episodes=[away])
 
 
-def change(index: int, **fields: object) -> Callable[[Record], None]:
-    def apply(record: Record) -> None:
+def change(index: int, **fields: object) -> Callable[[Recording], None]:
+    def apply(record: Recording) -> None:
         for name, value in fields.items():
             setattr(record.stories[0].events[index], name, value)
 
     return apply
 
 
-def given_up_while_stuck(record: Record) -> None:
+def given_up_while_stuck(record: Recording) -> None:
     story = record.stories[0]
     story.cancelled, story.events[3:5] = 35, [Done(35, "cancelled", 2, "")]
 
 
-def credited_while_down(record: Record) -> None:
+def credited_while_down(record: Recording) -> None:
     record.episodes = [Episode(fault="server-kill", began=5, start=5, end=15, silenced=["firm-01/1"])]
 
 

@@ -11,7 +11,7 @@ import pytest
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
@@ -58,7 +58,7 @@ class Court:
         self.restart()
 
     def restart(self) -> None:
-        self.links = Links(Notary(self.store, self.credentials), 60, lambda: None, lambda: None)
+        self.links = Links(Trust(self.store, self.credentials), 60, lambda: None, lambda: None)
         self.panel = self.convene("model-a")
 
     def issue(self, role: Role, name: str, days: float | None = None) -> Credentials:

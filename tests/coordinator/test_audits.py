@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.coordinator.audits import Audits
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.masks import Mask, Masking, Terms
 from enbanc.domain.request import SessionRequest, resolve
@@ -42,7 +42,7 @@ class Archive:
         await store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
         await store.rosters.add(rig.roster)
         for member in rig.roster.members * registered:
-            await Notary(store, None).pin(member.firm, 0, member.model, "probe")
+            await Trust(store, None).pin(member.firm, 0, member.model, "probe")
         request = SessionRequest(prompt=prompt, seed=1, max_tokens=COUNT, ignore_eos=True, **fields)
         tokens, settings = resolve(request, rig.roster, tokenizer.encode, chat=tokenizer.encode_messages)
         self.new = NewSession(

@@ -32,7 +32,7 @@ async def unseated(court, serving, heard=None):
 
     Server 0 answers last, for sessions that it shares with either twin. The other firm holds them up.
     """
-    rig, links = Rig((1, 1), servers=3), Links(court.links.notary, 60, lambda: None, lambda: None)
+    rig, links = Rig((1, 1), servers=3), Links(court.links.trust, 60, lambda: None, lambda: None)
     vetting = Vetting(court.store, links)
     offer = Offer(SOUND.fingerprint, SOUND.vocabulary, SOUND.context, probe(SOUND))
     for number, model in enumerate(serving):

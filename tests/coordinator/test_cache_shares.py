@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.kinship import Kinship
+from enbanc.coordinator.kinship import Sharing
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import Session
@@ -32,13 +32,13 @@ class Consortium:
     def __init__(self):
         self.model, self.shelf, self.names = _Model(), Shelf(Bounds(), []), itertools.count()
         self.panel = Panel(ROSTER, TOKENIZER, Engine(ROSTER, None), 0)
-        self.coordinators = [Kinship() for _ in range(3)]
+        self.coordinators = [Sharing() for _ in range(3)]
         for each in self.coordinators:
             each.set_common({ROSTER.id: Prefixes()})
 
     def write(self, user, prompt, length=0):
         number, output = next(self.names), []
-        kinship = self.coordinators[number % len(self.coordinators)]
+        sharing = self.coordinators[number % len(self.coordinators)]
         session = Session(
             id=str(number),
             user=user,
@@ -48,10 +48,10 @@ class Consortium:
             created_at=0,
         )
         self.panel.engine.open(session.id, prompt[:1], 0, session.settings, 0)
-        kinship.opened(session, self.panel, output)
+        sharing.opened(session, self.panel, output)
         while len(output) < length:
             output += text(number, 50)
-            kinship.grew(session.id)
+            sharing.grew(session.id)
         told, tokens = (
             self.panel.engine.states.entries[session.id].tagged,
             np.array(prompt + output, np.int32),
@@ -99,6 +99,6 @@ def test_the_busiest_ordinary_user_is_never_expendable():
 def test_a_share_returns_with_time():
     consortium = Consortium()
     assert [consortium.write("heavy", text(number, 14_500)) for number in range(9)][-1].expendable
-    for kinship, now in itertools.product(consortium.coordinators, (1000, 1060)):
-        kinship.shares.tick(now)
+    for sharing, now in itertools.product(consortium.coordinators, (1000, 1060)):
+        sharing.shares.tick(now)
     assert not consortium.write("heavy", text(9, 14_500)).expendable

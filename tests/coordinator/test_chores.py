@@ -12,10 +12,10 @@ from enbanc.config import CoordinatorConfig
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Links
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.repeating import repeat
-from enbanc.coordinator.sessions import Sessions
+from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
 from enbanc.store import Append, Store, StoreError, open_store, segments
@@ -54,7 +54,7 @@ async def test_a_damaged_session_fails_alone(store: Store, damage: str) -> None:
     await store.ledger.append([Append(name, 0, 0, WORDS[:2], bytes(4)) for name in names])
     statement, content = DAMAGES[damage]
     await store.database.write(statement, damaged := names.pop(2), content)
-    links, sessions = Links(Notary(store, None), 60, lambda: None, lambda: None), Sessions()
+    links, sessions = Links(Trust(store, None), 60, lambda: None, lambda: None), OwnedSessions()
     links.add(Panel(ROSTER, TOKENIZER, Engine(ROSTER, None), 0))
     intake = Intake("me", CoordinatorConfig(store="", identity=""), store, links, sessions, lambda: None)
     intake.want([damaged, *names])

@@ -3,7 +3,7 @@
 import numpy as np
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.kinship import Kinship
+from enbanc.coordinator.kinship import Sharing
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import Session
@@ -19,22 +19,22 @@ PUBLISHED, OWN = list(range(1000, 1500)), list(range(2000, 2300))
 
 def opened(prompt, output=None, user="ada", at=0.0, secret=b"key"):
     """A session at a coordinator of its own."""
-    kinship, common = Kinship(), Prefixes()
+    sharing, common = Sharing(), Prefixes()
     common.add(np.array(PUBLISHED, np.int32), "lease")
-    kinship.secret = secret
+    sharing.secret = secret
     session = Session(
         id="s", user=user, roster=ROSTER.id, prompt=prompt, settings=Settings(seed=1), created_at=at
     )
-    kinship.engine = engine = Engine(ROSTER, None)
+    sharing.engine = engine = Engine(ROSTER, None)
     engine.open("s", prompt, 0, session.settings, 0)
-    kinship.opened(session, Panel(ROSTER, TOKENIZER, engine, 0), [] if output is None else output)
-    assert not tags(kinship)
-    kinship.set_common({ROSTER.id: common})
-    return kinship
+    sharing.opened(session, Panel(ROSTER, TOKENIZER, engine, 0), [] if output is None else output)
+    assert not tags(sharing)
+    sharing.set_common({ROSTER.id: common})
+    return sharing
 
 
-def tags(kinship):
-    tagged = kinship.engine.states.entries["s"].tagged
+def tags(sharing):
+    tagged = sharing.engine.states.entries["s"].tagged
     return set(tagged.tags if tagged else ())
 
 
@@ -55,17 +55,17 @@ def test_a_tag_outlasts_a_change_of_period_but_is_no_lasting_pseudonym():
 
 def test_a_short_prompt_is_tagged_once_its_output_is_long():
     output = []
-    kinship = opened(OWN[:10], output)
-    assert not tags(kinship)
+    sharing = opened(OWN[:10], output)
+    assert not tags(sharing)
     output += OWN[10:200]
-    kinship.grew("s")
-    assert tags(kinship) == tags(opened(OWN)) != set()
+    sharing.grew("s")
+    assert tags(sharing) == tags(opened(OWN)) != set()
 
 
 def test_cached_tokens_are_those_that_no_firm_had_to_read():
-    kinship = opened(OWN)
+    sharing = opened(OWN)
     counts = []
     for firm, tokens in ("a", 10**6), ("b", 200), ("b", 150), ("b", 10**6):
-        kinship.hear(firm, Reused({handle_of("s"): tokens, 5: 9}))
-        counts.append(kinship.cached_tokens("s"))
+        sharing.hear(firm, Reused({handle_of("s"): tokens, 5: 9}))
+        counts.append(sharing.cached_tokens("s"))
     assert counts == [0, 200, 200, 300]

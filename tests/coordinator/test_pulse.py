@@ -16,7 +16,7 @@ from enbanc.coordinator.ownership.notes import Note
 from enbanc.coordinator.ownership.pulse import Pulse
 from enbanc.coordinator.ownership.succession import DEAD_ROUNDS
 from enbanc.coordinator.ownership.vitals import STUCK_S, Probe
-from enbanc.coordinator.sessions import Sessions
+from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.store import Coordinator, Unavailable
 from tests.coordinator.court import HELLO, Court, until
 
@@ -28,7 +28,7 @@ class NoIntake:
 
 @pytest.fixture
 async def membership(court: Court) -> AsyncIterator[Membership]:
-    membership = Membership("east", str(court.folder / "store.db"), court.links, Sessions(), NoIntake())
+    membership = Membership("east", str(court.folder / "store.db"), court.links, OwnedSessions(), NoIntake())
     running = asyncio.create_task(membership.run("127.0.0.1:1", "127.0.0.1:2"))
     await until(lambda: membership.fit)
     yield membership

@@ -11,7 +11,7 @@ from enbanc import reference
 from enbanc.config import WorkerConfig
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
@@ -36,7 +36,7 @@ class Bench:
     """A coordinator's links and engines."""
 
     def __init__(self, court):
-        self.links = Links(Notary(court.store, court.credentials), 60, lambda: None, lambda: None)
+        self.links = Links(Trust(court.store, court.credentials), 60, lambda: None, lambda: None)
         self.written, self.asked, self.halted = defaultdict(list), {}, []
 
     def convene(self, firms=FIRMS, weight=1):

@@ -9,14 +9,14 @@ import pytest
 from enbanc.coordinator.engine import Decided, Engine, Halted
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.placement.states import LINGER_S, RETRY_S, State
-from enbanc.coordinator.sessions import MAX_UNSAVED, Sessions
+from enbanc.coordinator.sessions import MAX_UNSAVED, OwnedSessions
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import NewSession, Span
 from enbanc.domain.settings import Settings
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
 from enbanc.store.standing import ServerId
-from enbanc.wire.feed import Commit
+from enbanc.wire.feed import SavedTokens
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.work import Tagged, Work
 from tests.engine.rig import Rig
@@ -34,7 +34,7 @@ class Desk:
 
     def __init__(self, store: Store) -> None:
         self.store = store
-        self.sessions = Sessions()
+        self.sessions = OwnedSessions()
         self.panel = Panel(ROSTER, TOKENIZER, Engine(ROSTER, None), 0)
         self.engine = self.panel.engine
         self.id = ""
@@ -60,7 +60,7 @@ class Desk:
         count = stop - start
         self.sessions.decided(Decided(self.id, start, WORDS[start:stop], servers * count, [0.25] * count))
 
-    async def commit(self) -> list[Commit]:
+    async def commit(self) -> list[SavedTokens]:
         return self.sessions.saved(await self.store.ledger.append(self.sessions.appends()))
 
 
@@ -78,9 +78,9 @@ async def test_tokens_decided_during_a_write_go_into_the_next(desk: Desk) -> Non
     desk.decide(2, 3)
     desk.decide(3, 5, b"\0\1")
     assert desk.sessions.saved(await desk.store.ledger.append(writing)) == [
-        Commit(desk.id, 0, WORDS[:2], False)
+        SavedTokens(desk.id, 0, WORDS[:2], False)
     ]
-    assert await desk.commit() == [Commit(desk.id, 2, WORDS[2:5], False)]
+    assert await desk.commit() == [SavedTokens(desk.id, 2, WORDS[2:5], False)]
     assert await desk.store.sessions.provenance(desk.id) == [Span(0, 3, b"\0\0"), Span(3, 2, b"\0\1")]
 
 
@@ -88,11 +88,11 @@ async def test_a_stop_string_across_a_restart_cuts_tokens_provenance_and_mass(de
     await desk.start(stop=("shall pay",))
     desk.decide(0, 2)
     await desk.commit()
-    desk.sessions = Sessions()
+    desk.sessions = OwnedSessions()
     await desk.adopt()
     assert desk.running_at(0) == {desk.id: (PROMPT + WORDS[:2], 2)}
     desk.decide(2, 6)
-    assert await desk.commit() == [Commit(desk.id, 2, WORDS[2:3], True)]
+    assert await desk.commit() == [SavedTokens(desk.id, 2, WORDS[2:3], True)]
     session = await desk.store.sessions.get(desk.id)
     assert (session.finish_reason, session.count, session.dropped) == ("stop", 3, 0.75)
     assert await desk.store.sessions.provenance(desk.id) == [Span(0, 3, b"\0\0")]
@@ -170,7 +170,7 @@ async def test_a_disclosure_cap_fails_the_session_and_keeps_its_tokens(desk: Des
     await desk.start()
     desk.decide(0, 2)
     desk.sessions.halted(Halted(desk.id, 0, "disclosure_cap"))
-    assert await desk.commit() == [Commit(desk.id, 0, WORDS[:2], True)]
+    assert await desk.commit() == [SavedTokens(desk.id, 0, WORDS[:2], True)]
     session = await desk.store.sessions.get(desk.id)
     assert session.state == "failed"
     assert session.failure.startswith("a discloses too few")
@@ -209,9 +209,9 @@ async def test_a_session_stops_asking_while_the_store_is_away_and_then_goes_on(d
     expected = rig.expected(prompt, Settings(seed=1, max_tokens=MAX_UNSAVED + 20, ignore_eos=True))
     play(MAX_UNSAVED + 30)
     assert not rig.scorers[0].sessions
-    assert await desk.commit() == [Commit(desk.id, 0, expected[:MAX_UNSAVED], False)]
+    assert await desk.commit() == [SavedTokens(desk.id, 0, expected[:MAX_UNSAVED], False)]
     play(30)
-    assert await desk.commit() == [Commit(desk.id, MAX_UNSAVED, expected[MAX_UNSAVED:], True)]
+    assert await desk.commit() == [SavedTokens(desk.id, MAX_UNSAVED, expected[MAX_UNSAVED:], True)]
 
 
 async def test_a_session_that_does_not_fit_is_opened_when_another_ends(desk: Desk) -> None:

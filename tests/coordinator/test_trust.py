@@ -52,7 +52,7 @@ async def test_revoking_ends_the_connection_and_bars_the_next(court: Court) -> N
     assert await server.got.get() == SERVE
     court.authority.revoke("a")
     await court.store.registry.put(REVOCATIONS_DOCUMENT, court.authority.revocations())
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     assert "revoked" in (await server.got.get()).reason
     assert not court.panel.seats
     assert "revoked" in (await (await court.join(HELLO, credentials)).got.get()).reason

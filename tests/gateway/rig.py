@@ -20,7 +20,7 @@ from enbanc.gateway.node import serving
 from enbanc.store import Append, Store
 from enbanc.wire.certificates import Root, key_pem, new_key
 from enbanc.wire.channel import Channel
-from enbanc.wire.feed import Commit, Commits, Nudge, ServerStatus, Status, ToCoordinator
+from enbanc.wire.feed import Commits, Nudge, SavedTokens, ServerStatus, Status, ToCoordinator
 from enbanc.wire.link import Offer
 
 DEADLINE_S = 30
@@ -120,7 +120,7 @@ class Puppet:
 
     async def commit(
         self, session_id: str, tokens: list[int], *, announce: bool = True, server: int = 0, cached: int = 0
-    ) -> Commit:
+    ) -> SavedTokens:
         transcript = await self.store.sessions.read(session_id)
         session = transcript.session
         text = TextStream(self.tokenizer, session.prompt, session.settings)
@@ -134,7 +134,7 @@ class Puppet:
             cached_tokens=cached,
         )
         assert (await self.store.ledger.append([append])).committed
-        commit = Commit(session_id, session.count, tokens[:taken], text.finish_reason is not None)
+        commit = SavedTokens(session_id, session.count, tokens[:taken], text.finish_reason is not None)
         if announce:
             self.broadcast(Commits([commit]))
         return commit

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 from enbanc.cli.main import build
 from enbanc.gateway import retention
 from enbanc.models.card import load_tokenizer
-from enbanc.wire.feed import Audit, Finding
+from enbanc.wire.feed import Audit, AuditResult
 from tests.gateway.rig import Client, Rig, until
 from tests.models.tiny import byte_level_tokenizer
 
@@ -156,7 +156,7 @@ async def test_an_audit_reports_the_coordinators_finding(rig: Rig) -> None:
     session = await rig.user.create()
     auditing = asyncio.create_task(enbanc(rig, "audit", session, status=3))
     await until(lambda: Audit(session) in rig.puppet.heard)
-    rig.puppet.broadcast(Finding(session, "altered", "token 4 differs", 4))
+    rig.puppet.broadcast(AuditResult(session, "altered", "token 4 differs", 4))
     assert await auditing == "altered: token 4 differs\n"
 
 

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.kinship import Kinship
+from enbanc.coordinator.kinship import Sharing
 from enbanc.coordinator.panel import Panel
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.settings import Settings
@@ -37,9 +37,9 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
         Catalogue(entry.tokenizer, entry.roster.context),
     )
     await catalogue.update(store.precedents, [name])
-    kinship, panel = Kinship(), Panel(entry.roster, entry.tokenizer, Engine(entry.roster, None), 0)
-    kinship.secret = await shared_secret(store)
-    kinship.set_common({entry.id: catalogue.common})
+    sharing, panel = Sharing(), Panel(entry.roster, entry.tokenizer, Engine(entry.roster, None), 0)
+    sharing.secret = await shared_secret(store)
+    sharing.set_common({entry.id: catalogue.common})
 
     def new(word: int, length: int = LONG_RUN) -> NewSession:
         prompt = catalogue.texts[name].tolist() + [100 + word] * length
@@ -57,7 +57,7 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
             id="s", user="ada", roster=entry.id, prompt=prompt, settings=settings, created_at=time.time()
         )
         panel.engine.open("s", prompt, 0, settings, 0)
-        kinship.opened(session, panel, [])
+        sharing.opened(session, panel, [])
         position = Affinity.of(panel.engine.states.entries["s"].tagged.tags[0], 0, Tuning()).position
         owners.add(owner := feeds.choose(entry.id, affinities.of(new(word, 2 * LONG_RUN))))
         assert spans[owner].start <= position < spans[owner].end

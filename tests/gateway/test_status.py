@@ -72,7 +72,7 @@ def worked(
     lag.answer_s, lag.usual_s = answer_s, answer_s + backlog_s
     for _ in range(samples):
         delays = with_sample(
-            delays, lag, link.Report(**{"round_trip_s": 0.02, "pass_s": 0.02} | told), full=full
+            delays, lag, link.ServerReport(**{"round_trip_s": 0.02, "pass_s": 0.02} | told), full=full
         )
     return delays
 

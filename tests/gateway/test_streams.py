@@ -11,7 +11,7 @@ from yarl import URL
 from enbanc.gateway.events import _STATUS_LAG_S
 from enbanc.gateway.hub import Tail
 from enbanc.store import Append
-from enbanc.wire.feed import Commit, Commits, Status
+from enbanc.wire.feed import Commits, SavedTokens, Status
 from tests.gateway.rig import Client, Rig, Sent, joined, until
 
 AWKWARD = "§ 4.2 “Énergie” 株式会社 🙂 \U0001f9ec ends"
@@ -163,7 +163,7 @@ async def test_a_failed_session_says_why(rig: Rig) -> None:
         await rig.store.ledger.append(
             [Append(session, 0, 0, [], b"", finish_reason="failed", failure="a cap")]
         )
-        rig.puppet.broadcast(Commits([Commit(session, 0, [], True)]))
+        rig.puppet.broadcast(Commits([SavedTokens(session, 0, [], True)]))
         (done,) = await stream.rest()
     assert done.data == {"finish_reason": "failed", "count": 0, "text": "", "error": "a cap"}
 

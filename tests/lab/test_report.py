@@ -2,17 +2,17 @@ from typing import Any
 
 import pytest
 
-from enbanc.lab.bench.client import Record
+from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played, Timing
 from enbanc.lab.bench.report import assemble, lines, summarize
 from enbanc.lab.bench.verify import difference
 
 
-def record(**fields: Any) -> Record:
+def record(**fields: Any) -> Attempt:
     usual = {"submitted": 10, "first": 11, "last": 20, "ended": 21, "outcome": "finished", "text": ["ab"]}
     body = {"prompt": "p", "max_tokens": 400}
-    return Record(lane=0, user="u", body=body, **{**usual, "tokens": list(range(100)), **fields})
+    return Attempt(lane=0, user="u", body=body, **{**usual, "tokens": list(range(100)), **fields})
 
 
 def test_speed_runs_from_submitting_to_the_last_token() -> None:

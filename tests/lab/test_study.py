@@ -11,7 +11,7 @@ from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.lab.study import compression, disclosure, exactness, skew
 from enbanc.lab.study.hearing import hear
-from enbanc.lab.study.panel import Panel, run_all
+from enbanc.lab.study.panel import Ensemble, run_all
 from enbanc.lab.study.report import disclosure_report, exactness_report
 from enbanc.models.base import Model
 
@@ -32,7 +32,7 @@ def read(reconstruction, token=1, temperature=1.0):
     """At K = 1, where the full blend is (5, 7, 3, 1) / 16."""
     models = [Fixed(4, 2, 0, 2), Fixed(2, 4, 2, 0)]
     members = Member("a", 1, models[0].fingerprint), Member("b", 3, models[1].fingerprint)
-    panel = Panel(Roster(members, Fixed.vocabulary, 10), models, Fixed(2, 2, 2, 2))
+    panel = Ensemble(Roster(members, Fixed.vocabulary, 10), models, Fixed(2, 2, 2, 2))
     rule = Rule.of(Settings(seed=0, k=1, temperature=temperature, reconstruction=reconstruction), 5)
     return skew.Gauge(panel).measure(0, np.zeros(1, np.int32), token, rule)
 

@@ -79,16 +79,16 @@ def coordinator_settles_an_append_without_its_epoch(patch: Patch) -> None:
 
 def coordinator_heeds_stale_receipts(patch: Patch) -> None:
     """A refusal from before a session was adopted again counts against the new epoch."""
-    from enbanc.coordinator.sessions import Sessions
+    from enbanc.coordinator.sessions import OwnedSessions
 
-    saved = Sessions.saved
+    saved = OwnedSessions.saved
 
-    def heedless(self: Sessions, receipt: Any) -> Any:
+    def heedless(self: OwnedSessions, receipt: Any) -> Any:
         epochs = self.epochs()
         refused = [replace(each, epoch=epochs.get(each.session, each.epoch)) for each in receipt.refused]
         return saved(self, replace(receipt, refused=refused))
 
-    patch(Sessions, "saved", heedless)
+    patch(OwnedSessions, "saved", heedless)
 
 
 def coordinator_lets_a_capped_twin_withhold(patch: Patch) -> None:

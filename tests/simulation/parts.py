@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeVar
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.panel import Panel
-from enbanc.coordinator.sessions import Sessions
+from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.decoding.arrays import F32, I32
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
@@ -148,7 +148,7 @@ class Coordinator:
 
     name: str
     panel: Panel
-    sessions: Sessions = field(default_factory=Sessions)
+    sessions: OwnedSessions = field(default_factory=OwnedSessions)
     writing: bool = False
 
     @property

@@ -17,7 +17,7 @@ from enbanc.store import Receipt, Store
 from enbanc.store.database import Batch, Row
 from enbanc.tuning import Tuning
 from enbanc.wire.errors import ProtocolError
-from enbanc.wire.feed import Commit
+from enbanc.wire.feed import SavedTokens
 from tests.oracle import toys
 from tests.simulation.parts import (
     Connection,
@@ -78,7 +78,7 @@ class World:
         self.coordinators = [self._start(f"coordinator-{n}") for n in range(choose.choice([1, 2]))]
         self.connections: list[Connection] = []
         self.writes: list[Write] = []
-        self.notices: list[Commit] = []
+        self.notices: list[SavedTokens] = []
         self.answers: list[bytes] = []
         """Every answer ever sent, so that any of them can turn up again."""
         self.unsubmitted = choose.randint(1, 4) + len(self.users) - 1

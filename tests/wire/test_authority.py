@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 from cryptography import x509
 
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.wire import certificates, credentials
 from enbanc.wire.authority import Authority
 from enbanc.wire.certificates import load_key, public_pem, revoked_grants
@@ -32,7 +32,7 @@ async def published(court: Court) -> set[int]:
 
 
 async def test_a_kit_is_revoked_before_the_first_roster_and_only_in_the_right_store(court: Court):
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     court.authority.invite("a", [])
     assert "no coordinator" in await revoke("a", court.authority, court.folder / "mistyped.db")
     assert not court.authority.revoked()
@@ -41,7 +41,7 @@ async def test_a_kit_is_revoked_before_the_first_roster_and_only_in_the_right_st
 
 
 async def test_another_authority_revokes_nobody_and_wipes_nothing(court: Court):
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     trial = Authority.create(court.folder / "trial")
     for authority in (court.authority, trial):
         authority.invite("a", [])
@@ -51,7 +51,7 @@ async def test_another_authority_revokes_nobody_and_wipes_nothing(court: Court):
 
 
 async def test_revocations_at_once_all_hold(court: Court):
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     grants = {court.issue(Role.FIRM, name).identity.grant for name in "abcdefgh"}
     said = await asyncio.gather(
         *(revoke(name, court.authority, court.folder / "store.db") for name in "abcdefgh")
@@ -74,7 +74,7 @@ async def test_a_coordinator_takes_up_a_renewal_with_no_handshake(
     monkeypatch.setattr(credentials, "_REFRESH_S", 0)
     before = court.credentials.identity
     court.authority.issue(Role.COORDINATOR, "coordinator", court.credentials.folder, days=400)
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     assert court.credentials.identity.expires_at > before.expires_at
 
 
@@ -85,14 +85,14 @@ async def test_a_renewal_by_a_wrong_clock_does_not_replace_a_good_certificate(
     before, key = firm.identity, load_key((firm.folder / KEY).read_bytes()).public_key()
     monkeypatch.setattr(certificates, "_SLACK", datetime.timedelta(days=-34))
     with pytest.raises(ValueError, match="not valid until"):
-        firm.renew(court.links.notary.renewal(before, public_pem(key)))
+        firm.renew(court.links.trust.renewal(before, public_pem(key)))
     assert Credentials(firm.folder, Role.FIRM).identity == before
 
 
 async def test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since(court: Court):
     await court.join(HELLO, firm := court.issue(Role.FIRM, "a"))
     await until(lambda: court.panel.seats)
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     (court.authority.folder / "issued" / f"{firm.identity.grant:040x}.pem").unlink()
     assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
     assert await published(court) == {firm.identity.grant}
@@ -100,7 +100,7 @@ async def test_a_folder_from_an_old_backup_revokes_a_firm_that_joined_since(cour
 
 
 async def test_a_folder_from_an_old_backup_revokes_a_coordinator_that_was_issued_since(court: Court):
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     own = court.credentials.identity
     (court.authority.folder / "issued" / f"{own.grant:040x}.pem").unlink()
     assert "Revoked" in await revoke(own.name, court.authority, court.folder / "store.db")
@@ -119,17 +119,17 @@ def test_a_former_authoritys_list_is_complained_of_once(tmp_path: Path):
 
 
 async def test_a_live_coordinator_takes_the_store_back_from_one_with_a_replaced_authority(court: Court):
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     stale = Authority.create(court.folder / "former").issue(Role.COORDINATOR, "east", court.folder / "east")
-    await Notary(court.store, Credentials(stale, Role.COORDINATOR)).review_revocations()
-    await court.links.notary.review_revocations()
+    await Trust(court.store, Credentials(stale, Role.COORDINATOR)).review_revocations()
+    await court.links.trust.review_revocations()
     court.authority.invite("a", [])
     assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")
 
 
 async def test_a_folder_from_an_old_backup_revokes_a_kit_that_was_used_but_has_not_served(court: Court):
     await enrol(court.authority.invite("a", [court.address]), court.folder / "firm")
-    await court.links.notary.review_revocations()
+    await court.links.trust.review_revocations()
     [grant] = court.authority.find("a")
     (court.authority.folder / "issued" / f"{grant:040x}.pem").unlink()
     assert "Revoked" in await revoke("a", court.authority, court.folder / "store.db")

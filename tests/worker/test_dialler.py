@@ -13,7 +13,7 @@ import pytest
 from enbanc.config import WorkerConfig
 from enbanc.coordinator.directory import Directory
 from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.wire import address
 from enbanc.wire.capabilities import Capability
 from enbanc.wire.credentials import Role
@@ -40,7 +40,7 @@ class Site:
 
     async def add(self, name: str, *, names: bool = True) -> str:
         links = self.links[name] = Links(
-            Notary(self.court.store, self.court.credentials), 4, lambda: None, lambda: None
+            Trust(self.court.store, self.court.credentials), 4, lambda: None, lambda: None
         )
         links.directory = Directory(name if names else "")
 

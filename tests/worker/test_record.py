@@ -3,7 +3,7 @@ import subprocess
 import sys
 
 from enbanc.worker.passes import Answer
-from enbanc.worker.record import Record
+from enbanc.worker.record import DisclosureLog
 
 _ON_A_DISK_THAT_FILLS = """
 import pathlib, resource, sys
@@ -36,7 +36,7 @@ def test_a_full_disk_tears_no_line_and_loses_no_count(tmp_path):
 
 def test_a_line_that_a_crash_tore_does_not_spoil_the_next(tmp_path):
     (file := tmp_path / "disclosed.jsonl").write_text('{"from":"20')
-    record = Record(file)
+    record = DisclosureLog(file)
     record.add("east", "model", Answer(0, b"", 5, 50))
     record._flush()
     assert json.loads(file.read_text().splitlines()[1])["positions"] == 5

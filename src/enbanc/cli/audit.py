@@ -7,7 +7,7 @@ import typer
 
 from enbanc.cli.administration import as_admin
 from enbanc.client import Client
-from enbanc.wire.feed import Finding
+from enbanc.wire.feed import AuditResult
 
 app = typer.Typer()
 
@@ -19,7 +19,7 @@ def audit(client: Client, session: Annotated[str, typer.Argument(help="The sessi
 
     Exits with 0 if the record holds, 3 if it was altered, and 4 if there is no verdict.
     """
-    finding = client.call("POST", f"/v1/admin/sessions/{quote(session, safe='')}/audit", Finding)
+    finding = client.call("POST", f"/v1/admin/sessions/{quote(session, safe='')}/audit", AuditResult)
     typer.echo(f"{finding.verdict}: {finding.detail}")
     for matter in finding.unknown:
         typer.echo(f"No audit can tell {matter}.")

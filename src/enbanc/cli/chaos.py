@@ -18,7 +18,7 @@ from enbanc.cli.console import messages, orderly
 from enbanc.cli.up import Store
 from enbanc.lab.chaos import run
 from enbanc.lab.chaos.network import isolate
-from enbanc.lab.chaos.record import ChaosError, Record, load_episodes, load_record
+from enbanc.lab.chaos.record import ChaosError, Recording, load_episodes, load_record
 from enbanc.lab.chaos.report import judge, lines
 from enbanc.lab.conditions import load_conditions, reference
 
@@ -90,7 +90,7 @@ def watch(
 ) -> None:
     """Load a running cluster and record it until Ctrl-C or SIGTERM, while you inject the faults."""
 
-    async def until_stopped() -> Record:
+    async def until_stopped() -> Recording:
         stop = asyncio.Event()
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
@@ -123,7 +123,7 @@ def _drawn(seed: int | None) -> int:
     return seed
 
 
-def _conclude(record: Record, directory: Path, json: Path | None) -> None:
+def _conclude(record: Recording, directory: Path, json: Path | None) -> None:
     messages.print("Checking the record")
     report = judge(record, directory)
     print(*lines(report), sep="\n", flush=True)

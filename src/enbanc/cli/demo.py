@@ -11,7 +11,7 @@ import typer
 from typer import Option
 
 from enbanc.cli.console import Bars, messages, orderly
-from enbanc.lab.bench.client import Client, Record, connect
+from enbanc.lab.bench.client import Attempt, Client, connect
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.home import Home
 from enbanc.lab.manifest import Manifest, manifest_path
@@ -70,7 +70,7 @@ def _real_models(name: str, out: Path, steps: int, bars: Bars) -> list[Path]:
 async def _write_sample(manifest: Manifest, chat: bool) -> None:
     instructed = {"messages": [{"role": "user", "content": _INSTRUCTION}], "max_tokens": 300}
     body = instructed if chat else {"prompt": _PROMPT, "max_tokens": 120}
-    record = Record(lane=0, user="lawyer", body=body, submitted=0)
+    record = Attempt(lane=0, user="lawyer", body=body, submitted=0)
     print(f"\n> {_INSTRUCTION}\n\n" if chat else f"\n{_PROMPT}", end="", flush=True)
     async with connect(manifest.url) as http:
         client = Client(http, time.monotonic(), (0, math.inf))

@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
-from enbanc.coordinator.records import Altered, Record, examine
+from enbanc.coordinator.records import Altered, StoredSession, examine
 from enbanc.domain.session import Session
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Damaged, NoSuchSession, Store, Unavailable
-from enbanc.wire.feed import Finding, Verdict
+from enbanc.wire.feed import AuditResult, Verdict
 
 _AT_ONCE = 4
 _PATIENCE_S = 5.0
@@ -45,7 +45,7 @@ class _Replay:
     checked: int = 0
     dropped: float = 0.0
     """Summed over the checked tokens."""
-    finding: asyncio.Future[Finding | None] = field(default_factory=asyncio.Future)
+    finding: asyncio.Future[AuditResult | None] = field(default_factory=asyncio.Future)
     """None once every token has been reproduced."""
 
 
@@ -67,7 +67,7 @@ class Audits:
                 return
             if token != replay.tokens[replay.checked]:
                 detail = f"token {replay.checked} is not the one that the pinned models give"
-                replay.finding.set_result(Finding(replay.session, "altered", detail, replay.checked))
+                replay.finding.set_result(AuditResult(replay.session, "altered", detail, replay.checked))
                 return
             replay.checked += 1
             replay.dropped += dropped
@@ -80,17 +80,19 @@ class Audits:
         if not replay.finding.done():
             verdict: Verdict = "firm_absent" if halted.reason == "server_away" else "refused"
             detail = _REFUSALS[halted.reason].format(firm=firm)
-            replay.finding.set_result(Finding(replay.session, verdict, detail, replay.checked, [firm]))
+            replay.finding.set_result(AuditResult(replay.session, verdict, detail, replay.checked, [firm]))
 
-    async def run(self, name: str) -> Finding:
+    async def run(self, name: str) -> AuditResult:
         try:
             record = await examine(self._store, name)
         except Altered as error:
-            return Finding(name, "altered", str(error))
+            return AuditResult(name, "altered", str(error))
         except (Damaged, NoSuchSession, Unavailable) as error:
-            return Finding(name, "unavailable", str(error))
+            return AuditResult(name, "unavailable", str(error))
         if record.transcript.session.settings.rule not in RULES:
-            return Finding(name, "unavailable", "the session follows another version of the decoding rule")
+            return AuditResult(
+                name, "unavailable", "the session follows another version of the decoding rule"
+            )
         roster = record.roster.id
         async with self._turns:
             self.rosters += Counter([roster])
@@ -99,11 +101,11 @@ class Audits:
                     if panel := self._links.panels.get(roster):
                         return await self._audit(record, panel)
                     await asyncio.sleep(_POLL_S)
-                return Finding(name, "unavailable", f"roster {roster} cannot be loaded")
+                return AuditResult(name, "unavailable", f"roster {roster} cannot be loaded")
             finally:
                 self.rosters -= Counter([roster])
 
-    async def _audit(self, record: Record, panel: Panel) -> Finding:
+    async def _audit(self, record: StoredSession, panel: Panel) -> AuditResult:
         """The text that is shown is always decoded from the tokens, so it needs no check of its own."""
         session, tokens, size = (
             record.transcript.session,
@@ -119,13 +121,15 @@ class Audits:
         ending = session.finish_reason if session.finish_reason in ("stop", "length") else None
         if (taken, stream.finish_reason) != (len(tokens), ending):
             detail = f"from token {taken} on, the record does not end as the session's settings demand"
-            return Finding(session.id, "altered", detail, taken)
+            return AuditResult(session.id, "altered", detail, taken)
         if not math.isclose(replay.dropped, session.dropped, abs_tol=_ROUNDING):
-            return Finding(session.id, "altered", "the dropped mass is not what the firms' lists give", taken)
+            return AuditResult(
+                session.id, "altered", "the dropped mass is not what the firms' lists give", taken
+            )
         detail = f"the firms reproduced all {taken} tokens, and the prompt, ending and provenance fit them"
-        return Finding(session.id, "verified", detail, taken, unknown=record.unknown)
+        return AuditResult(session.id, "verified", detail, taken, unknown=record.unknown)
 
-    async def _replay(self, replay: _Replay, session: Session) -> Finding | None:
+    async def _replay(self, replay: _Replay, session: Session) -> AuditResult | None:
         panel, name = replay.panel, f"audit-{secrets.token_hex(8)}"
         self.replays[name] = replay
         settings, all_there_at = replace(session.settings, max_tokens=len(replay.tokens)), time.monotonic()
@@ -146,13 +150,13 @@ class Audits:
             panel.engine.close(name)
             self._on_work()
 
-    def _excuse(self, replay: _Replay, absent: list[str]) -> Finding:
+    def _excuse(self, replay: _Replay, absent: list[str]) -> AuditResult:
         """A firm has moved on to another model if each of its servers, connected or not, has said so."""
         held = {(server.firm, model) for server, cap in self._links.caps.items() for model in cap.models}
         lacking = {each.firm for each in replay.panel.roster.members if (each.firm, each.model) not in held}
         connected = {firm for firm, _ in self._links.servers}
         if moved_on := sorted(replay.panel.unseated() & connected & lacking):
             detail = f"the model that wrote this session is no longer served by {', '.join(moved_on)}"
-            return Finding(replay.session, "model_not_served", detail, replay.checked, moved_on)
+            return AuditResult(replay.session, "model_not_served", detail, replay.checked, moved_on)
         detail = f"there is no answer from {', '.join(absent)}"
-        return Finding(replay.session, "firm_absent", detail, replay.checked, absent)
+        return AuditResult(replay.session, "firm_absent", detail, replay.checked, absent)

@@ -6,7 +6,7 @@ from weakref import WeakSet
 
 import numpy as np
 
-from enbanc.coordinator.kinship import Kinship
+from enbanc.coordinator.kinship import Sharing
 from enbanc.coordinator.links import Downlink, Links
 from enbanc.coordinator.panel import Panel
 from enbanc.store import Store
@@ -23,10 +23,10 @@ _MOST_ERASED = 20_000
 
 
 class Caching:
-    def __init__(self, store: Store, links: Links, kinship: Kinship) -> None:
+    def __init__(self, store: Store, links: Links, sharing: Sharing) -> None:
         self._store = store
         self._links = links
-        self._kinship = kinship
+        self._sharing = sharing
         self._catalogues: dict[Panel, Catalogue] = {}
         self._sent: dict[Catalogue, dict[int, set[str]]] = {}
         """For each seat, the texts that its server has been sent."""
@@ -36,7 +36,7 @@ class Caching:
         self._deletions_read_at = time.time() - IDLE_S
         self.hurry = asyncio.Event()
         """Set when `review_precedents` should not wait for its next turn."""
-        links.on_reuse = kinship.hear
+        links.on_reuse = sharing.hear
 
     def notice_rosters(self) -> None:
         if any(panel not in self._catalogues for panel in self._links.panels.values()):
@@ -63,9 +63,9 @@ class Caching:
             self._informed.add(server)
 
     async def review_precedents(self) -> None:
-        self._kinship.shares.tick(time.monotonic())
-        if not self._kinship.secret:
-            self._kinship.secret = await shared_secret(self._store)
+        self._sharing.shares.tick(time.monotonic())
+        if not self._sharing.secret:
+            self._sharing.secret = await shared_secret(self._store)
         published = await self._store.precedents.ids()
         panels = list(self._links.panels.values())
         self._catalogues = {
@@ -76,7 +76,7 @@ class Caching:
         for panel, catalogue in self._catalogues.items():
             await catalogue.update(self._store.precedents, published)
             self._send_precedents(catalogue, panel)
-        self._kinship.set_common({panel.id: each.common for panel, each in self._catalogues.items()})
+        self._sharing.set_common({panel.id: each.common for panel, each in self._catalogues.items()})
 
     def _send_precedents(self, catalogue: Catalogue, panel: Panel) -> None:
         known, self._sent[catalogue] = self._sent[catalogue], {}

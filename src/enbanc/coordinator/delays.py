@@ -2,13 +2,13 @@
 
 from enbanc.coordinator.placement.lag import Lag
 from enbanc.wire.feed import Delays
-from enbanc.wire.link import Report
+from enbanc.wire.link import ServerReport
 
 _PASSES = 1.5
 """Work that comes to a busy server waits for half of the pass under way, and then takes one."""
 
 
-def with_sample(delays: Delays, lag: Lag, report: Report, *, full: bool) -> Delays:
+def with_sample(delays: Delays, lag: Lag, report: ServerReport, *, full: bool) -> Delays:
     """What the round trip and the passes do not explain was spent on the link. Stalls are left out."""
     distance_s = min(report.round_trip_s, lag.answer_s)
     passes_s = min(_PASSES * report.pass_s, lag.answer_s - distance_s)

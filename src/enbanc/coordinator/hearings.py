@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from enbanc.coordinator.links import Case, Links
+from enbanc.coordinator.links import DisputeCase, Links
 from enbanc.store.standing import ServerId
 from enbanc.wire import varint
 from enbanc.wire.capabilities import Capability
@@ -44,7 +44,7 @@ class Hearings:
         self._open: dict[int, asyncio.Queue[tuple[ServerId, Testimony]]] = {}
         links.on_testimony = self._hear
 
-    async def hold(self, case: Case) -> Ruling | None:
+    async def hold(self, case: DisputeCase) -> Ruling | None:
         links, firm = self._links, case.parties[0].firm
         present = {
             ServerId(*name): (server, offer.probe)

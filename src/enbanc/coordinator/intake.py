@@ -13,7 +13,7 @@ from enbanc.coordinator.links import Links
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.policy.drafting import Drafter
 from enbanc.coordinator.records import UNDECODABLE, Altered, require_resumable
-from enbanc.coordinator.sessions import Sessions
+from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session, Transcript
 from enbanc.domain.tokenizer import Tokenizer
@@ -32,7 +32,7 @@ class Intake:
         config: CoordinatorConfig,
         store: Store,
         links: Links,
-        sessions: Sessions,
+        sessions: OwnedSessions,
         on_work: Callable[[], None],
     ) -> None:
         self._name = name

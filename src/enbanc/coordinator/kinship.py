@@ -30,7 +30,7 @@ class _Followed:
     """By firm, the most tokens that one of its servers did not have to read."""
 
 
-class Kinship:
+class Sharing:
     def __init__(self) -> None:
         self.secret = b""
         self.shares = CacheShares()

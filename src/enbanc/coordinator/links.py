@@ -13,7 +13,7 @@ import structlog
 
 from enbanc.coordinator.delays import with_sample
 from enbanc.coordinator.directory import Directory
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.coordinator.panel import Line, Panel
 from enbanc.coordinator.placement.carrier import Carrier, link_window
 from enbanc.coordinator.publisher import Publisher
@@ -49,8 +49,8 @@ from enbanc.wire.link import (
     Offer,
     Offers,
     Release,
-    Report,
     Serve,
+    ServerReport,
     Welcome,
 )
 from enbanc.wire.reuse import Erased, Reused
@@ -63,7 +63,7 @@ _RENEW_EVERY_S = 3600.0
 _log = structlog.get_logger()
 
 
-class Case(NamedTuple):
+class DisputeCase(NamedTuple):
     """A dispute, with all that a hearing needs."""
 
     parties: list[ServerId]
@@ -76,15 +76,17 @@ class Links:
     """`on_work` is called when an engine has something new, `on_change` when a server comes or goes."""
 
     def __init__(
-        self, notary: Notary, timeout_s: float, on_work: Callable[[], None], on_change: Callable[[], None]
+        self, trust: Trust, timeout_s: float, on_work: Callable[[], None], on_change: Callable[[], None]
     ) -> None:
-        self.notary = notary
+        self.trust = trust
         self.timeout_s = timeout_s
         self.on_work = on_work
         self.on_change = on_change
         self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
         self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
-        self.on_dispute: Callable[[dict[ServerId, str], Case | None], None] = lambda _reasons, _case: None
+        self.on_dispute: Callable[[dict[ServerId, str], DisputeCase | None], None] = lambda _reasons, _case: (
+            None
+        )
         self.on_testimony: Callable[[ServerId, Testimony], None] = lambda _server, _testimony: None
         self.on_accused: Callable[[str, Iterable[Accused]], None] = lambda _firm, _accused: None
         self.on_distrust: Callable[[ServerId], None] = lambda _server: None
@@ -148,7 +150,9 @@ class Links:
             story = f"{' and '.join(map(str, servers))} gave two different answers for one position"
             _log.error("servers are in dispute", reason=story, roster=panel.id)
             reasons |= dict.fromkeys(servers, story)
-            case = Case(servers, panel.roster.members[firm].model, panel.roster.vocabulary.banned, evidence)
+            case = DisputeCase(
+                servers, panel.roster.members[firm].model, panel.roster.vocabulary.banned, evidence
+            )
             self.on_dispute(dict.fromkeys(servers, story), case)
         self.suspend(self.disputed | reasons)
 
@@ -177,7 +181,7 @@ class Downlink(Channel[FromWorker]):
     def __init__(self, links: Links) -> None:
         super().__init__(
             _INBOX,
-            Guard(links.notary.credentials, (Role.FIRM, Role.INVITED), passes_on_revocations=True),
+            Guard(links.trust.credentials, (Role.FIRM, Role.INVITED), passes_on_revocations=True),
             timeout_s=links.timeout_s,
             max_message=link.MAX_MESSAGE,
             max_queue=link.MAX_QUEUE,
@@ -193,7 +197,7 @@ class Downlink(Channel[FromWorker]):
         self._links = links
         self._carriers: dict[int, Carrier] = {}
         self._linked: frozenset[int] = frozenset()
-        self._report = Report()
+        self._report = ServerReport()
         self._delays = Delays()
         self._answered: tuple[Panel, int] | None = None
         """The seat of its latest answer, if one has come since its last report."""
@@ -205,7 +209,7 @@ class Downlink(Channel[FromWorker]):
 
     def on_message(self, message: FromWorker) -> None:
         match message:
-            case Report() if self.hello:
+            case ServerReport() if self.hello:
                 self._report = message
                 self.send(Echo(message.sent_at))
                 for lane, (panel, seat) in self._lanes.items():
@@ -406,7 +410,7 @@ class Downlink(Channel[FromWorker]):
             return
         self.capabilities = known(hello.capabilities)
         if self.capabilities:
-            root = self._links.notary.credentials.firms_root.pem()
+            root = self._links.trust.credentials.firms_root.pem()
             self.send(Welcome(self.capabilities, root * (Capability.TWINS in self.capabilities)))
         rival = self._links.servers.get((hello.firm, hello.server))
         if self._links.directory.greet(
@@ -449,7 +453,7 @@ class Downlink(Channel[FromWorker]):
     def _renew(self) -> None:
         if self.heard_at >= self._renew_at:
             self._renew_at = self.heard_at + _RENEW_EVERY_S
-            if pem := self._links.notary.renewal(self.identity, self.public_key):
+            if pem := self._links.trust.renewal(self.identity, self.public_key):
                 self.send(Certificate(pem))
 
     def _run(self, errand: Coroutine[Any, Any, None]) -> None:
@@ -463,7 +467,7 @@ class Downlink(Channel[FromWorker]):
         claim = firm, server, model, probe, successor
         aliases = [x.model for x in self.hello.offers if x.successor == successor] if self.hello else []
         try:
-            self._links.probes[claim] = await self._links.notary.pin(*claim, aliases)
+            self._links.probes[claim] = await self._links.trust.pin(*claim, aliases)
         except Exception as error:  # or the server would never be looked at again
             _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
             await asyncio.sleep(1.0)
@@ -473,7 +477,7 @@ class Downlink(Channel[FromWorker]):
 
     async def _enrol(self, public_key: bytes) -> None:
         try:
-            self.send(Certificate(await self._links.notary.enrol(self.identity, public_key)))
+            self.send(Certificate(await self._links.trust.enrol(self.identity, public_key)))
             self.close("enrolled", flush=True)
         except (ValueError, StoreError) as error:
             self.refuse(str(error))

@@ -22,10 +22,10 @@ from enbanc.coordinator.drafter_folder import DrafterFolder
 from enbanc.coordinator.evaluations import Evaluations
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Notary
+from enbanc.coordinator.notary import Trust
 from enbanc.coordinator.ownership import Membership
 from enbanc.coordinator.repeating import repeat
-from enbanc.coordinator.sessions import Sessions
+from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable
@@ -33,7 +33,7 @@ from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.credentials import Credentials
 from enbanc.wire.evaluation import Passage, PassageLoss
-from enbanc.wire.feed import Audit, Cancel, Commits, Finding, Gone, Nudge, Spenders, Status, ToCoordinator
+from enbanc.wire.feed import Audit, AuditResult, Cancel, Commits, Gone, Nudge, Spenders, Status, ToCoordinator
 
 _TICK_S = 0.25
 _REVIEW_S = 0.5
@@ -61,22 +61,22 @@ class Coordinator:
         self._alarm: asyncio.TimerHandle | None = None
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._sessions = sessions = Sessions()
-        self._notary = Notary(store, credentials)
-        self._links = links = Links(self._notary, config.link_timeout_s, self._work.set, self._change)
+        self._sessions = sessions = OwnedSessions()
+        self._trust = Trust(store, credentials)
+        self._links = links = Links(self._trust, config.link_timeout_s, self._work.set, self._change)
         self._audience = Audience(credentials, self._change, self._request)
         self._vetting = vetting.Vetting(store, links)
         links.on_distrust = sessions.distrust
         self._audits = Audits(store, links, self._work.set)
         self._evaluations = Evaluations(links)
         self._intake = Intake(name, config, store, links, sessions, self._work.set)
-        self._caching = Caching(store, links, sessions.kinship)
+        self._caching = Caching(store, links, sessions.sharing)
         self._membership = Membership(name, config.store, links, sessions, self._intake)
 
     async def run(self, stop: asyncio.Event) -> None:
         config, credentials = self._config, self._credentials
         with contextlib.suppress(StoreError):  # without the store, nobody is seated anyway
-            await self._notary.review_revocations()
+            await self._trust.review_revocations()
         firms = await _listen("listen", config.listen, lambda: Downlink(self._links), credentials.for_firms)
         feed = await _listen("feed", config.feed, lambda: Follower(self._audience), credentials.for_gateways)
         for_gateways = _published(feed, config.advertise)
@@ -126,7 +126,7 @@ class Coordinator:
             await asyncio.sleep(0.05)
 
     async def _review(self) -> None:
-        await self._notary.review_revocations()
+        await self._trust.review_revocations()
         await self._vetting.informed.wait()
         await self._intake.review_rosters(ChainMap(self._audits.rosters, self._evaluations.rosters))
         self._caching.notice_rosters()
@@ -225,7 +225,9 @@ class Coordinator:
             finding = await self._audits.run(session)
         except Exception as error:
             _log.error("an audit failed", session=session, error=describe(error))
-            finding = Finding(session, "unavailable", f"the audit failed; the log of {self._name} says why")
+            finding = AuditResult(
+                session, "unavailable", f"the audit failed; the log of {self._name} says why"
+            )
         _log.info("audited", session=session, verdict=finding.verdict, checked=finding.checked)
         gateway.send(finding)
 

@@ -24,7 +24,7 @@ def server_document(firm: str, server: int, model: str) -> str:
     return f"server/{firm}/{server}/{model}"
 
 
-class Notary:
+class Trust:
     def __init__(self, store: Store, credentials: Credentials) -> None:
         self._store = store
         self.credentials = credentials

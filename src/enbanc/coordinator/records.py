@@ -33,7 +33,7 @@ class Altered(Exception):
     """The record says something that cannot be so."""
 
 
-class Record(NamedTuple):
+class StoredSession(NamedTuple):
     transcript: Transcript
     roster: Roster
     tokenizer: Tokenizer
@@ -41,7 +41,7 @@ class Record(NamedTuple):
     """What no audit can tell of this session."""
 
 
-async def examine(store: Store, name: str) -> Record:
+async def examine(store: Store, name: str) -> StoredSession:
     """A session that is consistent and safe to replay. Raises Altered, NoSuchSession or Unavailable."""
     transcript, spans = await _read(store, name)
     session = transcript.session
@@ -54,7 +54,7 @@ async def examine(store: Store, name: str) -> Record:
         *await _check_ending(store, session),
     ]
     await _check_parent(store, session)
-    return Record(transcript, roster, tokenizer, unknown)
+    return StoredSession(transcript, roster, tokenizer, unknown)
 
 
 def require_resumable(transcript: Transcript, roster: Roster) -> None:

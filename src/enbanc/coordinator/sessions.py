@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from weakref import WeakSet
 
 from enbanc.coordinator.engine import Decided, Halted
-from enbanc.coordinator.kinship import Kinship
+from enbanc.coordinator.kinship import Sharing
 from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.placement.states import Event
 from enbanc.domain.session import FinishReason, Session, Transcript
@@ -20,7 +20,7 @@ from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
 from enbanc.store.standing import ServerId
-from enbanc.wire.feed import SILENCE_S, Commit, Queued
+from enbanc.wire.feed import SILENCE_S, Queued, SavedTokens
 from enbanc.wire.reuse import handle_of
 
 MAX_UNSAVED = 512
@@ -60,12 +60,12 @@ class _Draft:
         return len(self.session.prompt) + len(self.tokens)
 
 
-class Sessions:
+class OwnedSessions:
     def __init__(self) -> None:
         self.held: dict[str, _Draft] = {}
         self.unsaved: dict[str, _Draft] = {}
         self.counters = dict.fromkeys(_COUNTERS + _CACHE_COUNTERS, 0)
-        self.kinship = Kinship()
+        self.sharing = Sharing()
         self._panels: WeakSet[Panel] = WeakSet()
         """Those at which a session that is no longer held may still be leaving."""
 
@@ -135,7 +135,7 @@ class Sessions:
             if draft := self.held.pop(session, None):
                 draft.panel.engine.notify(session, Event.SURRENDERED)
                 self.unsaved.pop(session, None)
-                self.kinship.closed(session)
+                self.sharing.closed(session)
 
     def decided(self, decided: Decided) -> None:
         draft = self.held.get(decided.session)
@@ -150,7 +150,7 @@ class Sessions:
         draft.servers += decided.servers[: taken * len(draft.panel.firms)]
         draft.dropped += sum(decided.dropped[:taken])
         self.unsaved[decided.session] = draft
-        self.kinship.grew(decided.session)
+        self.sharing.grew(decided.session)
         if draft.stream.finish_reason:
             self._end(draft, draft.stream.finish_reason)
         elif len(draft.tokens) - draft.sent >= MAX_UNSAVED:
@@ -174,7 +174,7 @@ class Sessions:
         appends = []
         for name, draft in self.unsaved.items():
             start, draft.sent = draft.sent, len(draft.tokens)
-            cached_tokens = self.kinship.cached_tokens(name) if start == 0 and draft.tokens else 0
+            cached_tokens = self.sharing.cached_tokens(name) if start == 0 and draft.tokens else 0
             self.counters["prompt_tokens"] += len(draft.session.prompt) if start == 0 and draft.tokens else 0
             self.counters["cached_tokens"] += cached_tokens
             if cached_tokens:
@@ -217,7 +217,7 @@ class Sessions:
             draft.waiting = None
         return [append for append in appends if append.session in fit]
 
-    def saved(self, receipt: Receipt) -> list[Commit]:
+    def saved(self, receipt: Receipt) -> list[SavedTokens]:
         """What clients may now be told. It comes from the store's receipt and from nowhere else."""
         ended = [append for append in receipt.committed if append.finish_reason]
         self.drop(self._still_held(ended))
@@ -228,7 +228,7 @@ class Sessions:
         self.counters["finished"] += len(ended)
         self.counters["refused"] += len(receipt.refused)
         return [
-            Commit(append.session, append.start, append.tokens, append.finish_reason is not None)
+            SavedTokens(append.session, append.start, append.tokens, append.finish_reason is not None)
             for append in receipt.committed
         ]
 
@@ -243,7 +243,7 @@ class Sessions:
         draft.panel.engine.open(
             session.id, prefix, len(tokens), session.settings, draft.started, user=user, servers=servers
         )
-        self.kinship.opened(session, draft.panel, tokens)
+        self.sharing.opened(session, draft.panel, tokens)
 
     def _end(self, draft: _Draft, reason: FinishReason, failure: str | None = None) -> None:
         draft.finish_reason, draft.failure, draft.blamed = reason, failure, ""

@@ -14,7 +14,7 @@ import msgspec
 import structlog
 
 from enbanc.coordinator.hearings import Hearings
-from enbanc.coordinator.links import Case, Links
+from enbanc.coordinator.links import DisputeCase, Links
 from enbanc.store import Store
 from enbanc.store.standing import Cap, ServerId, Standings
 from enbanc.wire.link import Accused, Recorded
@@ -45,7 +45,7 @@ class Vetting:
         """When the latest reading that has ended was begun."""
         self._read = asyncio.Event()
         self._hearings = Hearings(links)
-        self._cases: asyncio.Queue[tuple[Case, dict[ServerId, int]]] = asyncio.Queue()
+        self._cases: asyncio.Queue[tuple[DisputeCase, dict[ServerId, int]]] = asyncio.Queue()
         """Each with the numbers of its parties' disputes."""
         self._acquitted: list[tuple[ServerId, int]] = []
         links.on_dispute, links.on_accused = self._dispute, self._accuse
@@ -105,7 +105,7 @@ class Vetting:
             self._acquitted += [(server, numbers[server]) for server in ruling.acquitted]
             self.hurry.set()
 
-    def _dispute(self, reasons: dict[ServerId, str], case: Case | None = None) -> None:
+    def _dispute(self, reasons: dict[ServerId, str], case: DisputeCase | None = None) -> None:
         numbers = {server: secrets.randbits(63) for server in reasons}
         for server, reason in reasons.items():
             self._note(server, numbers[server], reason)

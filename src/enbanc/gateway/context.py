@@ -23,7 +23,7 @@ from enbanc.gateway.limits.shares import Shares, visit
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.replies import ApiError
 from enbanc.gateway.revocation import KeyWatch, refusal_of_key
-from enbanc.gateway.sessions import Sessions
+from enbanc.gateway.sessions import SessionService
 from enbanc.store import Store, User
 from enbanc.store.accounts import key_id
 
@@ -60,7 +60,7 @@ class Gateway:
         self.coordinators = Coordinators(store, self.catalog, self.hub, config)
         self.shares = Shares()
         self.admission = Admission(config, store)
-        self.sessions = Sessions(config, store, self.catalog, self.hub, self.coordinators)
+        self.sessions = SessionService(config, store, self.catalog, self.hub, self.coordinators)
         self.history = History(store, self.sessions)
         self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission, self.shares)
         self.intake = Intake(

@@ -16,7 +16,7 @@ from enbanc.domain.search import Match, distinct_words, first_match, fold, query
 from enbanc.domain.session import Session, Transcript
 from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.replies import ApiError
-from enbanc.gateway.sessions import Sessions
+from enbanc.gateway.sessions import SessionService
 from enbanc.store import Store, StoreError
 from enbanc.store.inventory import apart
 from enbanc.store.search import Unread
@@ -30,7 +30,7 @@ _log = structlog.get_logger()
 
 
 class History:
-    def __init__(self, store: Store, sessions: Sessions) -> None:
+    def __init__(self, store: Store, sessions: SessionService) -> None:
         self._store = store
         self._sessions = sessions
 

@@ -15,7 +15,7 @@ import structlog
 from enbanc.domain.session import FinishReason, Transcript
 from enbanc.store import Damaged, Store, StoreError
 from enbanc.store.inventory import apart
-from enbanc.wire.feed import Commit
+from enbanc.wire.feed import SavedTokens
 
 SWEEP_S = 0.5
 _RETRY_S = 0.1
@@ -96,7 +96,7 @@ class Hub:
             if not tail.readers:
                 del self._tails[session]
 
-    def on_commits(self, commits: list[Commit]) -> None:
+    def on_commits(self, commits: list[SavedTokens]) -> None:
         for commit in commits:
             if tail := self._tails.get(commit.session):
                 tail.extend(commit.start, commit.tokens)

@@ -30,7 +30,7 @@ from enbanc.gateway.masking.masker import Context
 from enbanc.gateway.metrics import Metrics
 from enbanc.gateway.outage import outwait
 from enbanc.gateway.replies import ApiError, StoreAway, invalid_key
-from enbanc.gateway.sessions import Sessions
+from enbanc.gateway.sessions import SessionService
 from enbanc.store import RosterRetired, Store, StoreError, User
 from enbanc.store.errors import KeyRevoked
 from enbanc.store.sessions import Conditions, Outdated, new_id, scopes_of
@@ -71,7 +71,7 @@ class Intake:
         catalog: Catalog,
         coordinators: Coordinators,
         admission: Admission,
-        sessions: Sessions,
+        sessions: SessionService,
         metrics: Metrics,
     ) -> None:
         self.limits = Limits(

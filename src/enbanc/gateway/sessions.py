@@ -18,7 +18,7 @@ from enbanc.store import Store, User
 Events = AsyncGenerator[Event, None]
 
 
-class Sessions:
+class SessionService:
     def __init__(
         self, config: GatewayConfig, store: Store, catalog: Catalog, hub: Hub, coordinators: Coordinators
     ) -> None:

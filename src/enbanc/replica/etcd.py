@@ -34,7 +34,7 @@ class OtherNodes(Exception):
     """The other store nodes were started with another list of nodes."""
 
 
-class Record(NamedTuple):
+class TermRecord(NamedTuple):
     term: Term | None
     revision: int
     agreed: bool
@@ -110,25 +110,25 @@ class Etcd:
         flags = (f"--{key.replace('_', '-')}={value}" for key, value in settings.items())
         return programs.start(programs.etcd, *flags, env={"GOMAXPROCS": "2"})
 
-    async def read(self) -> Record:
+    async def read(self) -> TermRecord:
         """The present term, confirmed by a majority."""
         ranges = [{"request_range": {"key": _encode(key)}} for key in (_TERM, _LEADER)]
         answer = await self._call("kv/txn", {"success": ranges})
         terms, leaders = (each["response_range"].get("kvs", []) for each in answer["responses"])
         if not terms:
-            return Record(None, 0, False)
+            return TermRecord(None, 0, False)
         term = msgspec.json.decode(base64.b64decode(terms[0]["value"]), type=Term)
         agreed = [leader["value"] for leader in leaders] == [_encode(_holder(term))]
-        return Record(term, int(terms[0]["mod_revision"]), agreed)
+        return TermRecord(term, int(terms[0]["mod_revision"]), agreed)
 
-    async def call_recess(self, after: Record, promised: int) -> None:
+    async def call_recess(self, after: TermRecord, promised: int) -> None:
         """`promised` is the highest timeline that any node is known to have promised."""
         last = after.term or Term("", True)
         number = max(last.number, promised) + 1
         recess = msgspec.structs.replace(last, id=secrets.token_hex(8), in_recess=True, number=number)
         await self.begin(recess, after)
 
-    async def begin(self, term: Term, after: Record) -> None:
+    async def begin(self, term: Term, after: TermRecord) -> None:
         """Starts the term, and tells Patroni in the same write, unless another has started first."""
         values = {_TERM: _text(term), _LEADER: _holder(term)}
         if term.in_recess:

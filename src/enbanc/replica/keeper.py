@@ -104,9 +104,9 @@ class Keeper:
         return False
 
     async def _dispensable(self) -> bool:
-        return await self._kinship() == "behind" and await self._member.others_hold_everything()
+        return await self._sharing() == "behind" and await self._member.others_hold_everything()
 
-    async def _kinship(self) -> Literal["behind", "ahead", "rival"] | None:
+    async def _sharing(self) -> Literal["behind", "ahead", "rival"] | None:
         """How this database stands to the primary's, if there is one. One that cannot say is behind.
 
         It is ahead only if both other disks were lost or old, and the store went on without it.
@@ -156,16 +156,16 @@ class Keeper:
         disk, member, term = self._disk, self._member, self._member.term
         if disk.surplus:
             await disk.clear()
-        kinship, primary = await self._kinship(), member.working_primary()
-        if kinship == "rival":
+        sharing, primary = await self._sharing(), member.working_primary()
+        if sharing == "rival":
             log.error(RIVALS)
-        if kinship in (None, "rival") or primary is None or not await member.term_lasts(term):
+        if sharing in (None, "rival") or primary is None or not await member.term_lasts(term):
             await asyncio.sleep(1)
             return
         log.info("copying the database", source=self._config.nodes[primary])
         self.copying = True
         try:
-            copy = self._copy_sound_pages(primary, keep=member.damaged or kinship == "ahead")
+            copy = self._copy_sound_pages(primary, keep=member.damaged or sharing == "ahead")
             if await self._during(term, copy):
                 member.damaged, self._copied = False, True
         except ProgramFailed as error:

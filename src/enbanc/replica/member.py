@@ -12,7 +12,7 @@ from enbanc.replica import election, fitness, relay, witnesses
 from enbanc.replica.config import NODES, StoreConfig, member_name
 from enbanc.replica.disk import Disk, Lineage
 from enbanc.replica.election import EMPTY, Position, Term, Vote
-from enbanc.replica.etcd import Etcd, EtcdError, Record
+from enbanc.replica.etcd import Etcd, EtcdError, TermRecord
 from enbanc.replica.losses import Losses
 from enbanc.replica.probe import Probe, Reading
 from enbanc.replica.pulse import Pulse
@@ -243,7 +243,7 @@ class Member:
             self._peers.every_s = self._poll_s
             await asyncio.sleep(self._poll_s)
 
-    async def _act(self, record: Record) -> None:
+    async def _act(self, record: TermRecord) -> None:
         term = record.term
         if term and term != self.term:
             log.info("term", primary="none" if term.primary is None else member_name(term.primary))

@@ -21,7 +21,7 @@ _MOST_SPENDERS = 8
 Verdict = Literal["verified", "altered", "model_not_served", "firm_absent", "refused", "unavailable"]
 
 
-class Commit(msgspec.Struct, array_like=True, gc=False):
+class SavedTokens(msgspec.Struct, array_like=True, gc=False):
     """Tokens that the store has acknowledged as durable. Only a last commit may be empty."""
 
     session: str
@@ -34,7 +34,7 @@ class Commit(msgspec.Struct, array_like=True, gc=False):
 class Commits(msgspec.Struct, tag=1):
     """One group commit. A gateway can miss some, so it must check each `start`."""
 
-    commits: list[Commit]
+    commits: list[SavedTokens]
 
 
 class Delays(msgspec.Struct, frozen=True):
@@ -155,7 +155,7 @@ class Audit(msgspec.Struct, tag=5):
     session: str
 
 
-class Finding(msgspec.Struct, tag=6):
+class AuditResult(msgspec.Struct, tag=6):
     """The result of an audit. It holds no token, since the operator may read no session's text."""
 
     session: str
@@ -202,5 +202,5 @@ class Spenders(msgspec.Struct, tag=9):
         return cls(len(spent), shares, total)
 
 
-ToGateway = Commits | Status | Finding | Revocations | PassageLoss
+ToGateway = Commits | Status | AuditResult | Revocations | PassageLoss
 ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Spenders | Passage

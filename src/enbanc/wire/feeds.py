@@ -18,12 +18,12 @@ from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.feed import (
     MAX_REQUEST,
     Audit,
+    AuditResult,
     Cancel,
-    Commit,
     Commits,
-    Finding,
     Gone,
     Nudge,
+    SavedTokens,
     Spenders,
     Status,
     ToGateway,
@@ -45,7 +45,7 @@ class Feeds:
 
     def __init__(
         self,
-        on_commits: Callable[[list[Commit]], None],
+        on_commits: Callable[[list[SavedTokens]], None],
         on_status: Callable[[], None],
         on_gap: Callable[[], None],
         credentials: Credentials | None = None,
@@ -162,11 +162,11 @@ class Feeds:
         for feed in self.live if spenders.users else ():
             feed.send(spenders)
 
-    async def audit(self, session: str, roster: str) -> Finding:
+    async def audit(self, session: str, roster: str) -> AuditResult:
         """Replay a session through the live firms. It takes a round trip for each token."""
         feed = self._best(roster) or next(iter(self.live), None)
         if feed is None:
-            return Finding(session, "unavailable", "no coordinator is running")
+            return AuditResult(session, "unavailable", "no coordinator is running")
         if session not in feed.audits:
             feed.audits[session] = asyncio.get_running_loop().create_future()
             feed.send(Audit(session))
@@ -202,7 +202,7 @@ class _Feed(Channel[ToGateway]):
         guard = Guard(feeds.credentials, (Role.COORDINATOR,)) if feeds.credentials else None
         super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 22)
         self.chosen = 0
-        self.audits: dict[str, asyncio.Future[Finding]] = {}
+        self.audits: dict[str, asyncio.Future[AuditResult]] = {}
         self.losses: dict[int, asyncio.Future[PassageLoss]] = {}
         self._feeds = feeds
         self._address = address
@@ -224,7 +224,7 @@ class _Feed(Channel[ToGateway]):
                 feeds.review()
                 if new:
                     feeds.on_gap()
-            case Finding(session) if session in self.audits:
+            case AuditResult(session) if session in self.audits:
                 self.audits.pop(session).set_result(message)
             case PassageLoss(number) if number in self.losses:
                 self.losses.pop(number).set_result(message)
@@ -234,7 +234,7 @@ class _Feed(Channel[ToGateway]):
     def on_close(self, reason: str) -> None:
         self._feeds.other_versions.note(self)
         for session, finding in self.audits.items():
-            finding.set_result(Finding(session, "unavailable", "the coordinator was lost; try again"))
+            finding.set_result(AuditResult(session, "unavailable", "the coordinator was lost; try again"))
         for number, loss in self.losses.items():
             loss.set_result(PassageLoss(number, refusal="firm_unavailable"))
         if self._feeds.live.pop(self, None):

@@ -114,7 +114,7 @@ class Load(msgspec.Struct, frozen=True, array_like=True):
     leaving: bool = False
 
 
-class Report(msgspec.Struct, tag=2):
+class ServerReport(msgspec.Struct, tag=2):
     """A server's work since it started."""
 
     passes: _Count = 0
@@ -220,7 +220,7 @@ FromWorker = (
     Hello
     | Offers
     | Describe
-    | Report
+    | ServerReport
     | Enrol
     | Reused
     | Evaluated

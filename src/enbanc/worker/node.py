@@ -43,9 +43,9 @@ from enbanc.wire.link import (
     Offers,
     Recorded,
     Release,
-    Report,
     Revocations,
     Serve,
+    ServerReport,
     ToWorker,
     Welcome,
 )
@@ -62,7 +62,7 @@ from enbanc.worker.landlord import Tenant, divide, is_news
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool
-from enbanc.worker.record import Record
+from enbanc.worker.record import DisclosureLog
 from enbanc.worker.scorer import Scorer, warm
 from enbanc.worker.testimony import give_testimony
 from enbanc.worker.twins.network import Twins
@@ -119,8 +119,8 @@ class Worker:
         )
         self._pacer = Pacer(config)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
-        self._report = Report()
-        self._record = Record(Path(config.record)) if config.record else None
+        self._report = ServerReport()
+        self._record = DisclosureLog(Path(config.record)) if config.record else None
 
     async def run(self, stop: asyncio.Event) -> None:
         gc.freeze()
@@ -308,7 +308,7 @@ class Uplink(Channel[ToWorker]):
         """For answers, in bytes. What waits here and not on the link can still be dropped or overtaken."""
         self._round_trip_s = math.inf
 
-    def report(self, work: Report, pass_s: float) -> None:
+    def report(self, work: ServerReport, pass_s: float) -> None:
         if (quickest_s := self._round_trip_s + pass_s) < math.inf:
             work = replace(work, quickest_s=quickest_s, round_trip_s=self._round_trip_s)
         self.send(replace(work, sent_at=time.monotonic()))

@@ -17,7 +17,7 @@ _EVERY_S = 5.0
 _log = structlog.get_logger()
 
 
-class Record:
+class DisclosureLog:
     """Appends a JSON line for each coordinator and model that got anything since the last lines."""
 
     def __init__(self, file: Path) -> None:

@@ -13,13 +13,13 @@ from enbanc.coordinator.ownership.notes import Reach
 from enbanc.coordinator.ownership.pulse import SILENCE_S, Pulse, Round
 from enbanc.coordinator.ownership.succession import Reason
 from enbanc.coordinator.ownership.vitals import Probe
-from enbanc.coordinator.sessions import Sessions
+from enbanc.coordinator.sessions import OwnedSessions
 
 _LAPSE_S = 2.0
 
 
 class Membership:
-    def __init__(self, name: str, store: str, links: Links, sessions: Sessions, intake: Intake) -> None:
+    def __init__(self, name: str, store: str, links: Links, sessions: OwnedSessions, intake: Intake) -> None:
         self.moved = Counter[str](dict.fromkeys(get_args(Reason), 0))
         """The sessions that we have taken over, by what was wrong with their owners."""
         self._name = name

@@ -20,7 +20,7 @@ from enbanc.gateway.retention import Retention
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.store import RosterRecord
 from enbanc.store.precedents import Precedent
-from enbanc.wire.feed import Finding
+from enbanc.wire.feed import AuditResult
 
 _EVENTS = "text/event-stream"
 _WORD = "application/vnd.openxmlformats-officedocument.wordprocessingml.document"
@@ -175,7 +175,9 @@ GROUPS: dict[str, list[Operation]] = {
             rosters.NewTokenizer,
             201,
         ),
-        Operation("POST /v1/admin/sessions/{id}/audit", "Replay a session through the live firms.", Finding),
+        Operation(
+            "POST /v1/admin/sessions/{id}/audit", "Replay a session through the live firms.", AuditResult
+        ),
         Operation("POST /v1/admin/evaluations", "Measure a roster's loss.", Evaluation, NewEvaluation),
         Operation("DELETE /v1/admin/sessions/{id}", "Erase anybody's session for good.", views.Deleted),
         Operation("GET /v1/admin/masking", "See whose requests are all masked.", AlwaysMasked),

@@ -18,7 +18,7 @@ _CANCEL_S = 30
 _USED = "seed", "k", "reconstruction", "roster", "max_tokens"
 
 
-class Record(msgspec.Struct, kw_only=True):
+class Attempt(msgspec.Struct, kw_only=True):
     """Times are seconds since the load began."""
 
     lane: int
@@ -107,7 +107,7 @@ class Client:
     def now(self) -> float:
         return time.monotonic() - self._origin
 
-    async def run(self, record: Record, key: str, show: Callable[[str], None] | None = None) -> None:
+    async def run(self, record: Attempt, key: str, show: Callable[[str], None] | None = None) -> None:
         headers = bearer(key) | {"Idempotency-Key": uuid.uuid4().hex}
         while record.ended is None:
             try:
@@ -121,7 +121,7 @@ class Client:
         if record.stopped:
             await self.cancel(record, key)
 
-    async def cancel(self, record: Record, key: str) -> None:
+    async def cancel(self, record: Attempt, key: str) -> None:
         """Keeps trying for a while, since a session left open would be load that no lane accounts for."""
         path = f"/v1/sessions/{record.id}/cancel"
         with contextlib.suppress(TimeoutError):
@@ -134,7 +134,7 @@ class Client:
                                 return
                     await asyncio.sleep(_RETRY_S)
 
-    async def _submit(self, record: Record, headers: dict[str, str]) -> None:
+    async def _submit(self, record: Attempt, headers: dict[str, str]) -> None:
         async with self._http.post("/v1/sessions", json=record.body, headers=headers) as response:
             if not response.ok:
                 self._end(record, "refused", f"{response.status} {await response.text()}")
@@ -145,7 +145,7 @@ class Client:
         record.body = {name: session[name] for name in _USED} | record.body
 
     async def _follow(
-        self, record: Record, headers: dict[str, str], show: Callable[[str], None] | None
+        self, record: Attempt, headers: dict[str, str], show: Callable[[str], None] | None
     ) -> None:
         path = f"/v1/sessions/{record.id}/stream?after={len(record.tokens)}"
         async with self._http.get(path, headers=headers) as response:
@@ -166,7 +166,7 @@ class Client:
         if record.ended is None:
             raise aiohttp.ServerDisconnectedError
 
-    def _commit(self, record: Record, event: _Event) -> None:
+    def _commit(self, record: Attempt, event: _Event) -> None:
         if event.start != len(record.tokens):
             self._end(record, "wrong", f"a commit began at {event.start} after {len(record.tokens)} tokens")
             return
@@ -174,7 +174,7 @@ class Client:
         if record.stopped:
             self._end(record, "finished", "cancelled at its drawn length")
 
-    def _done(self, record: Record, event: _Event) -> None:
+    def _done(self, record: Attempt, event: _Event) -> None:
         if event.count != len(record.tokens):
             self._end(record, "wrong", f"done counts {event.count} tokens but {len(record.tokens)} came")
         elif event.finish_reason in ("stop", "length"):
@@ -182,5 +182,5 @@ class Client:
         else:
             self._end(record, "failed", str(event.finish_reason))
 
-    def _end(self, record: Record, outcome: str, detail: str) -> None:
+    def _end(self, record: Attempt, outcome: str, detail: str) -> None:
         record.ended, record.outcome, record.detail = self.now(), outcome, detail

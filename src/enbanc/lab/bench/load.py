@@ -20,7 +20,7 @@ import aiohttp
 import msgspec
 import uvloop
 
-from enbanc.lab.bench.client import Client, Record, bearer, connect
+from enbanc.lab.bench.client import Attempt, Client, bearer, connect
 from enbanc.lab.bench.workloads import Workload, blinded
 
 _LANES_A_PROCESS = 500
@@ -41,7 +41,7 @@ class Timing(msgspec.Struct, frozen=True):
     def window(self) -> tuple[float, float]:
         return self.warm_up_s, self.warm_up_s + self.window_s
 
-    def counts(self, record: Record) -> bool:
+    def counts(self, record: Attempt) -> bool:
         opens, closes = self.window
         return record.submitted < closes and (record.ended is None or record.ended >= opens)
 
@@ -59,7 +59,7 @@ class Load:
 
 @dataclass(frozen=True)
 class Played:
-    records: list[Record]
+    records: list[Attempt]
     """The sessions that count."""
     busiest: float
     """The share of a core that the busiest generating process used."""
@@ -119,8 +119,8 @@ class _Shard:
         self._load = load
         self._http = http
         self._client = Client(http, time.monotonic(), load.timing.window)
-        self._current: dict[int, Record] = {}
-        self._ended: list[Record] = []
+        self._current: dict[int, Attempt] = {}
+        self._ended: list[Attempt] = []
 
     async def play(self, numbers: Iterable[int], stop: threading.Barrier) -> Played:
         cpu = time.process_time()
@@ -148,7 +148,7 @@ class _Shard:
             request = blinded(drawn) if self._load.blind else drawn
             await asyncio.sleep(max(request.at_s - self._client.now(), 0))
             body = {**request.body, **self._load.overrides}
-            record = Record(
+            record = Attempt(
                 lane=lane, user=request.user, body=body, submitted=self._client.now(), stop_at=request.stop_at
             )
             self._current[lane] = record

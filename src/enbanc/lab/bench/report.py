@@ -8,14 +8,14 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from enbanc.lab.bench.client import Record
+from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
 
 _LENGTHS = {"under 200": 200, "200-499": 500, "500-999": 1000, "1000 or more": float("inf")}
 
 
-class Session(msgspec.Struct, frozen=True, kw_only=True):
+class SessionResult(msgspec.Struct, frozen=True, kw_only=True):
     """One counted session. Times are in seconds, and `submitted` is since the load began."""
 
     id: str | None
@@ -49,7 +49,7 @@ class Spread(msgspec.Struct, frozen=True):
     p99: float
 
 
-class Report(msgspec.Struct, frozen=True, kw_only=True):
+class BenchReport(msgspec.Struct, frozen=True, kw_only=True):
     """A figure that could not be measured is None."""
 
     setup: dict[str, Any]
@@ -77,10 +77,10 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     wrong: list[str]
     counters: dict[str, float]
     memory_mb: list[dict[str, float]]
-    sessions: list[Session]
+    sessions: list[SessionResult]
 
 
-def summarize(record: Record) -> Session:
+def summarize(record: Attempt) -> SessionResult:
     """A session that was refused or failed has speed 0. An unfinished one has its speed so far."""
     assert record.ended is not None
     finished = record.outcome == "finished"
@@ -88,7 +88,7 @@ def summarize(record: Record) -> Session:
     until = last if finished else record.ended
     served = finished or record.outcome == "unfinished"
     gave_up = record.ended if served else math.inf
-    return Session(
+    return SessionResult(
         id=record.id,
         lane=record.lane,
         user=record.user,
@@ -108,14 +108,14 @@ def summarize(record: Record) -> Session:
 
 def assemble(
     setup: dict[str, Any], firms: int, played: Played, usage: Usage, compared: int, wrong: list[str]
-) -> Report:
+) -> BenchReport:
     sessions = [summarize(record) for record in played.records]
-    bands: dict[str, list[Session]] = {band: [] for band in _LENGTHS}
+    bands: dict[str, list[SessionResult]] = {band: [] for band in _LENGTHS}
     for session in sessions:
         bands[next(band for band, limit in _LENGTHS.items() if session.length < limit)].append(session)
     tokens, totals = sum(record.in_window for record in played.records), dict(usage.totals)
     overall = _speeds(sessions)
-    return Report(
+    return BenchReport(
         setup=setup,
         outcomes=dict(Counter(session.outcome for session in sessions)),
         slowest_1pct=overall.slowest_1pct,
@@ -150,7 +150,7 @@ def assemble(
     )
 
 
-def lines(report: Report) -> Iterator[str]:
+def lines(report: BenchReport) -> Iterator[str]:
     def shown(value: float | None, form: str) -> str:
         return "not measured" if value is None else format(value, form)
 
@@ -183,7 +183,7 @@ def lines(report: Report) -> Iterator[str]:
     yield f"slowest 1%: {report.slowest_1pct:.2f} tokens/s"
 
 
-def _speeds(sessions: Sequence[Session]) -> Speeds:
+def _speeds(sessions: Sequence[SessionResult]) -> Speeds:
     """The 1st percentile is a real session's speed, never interpolated upwards."""
     speeds = [session.speed for session in sessions]
     return Speeds(len(speeds), float(np.percentile(speeds, 1, method="lower")), float(np.median(speeds)))
@@ -197,7 +197,7 @@ def _ratio(part: float | None, whole: float | None) -> float | None:
     return part / whole if part is not None and whole else None
 
 
-def _repeated_8grams(records: Sequence[Record]) -> float | None:
+def _repeated_8grams(records: Sequence[Attempt]) -> float | None:
     """The share of output 8-grams that came earlier in the same output. Looping text is easy to draft."""
     total = distinct = 0
     for record in records:

@@ -20,7 +20,7 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.bench import builtin, gauges, heavy, verify
 from enbanc.lab.bench.load import Load, Timing, enrol, play
 from enbanc.lab.bench.publishing import published
-from enbanc.lab.bench.report import Report, assemble
+from enbanc.lab.bench.report import BenchReport, assemble
 from enbanc.lab.bench.workloads import Precedents, Recorded, Workload, WorkloadError
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, reference
@@ -48,7 +48,7 @@ class Plan:
     """A node to SIGKILL a third of the way through the window."""
 
 
-def run(plan: Plan, say: Callable[[str], None]) -> Report:
+def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
     recorded = None if plan.workload in builtin.NAMES else Recorded(Path(plan.workload))
     with _cluster(plan, say) as (cluster, own):
         directory = cluster.directory

@@ -7,11 +7,11 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
-from enbanc.lab.bench.client import Record
+from enbanc.lab.bench.client import Attempt
 from enbanc.lab.cluster import ClusterError
 
 
-def compare(directory: Path, records: Sequence[Record]) -> list[str]:
+def compare(directory: Path, records: Sequence[Attempt]) -> list[str]:
     """One line for each session that differs. An unfinished one is compared as far as it got."""
     records = sorted(records, key=lambda record: -len(record.tokens))  # the cores then end together
     with tempfile.NamedTemporaryFile("w", encoding="utf-8", suffix=".jsonl") as requests:
@@ -30,11 +30,11 @@ def compare(directory: Path, records: Sequence[Record]) -> list[str]:
     return [line for line in found if line]
 
 
-def _is_whole(record: Record) -> bool:
+def _is_whole(record: Attempt) -> bool:
     return record.outcome == "finished" and not record.stopped
 
 
-def difference(record: Record, tokens: list[int], text: str) -> str | None:
+def difference(record: Attempt, tokens: list[int], text: str) -> str | None:
     if record.tokens != tokens:
         pairs = enumerate(zip(record.tokens, tokens, strict=False))
         at = next((at for at, (got, due) in pairs if got != due), min(len(tokens), len(record.tokens)))

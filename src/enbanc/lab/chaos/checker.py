@@ -6,20 +6,20 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from enbanc.lab.bench import client, verify
-from enbanc.lab.chaos.record import Call, Commit, Done, Record, Story, View
+from enbanc.lab.chaos.record import Call, Done, RecordedCommit, Recording, Story, View
 
 IN_FLIGHT_S = 5.0
 """For how long after a firm has gone a client may still receive what it had already scored."""
 
 
-def saved_before_told(record: Record) -> Iterator[str]:
+def saved_before_told(record: Recording) -> Iterator[str]:
     for story in record.stories:
         for view in _views(story)[:-1]:
             if len(view.tokens) < view.told:
                 yield f"{_name(story)}: told of {view.told} tokens while {len(view.tokens)} were saved"
 
 
-def never_lost_or_changed(record: Record) -> Iterator[str]:
+def never_lost_or_changed(record: Recording) -> Iterator[str]:
     created = defaultdict(list)
     for story in record.stories:
         if story.id is None:
@@ -40,11 +40,11 @@ def never_lost_or_changed(record: Record) -> Iterator[str]:
             yield f"{user} started {len(sessions)} sessions, and the history lists {len(listed)} or others"
 
 
-def grows_as_a_prefix(record: Record) -> Iterator[str]:
+def grows_as_a_prefix(record: Recording) -> Iterator[str]:
     for story in record.stories:
         count, ended = 0, False
         for event in story.events:
-            if isinstance(event, Commit):
+            if isinstance(event, RecordedCommit):
                 if ended or event.start != count or not event.tokens:
                     yield f"{_name(story)}: a commit at {event.start}, after {count} tokens"
                 count = event.start + len(event.tokens)
@@ -54,7 +54,7 @@ def grows_as_a_prefix(record: Record) -> Iterator[str]:
                 ended = True
 
 
-def every_firm_is_heard(record: Record) -> Iterator[str]:
+def every_firm_is_heard(record: Recording) -> Iterator[str]:
     seats = [(member.firm, member.model, member.weight) for member in record.roster.members]
     for story in record.stories:
         if story.spans is not None:
@@ -69,7 +69,7 @@ def every_firm_is_heard(record: Record) -> Iterator[str]:
         yield from _heard_while_absent(record, story)
 
 
-def sessions_carry_on(record: Record) -> Iterator[str]:
+def sessions_carry_on(record: Recording) -> Iterator[str]:
     if not any(story.commits for story in record.stories):
         yield "no token was written at all"
     yield from (f"after {each.fault}, {each.missing}" for each in record.episodes if each.missing)
@@ -96,7 +96,7 @@ def sessions_carry_on(record: Record) -> Iterator[str]:
             yield f"{_name(story)}: it ended as {done.finish_reason}"
 
 
-def equals_the_reference(record: Record, directory: Path) -> Iterator[str]:
+def equals_the_reference(record: Recording, directory: Path) -> Iterator[str]:
     """The longest run of each request goes to the reference, and the others must be prefixes of it."""
     runs = defaultdict(list)
     for story in record.stories:
@@ -113,7 +113,7 @@ def equals_the_reference(record: Record, directory: Path) -> Iterator[str]:
                 yield f"{_name(story)}: it ended sooner than session {model.id}, which has the same request"
         ending = [model.done.text] if model.done and _finished(model) else []
         longest.append(
-            client.Record(
+            client.Attempt(
                 lane=0,
                 user=model.user,
                 body=model.body | {"roster": record.roster.id},
@@ -136,9 +136,9 @@ HEARD = "Every word records every firm, and none is decided without one"
 RESUMED = "Sessions resume, and nodes rejoin, by themselves"
 
 
-def check(record: Record, directory: Path) -> dict[str, list[str]]:
+def check(record: Recording, directory: Path) -> dict[str, list[str]]:
     """Each promise, and its breaches. `directory` holds the models, as for `enbanc reference`."""
-    checks: dict[str, Callable[[Record], Iterator[str]]] = {
+    checks: dict[str, Callable[[Recording], Iterator[str]]] = {
         SAVED: saved_before_told,
         KEPT: never_lost_or_changed,
         PREFIX: grows_as_a_prefix,
@@ -149,7 +149,7 @@ def check(record: Record, directory: Path) -> dict[str, list[str]]:
     return {promise: list(breaches(record)) for promise, breaches in checks.items()}
 
 
-def _heard_while_absent(record: Record, story: Story) -> Iterator[str]:
+def _heard_while_absent(record: Recording, story: Story) -> Iterator[str]:
     """Tokens that came during a fault, too late to have been scored before it."""
     for episode in record.episodes:
         if not (episode.silenced or episode.away):

@@ -16,7 +16,7 @@ import msgspec
 from enbanc.lab.bench.client import bearer, events
 from enbanc.lab.bench.workloads import Workload
 from enbanc.lab.chaos.balancer import BROKEN, Balancer
-from enbanc.lab.chaos.record import Call, Commit, Done, Span, Story, View, Waiting
+from enbanc.lab.chaos.record import Call, Done, RecordedCommit, RecordedSpan, Story, View, Waiting
 
 REQUESTS_A_LANE = 2
 """Lanes repeat their requests, so that the reference can afford to cover every token of a long run."""
@@ -112,7 +112,7 @@ class Clients:
         async for name, data in events(response):
             fields = msgspec.json.decode(data)
             if name == b"commit":
-                story.events.append(Commit(now(), fields["start"], fields["tokens"], fields["text"]))
+                story.events.append(RecordedCommit(now(), fields["start"], fields["tokens"], fields["text"]))
                 lane.told, lane.progressed = fields["start"] + len(fields["tokens"]), now()
                 if now() > self._viewed + _VIEW_GAP_S:
                     self._viewed = now()
@@ -167,7 +167,7 @@ class Clients:
     async def _trace(self, story: Story) -> None:
         found = await self._call(story, lambda: f"GET /v1/sessions/{story.id}/provenance", _json)
         story.spans = [
-            Span(
+            RecordedSpan(
                 span["start"],
                 span["count"],
                 [(one["firm"], one["server"], one["model"], one["weight"]) for one in span["workers"]],

@@ -18,7 +18,7 @@ class _Event(msgspec.Struct, tag=True, array_like=True, gc=False):
     at: float
 
 
-class Commit(_Event):
+class RecordedCommit(_Event):
     start: int
     tokens: list[int]
     text: str
@@ -54,7 +54,7 @@ class View(_Event):
     finish_reason: str | None
 
 
-class Span(msgspec.Struct, array_like=True, gc=False):
+class RecordedSpan(msgspec.Struct, array_like=True, gc=False):
     start: int
     count: int
     workers: list[tuple[str, str, str, float]]
@@ -68,14 +68,14 @@ class Story(msgspec.Struct, kw_only=True):
     body: dict[str, Any]
     submitted: float
     id: str | None = None
-    events: list[Commit | Done | Waiting | Call | View] = []
+    events: list[RecordedCommit | Done | Waiting | Call | View] = []
     cancelled: float | None = None
     """When the client gave it up, at the end of the run."""
-    spans: list[Span] | None = None
+    spans: list[RecordedSpan] | None = None
 
     @property
-    def commits(self) -> list[Commit]:
-        return [event for event in self.events if isinstance(event, Commit)]
+    def commits(self) -> list[RecordedCommit]:
+        return [event for event in self.events if isinstance(event, RecordedCommit)]
 
     @property
     def done(self) -> Done | None:
@@ -120,7 +120,7 @@ class Episode(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """What had still not come back when the run gave up waiting."""
 
 
-class Record(msgspec.Struct, kw_only=True):
+class Recording(msgspec.Struct, kw_only=True):
     roster: Roster
     stories: list[Story]
     histories: dict[str, list[str]]
@@ -132,9 +132,9 @@ class Record(msgspec.Struct, kw_only=True):
         path.write_bytes(gzip.compress(msgspec.json.encode(self), compresslevel=3))
 
 
-def load_record(path: Path) -> Record:
+def load_record(path: Path) -> Recording:
     try:
-        return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=Record)
+        return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=Recording)
     except (gzip.BadGzipFile, EOFError, msgspec.DecodeError) as error:
         raise ChaosError(f"{path} is not a record of enbanc chaos: {error}") from None
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import F64
 from enbanc.lab.chaos.checker import check
-from enbanc.lab.chaos.record import Episode, Record
+from enbanc.lab.chaos.record import Episode, Recording
 
 _SHOWN = 5
 
@@ -20,7 +20,7 @@ class Pause(msgspec.Struct):
     longest_s: float
 
 
-class Report(msgspec.Struct):
+class ChaosReport(msgspec.Struct):
     sessions: int
     tokens: int
     breaches: dict[str, list[str]]
@@ -33,12 +33,12 @@ class Report(msgspec.Struct):
         return {promise for promise, breaches in self.breaches.items() if breaches}
 
 
-def judge(record: Record, directory: Path) -> Report:
+def judge(record: Recording, directory: Path) -> ChaosReport:
     tokens = sum(len(commit.tokens) for story in record.stories for commit in story.commits)
-    return Report(len(record.stories), tokens, check(record, directory), *pauses(record))
+    return ChaosReport(len(record.stories), tokens, check(record, directory), *pauses(record))
 
 
-def pauses(record: Record) -> tuple[float, list[Pause]]:
+def pauses(record: Recording) -> tuple[float, list[Pause]]:
     """A pause is any client's wait for its next token, the first included.
 
     It belongs to the last fault that began before it ended, so a node's return is charged to its fault.
@@ -54,7 +54,7 @@ def pauses(record: Record) -> tuple[float, list[Pause]]:
     return float((ended - began)[ended <= bounds[0]].max(initial=0)), found
 
 
-def lines(report: Report) -> Iterator[str]:
+def lines(report: ChaosReport) -> Iterator[str]:
     yield f"{'Fault':<30}{'Target':<16}{'Longest pause':>14}{'Goal':>8}"
     yield f"{'none':<46}{report.calm_s:>12.1f} s"
     for pause in report.pauses:
@@ -76,7 +76,7 @@ def lines(report: Report) -> Iterator[str]:
         yield from (f"    {breach}" for breach in breaches[:_SHOWN])
 
 
-def _waits(record: Record) -> tuple[F64, F64]:
+def _waits(record: Recording) -> tuple[F64, F64]:
     waits: list[tuple[float, float]] = []
     for story in record.stories:
         times = [story.submitted, *(commit.at for commit in story.commits)]

@@ -16,7 +16,7 @@ from enbanc.lab.bench.workloads import SHAPES, Generated, Precedents
 from enbanc.lab.chaos.clients import Clients, now
 from enbanc.lab.chaos.disks import can_lose_writes
 from enbanc.lab.chaos.faults import Fault, schedule
-from enbanc.lab.chaos.record import Episode, Record
+from enbanc.lab.chaos.record import Episode, Recording
 from enbanc.lab.chaos.site import Site
 from enbanc.lab.conditions import Conditions
 from enbanc.lab.home import Home
@@ -40,7 +40,7 @@ class Plan:
     """Between the cluster being whole again and the next fault."""
 
 
-async def inject(directory: Path, plan: Plan, say: Callable[[str], None]) -> Record:
+async def inject(directory: Path, plan: Plan, say: Callable[[str], None]) -> Recording:
     """Start a cluster in `directory`, and put it through the plan's faults."""
     choose = random.Random(plan.seed)
     faults = schedule(plan.faults, plan.store, choose)
@@ -68,7 +68,7 @@ async def inject(directory: Path, plan: Plan, say: Callable[[str], None]) -> Rec
     return _record(directory, clients, episodes)
 
 
-async def watch(directory: Path, seed: int, sessions: int, stop: asyncio.Event) -> Record:
+async def watch(directory: Path, seed: int, sessions: int, stop: asyncio.Event) -> Recording:
     """Load and record the cluster that `directory` describes, while somebody else injects the faults."""
     async with _load(directory, seed, sessions) as clients:
         await stop.wait()
@@ -109,8 +109,8 @@ async def _load(directory: Path, seed: int, sessions: int) -> AsyncIterator[Clie
         yield clients
 
 
-def _record(directory: Path, clients: Clients, episodes: Sequence[Episode]) -> Record:
+def _record(directory: Path, clients: Clients, episodes: Sequence[Episode]) -> Recording:
     roster = msgspec.json.decode((directory / "rosters" / "current.json").read_bytes(), type=Roster)
-    return Record(
+    return Recording(
         roster=roster, stories=clients.stories, histories=clients.histories, episodes=list(episodes)
     )

@@ -17,7 +17,7 @@ from enbanc.jit import cache_home
 from enbanc.lab.bench import builtin
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
-from enbanc.lab.bench.report import Report, assemble
+from enbanc.lab.bench.report import BenchReport, assemble
 from enbanc.lab.bench.workloads import Precedents, Workload
 from enbanc.lab.sim.roofline import Roofline, roofline
 from enbanc.lab.sim.trace import Opening, record
@@ -48,7 +48,7 @@ class Trial:
 
 @dataclass(frozen=True)
 class Outcome:
-    report: Report
+    report: BenchReport
     account_s: dict[str, float]
     """A server's time for each token of each lane. The parts sum to the mean time of a token."""
     roofline: Roofline
@@ -77,7 +77,7 @@ def recording(trial: Trial) -> U16:
     return np.asarray(np.load(folder / "codes.npy"))
 
 
-def play(scenario: Scenario, codes: U16, workload: Workload) -> tuple[Report, defaultdict[str, float]]:
+def play(scenario: Scenario, codes: U16, workload: Workload) -> tuple[BenchReport, defaultdict[str, float]]:
     """Returns the report, and what was used inside the window."""
     records, used = World(scenario, codes, standin_tokenizer()).play(workload)
     usage, firms = Usage(scenario.timing.window_s), len(scenario.conditions.firms)

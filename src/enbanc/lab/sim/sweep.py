@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from enbanc.lab.bench.load import Timing
-from enbanc.lab.bench.report import Report
+from enbanc.lab.bench.report import BenchReport
 from enbanc.lab.bench.workloads import Generated, Length, Shape
 from enbanc.lab.conditions import Conditions, Firm, reference
 from enbanc.lab.sim import run
@@ -35,10 +35,10 @@ class Case:
     all_slow: Scenario
 
 
-class Finding(NamedTuple):
+class SweepResult(NamedTuple):
     case: Case
-    uneven: Report
-    all_slow: Report
+    uneven: BenchReport
+    all_slow: BenchReport
 
     @property
     def ratio(self) -> float:
@@ -85,11 +85,11 @@ def draw(seed: int) -> Case:
     return Case(seed, description, Shape(_LANES, _PROMPTS[prompts]), scenario(slower), scenario(all_slow))
 
 
-def play(case: Case) -> Finding:
+def play(case: Case) -> SweepResult:
     codes = run.recording(run.Trial("peak", None, public_model(), Scenario(reference(MOST_FIRMS))))
     codes = codes[[*range(len(case.uneven.conditions.firms)), -1]]
     workload = Generated(case.shape, case.seed, run.precedents())
-    return Finding(case, *(run.play(each, codes, workload)[0] for each in (case.uneven, case.all_slow)))
+    return SweepResult(case, *(run.play(each, codes, workload)[0] for each in (case.uneven, case.all_slow)))
 
 
 def _as_slow_as(firm: Firm, others: Conditions) -> Firm:

@@ -20,7 +20,7 @@ from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.drafter.pace import Pace
-from enbanc.lab.bench.client import Record
+from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.workloads import Request, Workload, blinded
 from enbanc.lab.conditions import Conditions, firm_name
@@ -65,7 +65,7 @@ class Scenario:
 
 @dataclass(slots=True)
 class _Playing:
-    record: Record
+    record: Attempt
     owner: Coordinator
     rest: Iterator[Request]
     output: list[int]
@@ -108,14 +108,14 @@ class World:
             if servers[index] > 1 and firm.state_us < math.inf:
                 self._link(len(self.servers) - servers[index], self.servers[-servers[index] :])
         self._playing: dict[str, _Playing] = {}
-        self._records: list[Record] = []
+        self._records: list[Attempt] = []
         self._prompt_tokens = 0
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
         self._tell_spenders()
         self._report()
         self._divide()
 
-    def play(self, workload: Workload) -> tuple[list[Record], defaultdict[str, float]]:
+    def play(self, workload: Workload) -> tuple[list[Attempt], defaultdict[str, float]]:
         """Returns the sessions that count, and what was used inside the window."""
         time, timing = self.time, self._scenario.timing
         for lane in range(workload.lanes):
@@ -187,7 +187,7 @@ class World:
 
     def _submit(self, lane: int, request: Request, rest: Iterator[Request], output: list[int]) -> None:
         now, name = self.time.now, next(self._names)
-        record = Record(
+        record = Attempt(
             lane=lane, user=request.user, body=request.body, submitted=now, stop_at=request.stop_at
         )
         tokens, user = (

@@ -9,7 +9,7 @@ from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.decoding.rule import Rule
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.lab.study.hearing import hear
-from enbanc.lab.study.panel import Session, openings, standin_panel
+from enbanc.lab.study.panel import Prompted, openings, standin_panel
 from enbanc.lab.study.skew import ROUNDING, Effects, Excess, Gauge
 
 KS = 1, 4, 8, 32, 64, 320
@@ -28,7 +28,7 @@ class Trial(NamedTuple):
     seed: int
 
 
-class Finding(NamedTuple):
+class TrialResult(NamedTuple):
     trial: Trial
     effects: Effects
     """The means over all tokens."""
@@ -57,10 +57,10 @@ def plan(
     ]
 
 
-def measure(trial: Trial) -> Finding:
+def measure(trial: Trial) -> TrialResult:
     panel = standin_panel(trial.firms)
     sessions = [
-        Session(
+        Prompted(
             prompt,
             Settings(
                 seed=seed,
@@ -78,7 +78,7 @@ def measure(trial: Trial) -> Finding:
         text, rule = np.array(prompt + output, np.int32), Rule.of(settings, panel.roster.vocabulary.size)
         readings += [gauge.measure(handle, text[:at], text[at], rule) for at in range(len(prompt), len(text))]
     effects, excesses = zip(*readings, strict=True)
-    return Finding(
+    return TrialResult(
         trial,
         Effects(*np.mean(effects, axis=0).tolist()),
         Excess(*np.max(excesses, axis=0).tolist()),

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from enbanc.domain.settings import Settings
 from enbanc.lab.study.exactness import looped
 from enbanc.lab.study.hearing import hear
-from enbanc.lab.study.panel import Session, openings, standin_panel
+from enbanc.lab.study.panel import Prompted, openings, standin_panel
 
 TEMPERATURES = 0.0, 0.2, 0.4, 0.7, 0.85, 1.0, 1.5, 2.0
 TOP_PS = {0.5: 0.03, 0.9: 0.03, 0.99: 0.03, 1.0: 0.91}
@@ -54,7 +54,7 @@ def plan(tokens: int, firms: int, max_entries: int, seed: int) -> list[Trial]:
 def attempt(trial: Trial) -> Outcome:
     """There is no drafter, so nearly every position that is scored gives a token."""
     sessions = [
-        Session(
+        Prompted(
             prompt,
             Settings(
                 seed=seed, max_tokens=trial.max_tokens, temperature=trial.temperature, top_p=trial.top_p

@@ -12,7 +12,7 @@ import numpy as np
 from enbanc import reference
 from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.lab.study.hearing import hear
-from enbanc.lab.study.panel import Panel, Session, openings, standin_panel
+from enbanc.lab.study.panel import Ensemble, Prompted, openings, standin_panel
 
 KS = 1, 4, 8, 64
 TEMPERATURES = 0.0, 0.5, 0.8, 1.0, 1.5, 2.0
@@ -67,7 +67,7 @@ def compare(trial: Trial) -> Comparison:
         reconstruction=Reconstruction.EXACT,
     )
     sessions = [
-        Session(prompt, msgspec.structs.replace(common, seed=seed))
+        Prompted(prompt, msgspec.structs.replace(common, seed=seed))
         for prompt, seed in openings(trial.sessions, trial.name)
     ]
     hearing = hear(panel, sessions, _LATENESS)
@@ -78,7 +78,7 @@ def compare(trial: Trial) -> Comparison:
             plain = msgspec.structs.replace(
                 session.settings, reconstruction=Reconstruction.RENORMALIZE, k=panel.roster.vocabulary.size
             )
-            _check(found, "full_lists", panel, Session(session.prompt, plain), output)
+            _check(found, "full_lists", panel, Prompted(session.prompt, plain), output)
         text = itertools.accumulate(session.prompt + output[:-1], lambda before, token: hash((before, token)))
         found.prefixes.extend(itertools.islice(text, len(session.prompt) - 1, None))
         found.counts["looped"] += looped(output)
@@ -89,7 +89,7 @@ def distinct_prefixes(comparisons: Iterable[Comparison]) -> int:
     return len(np.unique(np.concatenate([found.prefixes for found in comparisons])))
 
 
-def _check(found: Comparison, against: str, panel: Panel, session: Session, output: list[int]) -> None:
+def _check(found: Comparison, against: str, panel: Ensemble, session: Prompted, output: list[int]) -> None:
     expected = reference.tokens(panel.models, panel.roster, session.prompt, session.settings)
     wrong = [at for at, (got, due) in enumerate(itertools.zip_longest(output, expected)) if got != due]
     found.counts.update({against: len(output), "wrong": len(wrong)})

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.coordinator.engine import Engine
 from enbanc.errors import Explained
-from enbanc.lab.study.panel import Panel, Session
+from enbanc.lab.study.panel import Ensemble, Prompted
 from enbanc.wire.work import Work
 from enbanc.worker.scorer import Scorer
 
@@ -32,8 +32,8 @@ class Hearing(NamedTuple):
 
 
 def hear(
-    panel: Panel,
-    sessions: Sequence[Session],
+    panel: Ensemble,
+    sessions: Sequence[Prompted],
     lateness: float = 0.0,
     *,
     max_entries: int = DEFAULT_MAX_ENTRIES,

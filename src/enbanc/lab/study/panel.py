@@ -21,19 +21,19 @@ _Result = TypeVar("_Result")
 _PROMPT_TOKENS = 20, 600
 
 
-class Session(NamedTuple):
+class Prompted(NamedTuple):
     prompt: list[int]
     settings: Settings
 
 
-class Panel(NamedTuple):
+class Ensemble(NamedTuple):
     roster: Roster
     models: Sequence[Model]
     drafter: Model
 
 
 @functools.cache
-def standin_panel(firms: int, uneven: bool = False) -> Panel:
+def standin_panel(firms: int, uneven: bool = False) -> Ensemble:
     """On an uneven panel, each firm has half the weight of the one before."""
     built = build_standins(firms)
     models = [load_model(folder) for folder in built.firms]
@@ -42,7 +42,7 @@ def standin_panel(firms: int, uneven: bool = False) -> Panel:
         for seat, (folder, model) in enumerate(zip(built.firms, models, strict=True))
     )
     roster = Roster(members, models[0].vocabulary, models[0].context)
-    return Panel(roster, models, load_drafter(built.drafter))
+    return Ensemble(roster, models, load_drafter(built.drafter))
 
 
 @functools.cache

@@ -9,13 +9,13 @@ import numpy as np
 
 from enbanc.domain.settings import Reconstruction
 from enbanc.lab.study import disclosure
-from enbanc.lab.study.compression import Finding
+from enbanc.lab.study.compression import TrialResult
 from enbanc.lab.study.exactness import Comparison, Trial, distinct_prefixes
 from enbanc.lab.study.skew import ROUNDING
 
 _Trial = TypeVar("_Trial")
 
-_COLUMNS: dict[str, Callable[[Finding], str]] = {
+_COLUMNS: dict[str, Callable[[TrialResult], str]] = {
     "Reconstruction": lambda found: f"`{found.trial.reconstruction}`",
     "K": lambda found: str(found.trial.k),
     "Dropped": lambda found: f"{found.effects.dropped:.1%}",
@@ -54,7 +54,7 @@ def _totals(
     return _table(["Sessions", *columns], rows)
 
 
-def compression_report(findings: Sequence[Finding]) -> str:
+def compression_report(findings: Sequence[TrialResult]) -> str:
     parts = []
     for temperature, group in itertools.groupby(findings, lambda found: found.trial.temperature):
         rows = ([show(found) for show in _COLUMNS.values()] for found in group)

@@ -10,7 +10,7 @@ from enbanc.decoding.codes import UNIT, WHOLE
 from enbanc.decoding.full import add_row, winner
 from enbanc.decoding.penalties import NO_PENALTY
 from enbanc.decoding.rule import Rule
-from enbanc.lab.study.panel import Panel
+from enbanc.lab.study.panel import Ensemble
 
 ROUNDING = 2.0**-10
 """The slack of a bound: rounded to codes, a row sums to 1 only within half of this."""
@@ -42,7 +42,7 @@ class Excess(NamedTuple):
 class Gauge:
     """Rebuilds and blends with the coordinator's own kernel, and compares with whole rows."""
 
-    def __init__(self, panel: Panel) -> None:
+    def __init__(self, panel: Ensemble) -> None:
         self._panel = panel
         self._blend, _ = new_blend(panel.roster)
         self._weights = self._blend.units / self._blend.units.sum()
