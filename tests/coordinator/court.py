@@ -10,18 +10,18 @@ import msgspec
 import pytest
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Trust
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.links import Downlink, Links
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.firms.trust import Trust
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
 from enbanc.wire import address
-from enbanc.wire.authority import Authority
 from enbanc.wire.channel import Channel, Guard
-from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.dialling import connect
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Hello, Offer, ToWorker
 
 TOKENIZER = standin_tokenizer()

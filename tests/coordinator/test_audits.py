@@ -7,9 +7,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from enbanc.coordinator.audits import Audits
-from enbanc.coordinator.notary import Trust
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.audit.audits import Audits
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.firms.trust import Trust
 from enbanc.domain.masks import Mask, Masking, Terms
 from enbanc.domain.request import SessionRequest, resolve
 from enbanc.domain.session import NewSession
@@ -19,7 +19,8 @@ from enbanc.domain.turn import Turn
 from enbanc.lab.study.panel import standin_panel
 from enbanc.models.card import load_tokenizer
 from enbanc.models.standins import standin_tokenizer
-from enbanc.store import Append, open_store, segments
+from enbanc.store import Append, open_store
+from enbanc.store.tables import segments
 from tests.engine.rig import Rig
 from tests.engine.test_exact import Hostile
 from tests.models.tiny import add_conventions, save_tokenizer

@@ -4,13 +4,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from enbanc.coordinator.hearings import rule
-from enbanc.coordinator.links import Links
-from enbanc.coordinator.panel import Panel
-from enbanc.coordinator.vetting import Vetting
+from enbanc.coordinator.firms.hearings import rule
+from enbanc.coordinator.firms.links import Links
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.domain.settings import Settings
 from enbanc.models.probe import probe
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.capabilities import Capability
 from enbanc.wire.hearing import Summons
 from enbanc.wire.link import Hello, Offer

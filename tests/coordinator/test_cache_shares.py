@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.kinship import Sharing
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
-from enbanc.wire.prefixes import Prefixes
+from enbanc.forest.prefixes import Prefixes
 from enbanc.worker.cache.shelf import Bounds, Entry, Shelf
 from tests.coordinator.court import TOKENIZER
 

@@ -10,15 +10,16 @@ from msgspec.structs import replace
 
 from enbanc.config import CoordinatorConfig
 from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.firms.links import Links
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.firms.trust import Trust
 from enbanc.coordinator.intake import Intake
-from enbanc.coordinator.links import Links
-from enbanc.coordinator.notary import Trust
-from enbanc.coordinator.panel import Panel
 from enbanc.coordinator.repeating import repeat
 from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
-from enbanc.store import Append, Store, StoreError, open_store, segments
+from enbanc.store import Append, Store, StoreError, open_store
+from enbanc.store.tables import segments
 from tests.coordinator.court import until
 from tests.coordinator.test_sessions import PROMPT, ROSTER, TOKENIZER, WORDS
 

@@ -8,9 +8,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from enbanc.store import open_store, segments
-from enbanc.wire.credentials import Credentials, Role
+from enbanc.store import open_store
+from enbanc.store.tables import segments
 from enbanc.wire.feeds import Feeds
+from enbanc.wire.identity.credentials import Credentials, Role
 from tests.coordinator.consortium import COORDINATORS, FIRMS, installed
 from tests.promises.witness import Witness, request, until
 

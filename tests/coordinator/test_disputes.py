@@ -13,7 +13,7 @@ import pytest
 
 from enbanc.store import open_store
 from enbanc.store.database import closing
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store.tables.standing import ServerId, Standings
 from tests.coordinator.consortium import COORDINATORS, FIRMS, Consortium, installed
 from tests.coordinator.court import until
 from tests.promises.witness import PATIENCE_S, Transcript, Witness, request

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from enbanc.coordinator import evaluations
-from enbanc.store.standing import Cap, ServerId
+from enbanc.coordinator.audit import evaluations
+from enbanc.store.tables.standing import Cap, ServerId
 from enbanc.wire.evaluation import Evaluate, Evaluated, Passage, PassageLoss, Refusal
 from tests.coordinator.court import HELLO, Court, until
 

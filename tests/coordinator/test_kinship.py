@@ -3,13 +3,13 @@
 import numpy as np
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.kinship import Sharing
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
+from enbanc.forest.prefixes import Prefixes
 from enbanc.tagging.tags import LONG_RUN
-from enbanc.wire.prefixes import Prefixes
 from enbanc.wire.reuse import IDLE_S, Reused, handle_of
 from tests.coordinator.court import TOKENIZER
 

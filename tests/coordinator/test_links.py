@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
-from enbanc.wire.credentials import Role
 from enbanc.wire.frames import frame
+from enbanc.wire.identity.credentials import Role
 from enbanc.wire.link import Hello, Notice, Release, Serve
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker

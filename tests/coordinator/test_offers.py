@@ -8,9 +8,9 @@ from enbanc.config import WorkerConfig
 from enbanc.domain.outline import Outline
 from enbanc.models.card import load_tokenizer
 from enbanc.models.check import compare
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from enbanc.wire.link import Notice, Offers, Release, Serve
-from enbanc.worker.consortium import survey
+from enbanc.worker.joining.consortium import survey
 from tests.coordinator.court import HELLO, OFFER, TOKENIZER, Court
 from tests.models.tiny import TEMPLATE, add_conventions, byte_level_tokenizer, save_tokenizer
 

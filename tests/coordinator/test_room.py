@@ -10,13 +10,13 @@ import pytest
 from enbanc import reference
 from enbanc.config import WorkerConfig
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Trust
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.links import Downlink, Links
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.firms.trust import Trust
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.wire import address
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
 from tests.coordinator.court import until

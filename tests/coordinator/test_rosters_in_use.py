@@ -4,9 +4,9 @@ import asyncio
 from collections import Counter
 
 from enbanc.config import CoordinatorConfig
-from enbanc.coordinator.audits import _Replay
+from enbanc.coordinator.audit.audits import _Replay
 from enbanc.coordinator.node import Coordinator
-from enbanc.store.standing import Cap, ServerId
+from enbanc.store.tables.standing import Cap, ServerId
 from tests.coordinator.court import Court
 
 

@@ -7,18 +7,18 @@ from typing import Any
 import pytest
 
 from enbanc.coordinator.engine import Decided, Engine, Halted
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement.states import LINGER_S, RETRY_S, State
 from enbanc.coordinator.sessions import MAX_UNSAVED, OwnedSessions
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.session import NewSession, Span
 from enbanc.domain.settings import Settings
+from enbanc.forest.work import Tagged, Work
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
-from enbanc.store.standing import ServerId
+from enbanc.store.tables.standing import ServerId
 from enbanc.wire.feed import SavedTokens
 from enbanc.wire.reuse import handle_of
-from enbanc.wire.work import Tagged, Work
 from tests.engine.rig import Rig
 from tests.engine.test_room import Roomy
 from tests.simulation.parts import Letters

@@ -6,13 +6,13 @@ from pathlib import Path
 import pytest
 
 from enbanc.errors import ConfigError
-from enbanc.wire import certificates
-from enbanc.wire.authority import Authority
-from enbanc.wire.certificates import key_pem, new_key
 from enbanc.wire.channel import Channel
-from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS_DOCUMENT, TRUST, Credentials, Role
+from enbanc.wire.identity import certificates
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.certificates import key_pem, new_key
+from enbanc.wire.identity.credentials import CERTIFICATE, KEY, REVOCATIONS_DOCUMENT, TRUST, Credentials, Role
 from enbanc.wire.link import Certificate, Serve
-from enbanc.worker.join import enrol
+from enbanc.worker.joining.join import enrol
 from tests.coordinator.court import HELLO, Court, until
 
 SERVE = Serve(1, "model-a")

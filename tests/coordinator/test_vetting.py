@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from enbanc.coordinator.vetting import Vetting
-from enbanc.store.standing import ServerId, Standings
+from enbanc.coordinator.firms.vetting import Vetting
+from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.link import Accused, Recorded, Serve
 from enbanc.worker.accusations import Accusations
 from tests.coordinator.court import HELLO, Court, Server, until
@@ -75,7 +75,9 @@ async def test_no_token_of_a_server_is_committed_once_the_store_has_its_dispute(
     reading_age_s: float,
 ) -> None:
     """The steps of a commit, while another coordinator saves a dispute of which no server tells this one."""
-    monkeypatch.setattr("enbanc.coordinator.vetting.time", clock := Mock(**{"monotonic.return_value": 0}))
+    monkeypatch.setattr(
+        "enbanc.coordinator.firms.vetting.time", clock := Mock(**{"monotonic.return_value": 0})
+    )
     vetting, standings = Vetting(desk.store, court.links), Standings(desk.store)
     court.links.on_distrust = desk.sessions.distrust
     await vetting.review()

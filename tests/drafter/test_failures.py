@@ -7,8 +7,8 @@ import psutil
 import pytest
 from structlog.testing import capture_logs
 
-from enbanc.coordinator import drafter_process
-from enbanc.coordinator.drafter_folder import DrafterFolder
+from enbanc.coordinator.drafter_host import process as drafter_process
+from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.decoding.arrays import ASK, Batch
 from enbanc.decoding.codes import entry_token
 from enbanc.drafter.guard import Guarded

@@ -6,8 +6,8 @@ import pytest
 
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.clock import Clock
+from enbanc.forest.scores import Head
 from enbanc.tuning import Tuning
-from enbanc.wire.scores import Head
 
 TUNING = Tuning()
 

@@ -8,8 +8,8 @@ import pytest
 from enbanc.coordinator.placement import homes
 from enbanc.coordinator.placement.homes import FEWEST_SESSIONS
 from enbanc.domain.settings import Settings
+from enbanc.forest.work import STAND_IN, STANDBY, Work
 from enbanc.tuning import Tuning
-from enbanc.wire.work import STAND_IN, STANDBY, Work
 from enbanc.worker.budget import Budget
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig

@@ -3,8 +3,8 @@
 import pytest
 
 from enbanc.domain.settings import Reconstruction, Settings
-from enbanc.wire import scores
-from enbanc.wire.errors import ProtocolError
+from enbanc.forest import scores
+from enbanc.forest.errors import ProtocolError
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT = [1, 7, 9, 30]

@@ -7,13 +7,13 @@ import pytest
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.placement.carrier import Carrier
-from enbanc.coordinator.publisher import Publisher
+from enbanc.coordinator.prefix_cache.publisher import Publisher
 from enbanc.domain.settings import Settings
-from enbanc.wire.errors import ProtocolError
+from enbanc.forest.errors import ProtocolError
+from enbanc.forest.work import Work
 from enbanc.wire.reuse import Erased, Published, handle_of
 from enbanc.wire.texts import Part, Sought
 from enbanc.wire.window import Window
-from enbanc.wire.work import Work
 from enbanc.worker.texts import Texts
 from tests.engine.rig import STEP_S, MadeUp, Rig
 

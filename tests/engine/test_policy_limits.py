@@ -9,9 +9,9 @@ from enbanc.coordinator.policy.planner import Planner
 from enbanc.coordinator.trees import Editor
 from enbanc.decoding.arrays import Lists
 from enbanc.domain.settings import Settings
+from enbanc.forest.trees import Forest
+from enbanc.forest.work import MAX_NODES
 from enbanc.jit import kernel
-from enbanc.wire.forest import Forest
-from enbanc.wire.work import MAX_NODES
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT, SETTINGS = [1, 7, 9], Settings(seed=1, max_tokens=20)

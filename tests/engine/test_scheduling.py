@@ -5,8 +5,8 @@ import pytest
 
 from enbanc.coordinator.policy.planner import MAX_AHEAD
 from enbanc.domain.settings import Settings
+from enbanc.forest.work import Work
 from enbanc.tuning import Tuning
-from enbanc.wire.work import Work
 from tests.engine.rig import STEP_S, MadeUp, Rig
 
 PROMPT = [1, 7, 9]

@@ -5,8 +5,8 @@ import pytest
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.slowness import Slowness
 from enbanc.domain.settings import Settings
+from enbanc.forest.scores import Head
 from enbanc.tuning import Tuning
-from enbanc.wire.scores import Head
 from tests.engine.rig import MadeUp, Rig
 
 

@@ -8,10 +8,10 @@ import pytest
 from enbanc.coordinator.placement.homes import CHECK_EVERY
 from enbanc.coordinator.placement.loads import Loads, fit_span
 from enbanc.domain.settings import Settings
+from enbanc.forest.work import Tagged, Work
 from enbanc.wire.link import Load
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.spans import Affinity, Bid, Span, choose, span_of
-from enbanc.wire.work import Tagged, Work
 from tests.engine.rig import Rig
 from tests.engine.test_copies import PROMPT
 from tests.engine.test_homes import NO_COPIES, held, table

@@ -21,8 +21,8 @@ from enbanc.domain.settings import Settings
 from enbanc.lab.chaos import network
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins, standin_tokenizer
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Role
 from tests.promises.witness import Json, Witness, until
 
 FRONT = "link.example.org:443"

@@ -18,9 +18,9 @@ from enbanc.domain.text import TextStream
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.node import serving
 from enbanc.store import Append, Store
-from enbanc.wire.certificates import Root, key_pem, new_key
 from enbanc.wire.channel import Channel
 from enbanc.wire.feed import Commits, Nudge, SavedTokens, ServerStatus, Status, ToCoordinator
+from enbanc.wire.identity.certificates import Root, key_pem, new_key
 from enbanc.wire.link import Offer
 
 DEADLINE_S = 30

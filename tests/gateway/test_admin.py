@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from enbanc.cli.main import build
-from enbanc.gateway import retention
+from enbanc.gateway.reading import retention
 from enbanc.models.card import load_tokenizer
 from enbanc.wire.feed import Audit, AuditResult
 from tests.gateway.rig import Client, Rig, until

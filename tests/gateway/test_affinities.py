@@ -6,12 +6,12 @@ import time
 import pytest
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.kinship import Sharing
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.panel import Panel
+from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.settings import Settings
-from enbanc.gateway.affinities import Affinities
-from enbanc.gateway.catalog import Catalog
+from enbanc.gateway.cluster.affinities import Affinities
+from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.tagging.catalogue import Catalogue
 from enbanc.tagging.tags import LONG_RUN, shared_secret
 from enbanc.tuning import Tuning

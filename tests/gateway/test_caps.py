@@ -9,9 +9,9 @@ import pytest
 
 from enbanc.domain.request import RequestError
 from enbanc.domain.settings import Reconstruction, Settings
-from enbanc.gateway.coordinators import Coordinators
+from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.store import open_store
-from enbanc.store.standing import Cap, ServerId, Standings
+from enbanc.store.tables.standing import Cap, ServerId, Standings
 from tests.coordinator.court import until
 from tests.engine.rig import Rig
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from enbanc.coordinator.records import examine
+from enbanc.coordinator.audit.records import examine
 from enbanc.domain.roster import Roster
 from enbanc.domain.turn import today
 from enbanc.models.card import load_tokenizer

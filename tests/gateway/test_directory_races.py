@@ -14,7 +14,7 @@ from enbanc.cli import users
 from enbanc.client import Client as Caller
 from enbanc.client import ClientError
 from enbanc.store import StoreError, Unavailable
-from enbanc.store.accounts import key_id
+from enbanc.store.tables.accounts import key_id
 from tests.gateway.rig import Client, Rig, until
 from tests.gateway.test_admin import enbanc
 

@@ -10,8 +10,8 @@ import pytest
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.app import build
+from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.context import Gateway
-from enbanc.gateway.coordinators import Coordinators
 from enbanc.gateway.node import serving
 from tests.gateway.rig import Rig, until
 

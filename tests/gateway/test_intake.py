@@ -2,7 +2,7 @@
 
 import pytest
 
-from enbanc.gateway.catalog import Catalog
+from enbanc.gateway.cluster.catalog import Catalog
 from tests.gateway.rig import Rig
 from tests.gateway.test_admission import replace_roster
 
@@ -27,8 +27,8 @@ async def test_a_gateway_that_remembers_an_older_roster_starts_no_session_on_it(
     starting = rig.puppet.roster
     new = await replace_roster(rig)
     rig.puppet.report([])
-    monkeypatch.setattr("enbanc.gateway.intake.Intake._is_clear", lambda *_: True)
-    monkeypatch.setattr("enbanc.gateway.coordinators.Coordinators.choose", anybody)
+    monkeypatch.setattr("enbanc.gateway.starting.intake.Intake._is_clear", lambda *_: True)
+    monkeypatch.setattr("enbanc.gateway.cluster.coordinators.Coordinators.choose", anybody)
     assert (await rig.user.get(f"/v1/sessions/{await rig.user.create()}"))["roster"] == new != starting.id
 
 

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.cluster.isolation import Isolation
 from enbanc.store.postgres.database import PostgresDatabase
 
 

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from enbanc.errors import ConfigError
-from enbanc.store.accounts import key_id
+from enbanc.store.tables.accounts import key_id
 from tests.gateway.rig import Client, Rig
 
 

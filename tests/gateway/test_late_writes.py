@@ -8,12 +8,12 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from enbanc.gateway import revocation
-from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.cluster.isolation import Isolation
+from enbanc.gateway.http import revocation
 from enbanc.gateway.openai import requests
 from enbanc.gateway.openai.shapes import Message
 from enbanc.store import NoSuchSession, Unavailable
-from enbanc.store.accounts import key_id
+from enbanc.store.tables.accounts import key_id
 from tests.gateway.rig import Rig, Stream, until
 from tests.gateway.test_admission import queued, replace_roster
 

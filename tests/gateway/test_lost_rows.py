@@ -9,10 +9,11 @@ from typing import Any
 import pytest
 
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.store import backups, repair
+from enbanc.store.backup import backups
+from enbanc.store.integrity import repair
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store.tables.standing import ServerId, Standings
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig, until
 from tests.store.harm import by_key, lose, unrepaired

@@ -8,8 +8,8 @@ import pytest
 from enbanc.domain.masks import RULE, Mask, Masking, Terms
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.gateway.drafts import Drafts
 from enbanc.gateway.masking.revealing import RevealedStream
+from enbanc.gateway.starting.proposals import Drafts
 from tests.gateway.rig import Rig
 
 

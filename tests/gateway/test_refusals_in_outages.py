@@ -11,10 +11,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from enbanc.files import locked
-from enbanc.gateway import outage
-from enbanc.gateway.intake import Intake
-from enbanc.gateway.isolation import Isolation
-from enbanc.gateway.replies import StoreAway
+from enbanc.gateway.cluster import outage
+from enbanc.gateway.cluster.isolation import Isolation
+from enbanc.gateway.http.replies import StoreAway
+from enbanc.gateway.starting.intake import Intake
 from enbanc.store import Unavailable, open_store
 from tests.gateway.rig import Client, Rig, until
 
@@ -53,7 +53,7 @@ async def test_a_refused_session_is_erased_however_long_the_store_is_away(
 async def test_a_draining_gateway_waits_for_the_store_to_take_its_tidying(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("enbanc.gateway.intake._LAST_WRITES_S", 0)
+    monkeypatch.setattr("enbanc.gateway.starting.intake._LAST_WRITES_S", 0)
     really, close, short_lived = rig.store.sessions.bar, Intake.close, contextlib.AsyncExitStack()
 
     async def store_returns_meanwhile(*arguments: Any) -> None:
@@ -74,7 +74,7 @@ async def test_a_draining_gateway_waits_for_the_store_to_take_its_tidying(
 async def test_an_abandoned_session_is_cancelled_though_its_gateway_stops(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("enbanc.gateway.intake._LAST_WRITES_S", 0)
+    monkeypatch.setattr("enbanc.gateway.starting.intake._LAST_WRITES_S", 0)
     monkeypatch.setattr(Isolation, "beat", lambda _: None)
     body = {"model": "enbanc", "prompt": "The", "stream": True}
     with monkeypatch.context() as away:

@@ -1,6 +1,6 @@
 import asyncio
 
-from enbanc.store.accounts import key_id
+from enbanc.store.tables.accounts import key_id
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import Client, Rig, Stream, until
 

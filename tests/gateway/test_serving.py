@@ -14,11 +14,11 @@ import uvloop
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 from enbanc.config import ConfigError, GatewayConfig
-from enbanc.gateway import https
-from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.cluster.isolation import Isolation
+from enbanc.gateway.http import https
 from enbanc.gateway.node import serving
 from enbanc.store import Unavailable, open_store
-from enbanc.wire.certificates import Root, key_pem, new_key
+from enbanc.wire.identity.certificates import Root, key_pem, new_key
 from tests.gateway.rig import Client, Rig, Stream, issue_certificate, until
 
 

@@ -10,11 +10,11 @@ from typing import Any
 
 import pytest
 
-from enbanc.gateway.drafts import Drafts
 from enbanc.gateway.limits import bounds, shares
 from enbanc.gateway.limits.metering import MeteredThreads, metered
 from enbanc.gateway.limits.shares import LIGHT_TURNS, TURNS, OverShare, Shares, Visit
-from enbanc.gateway.tokenizing import Tokenizing
+from enbanc.gateway.starting.proposals import Drafts
+from enbanc.gateway.starting.tokenizing import Tokenizing
 from tests.gateway.rig import DEADLINE_S, Client, Rig, joined, until
 
 MB = 1 << 20

@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 from enbanc.config import GatewayConfig
-from enbanc.coordinator.delays import with_sample
+from enbanc.coordinator.firms.delays import with_sample
 from enbanc.coordinator.placement.lag import Lag
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
@@ -15,10 +15,10 @@ from enbanc.gateway.node import serving
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
 from enbanc.wire import link
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import Role
 from enbanc.wire.feed import Delays, Queued, ServerStatus, Spenders, Status
 from enbanc.wire.frames import PREAMBLE, VERSION
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Role
 from tests.gateway.rig import Client, Rig, issue_certificate, until
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)

@@ -8,8 +8,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from yarl import URL
 
-from enbanc.gateway.events import _STATUS_LAG_S
-from enbanc.gateway.hub import Tail
+from enbanc.gateway.reading.events import _STATUS_LAG_S
+from enbanc.gateway.reading.hub import Tail
 from enbanc.store import Append
 from enbanc.wire.feed import Commits, SavedTokens, Status
 from tests.gateway.rig import Client, Rig, Sent, joined, until
@@ -127,7 +127,7 @@ async def test_resumed_comes_before_the_tokens_that_end_a_pause(rig: Rig) -> Non
 async def test_tokens_that_a_firm_scored_before_it_left_do_not_hide_that_it_is_away(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("enbanc.gateway.events._STATUS_LAG_S", 1000)
+    monkeypatch.setattr("enbanc.gateway.reading.events._STATUS_LAG_S", 1000)
     session = await rig.user.create(max_tokens=2)
     rig.puppet.report(["firm-01"])
     async with rig.user.stream(session) as stream:

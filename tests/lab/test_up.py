@@ -18,7 +18,7 @@ from enbanc.lab.cluster import Cluster, ClusterError, fetch
 from enbanc.lab.conditions import Conditions, Firm, plain, reference
 from enbanc.lab.home import Home
 from enbanc.lab.manifest import read_manifest, write_json
-from enbanc.store.accounts import key_id
+from enbanc.store.tables.accounts import key_id
 from tests.lab.demo import demo
 
 ENBANC = [sys.executable, "-m", "enbanc"]

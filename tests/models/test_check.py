@@ -112,7 +112,7 @@ def test_join_fails_if_the_model_does_not_fit_the_consortium(tmp_path, monkeypat
     from enbanc.cli import worker
     from enbanc.models.check import Finding
     from enbanc.models.standins import build_standins
-    from enbanc.wire.authority import Authority
+    from enbanc.wire.identity.authority import Authority
 
     async def enrolled(*_):
         pass
@@ -136,7 +136,7 @@ def test_joining_again_keeps_the_coordinators_that_the_firm_added(tmp_path, monk
     from enbanc import config
     from enbanc.cli import worker
     from enbanc.models.standins import build_standins
-    from enbanc.wire.authority import Authority
+    from enbanc.wire.identity.authority import Authority
 
     kit = Authority.create(tmp_path / "ca").invite("a", ["127.0.0.1:1"])
     (tmp_path / "kit").write_bytes(msgspec.json.encode(kit))

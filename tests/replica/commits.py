@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import typer
 
-from enbanc.replica.status import survey
+from enbanc.replica.health.status import survey
 from enbanc.store import open_store
 from tests.replica.trio import Trio
 from tests.store.samples import ROSTER, append, create

@@ -8,8 +8,8 @@ import random
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
-from enbanc.replica import election
-from enbanc.replica.election import EMPTY, Position, Promise, Term, Vote
+from enbanc.replica.election import rules as election
+from enbanc.replica.election.rules import EMPTY, Position, Promise, Term, Vote
 
 Log = list[tuple[int, float]]
 """Each record's timeline, and something unique."""

@@ -10,8 +10,8 @@ import pytest
 
 from enbanc.replica.archive.catalog import Backup, Catalog
 from enbanc.replica.archive.search import stretches
-from enbanc.replica.status import survey
-from enbanc.replica.timelines import SEGMENT, History
+from enbanc.replica.election.timelines import SEGMENT, History
+from enbanc.replica.health.status import survey
 from tests.replica.load import loaded
 from tests.replica.test_rejoining import superuser
 from tests.replica.trio import Trio

@@ -14,8 +14,9 @@ from typing import Any
 import asyncpg
 import pytest
 
-from enbanc.replica import disk, inspector, outcomes, pages
-from enbanc.replica.status import Status, survey
+from enbanc.replica.health.status import Status, survey
+from enbanc.replica.integrity import inspector, outcomes, pages
+from enbanc.replica.postgres import disk
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import Connection, connect, dial, fetch, tls
 from enbanc.wire import address

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.replica.status import survey
+from enbanc.replica.health.status import survey
 from tests.replica.load import loaded
 from tests.replica.test_pages import PAGE, ROWS, overwritten, rows, settled
 from tests.replica.test_rejoining import replace_disk

@@ -11,11 +11,12 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.replica import damage, fitness
 from enbanc.replica.config import StoreConfig
-from enbanc.replica.disk import Disk
-from enbanc.replica.settings import Settings
-from enbanc.replica.status import survey
+from enbanc.replica.health import fitness
+from enbanc.replica.health.status import survey
+from enbanc.replica.integrity import damage
+from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.settings import Settings
 from enbanc.wire import address
 from tests.replica.load import loaded
 from tests.replica.test_disks import leave_behind

@@ -2,8 +2,8 @@
 
 import pytest
 
-from enbanc.replica import election
-from enbanc.replica.election import EMPTY, Position, Term, Vote, all_empty, winners
+from enbanc.replica.election import rules as election
+from enbanc.replica.election.rules import EMPTY, Position, Term, Vote, all_empty, winners
 from tests.replica.model import Rules, first_fault
 
 RECESS = Term("now", True, appointee=0)

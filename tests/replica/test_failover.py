@@ -9,9 +9,9 @@ from collections.abc import Iterator
 import psutil
 import pytest
 
-from enbanc.replica.status import survey
+from enbanc.replica.health.status import survey
 from enbanc.store.postgres.servers import LOST, dial
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from tests.replica.load import loaded
 from tests.replica.test_rejoining import depose, hold_rewind
 from tests.replica.trio import Trio

@@ -12,12 +12,13 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from enbanc.replica import buffers, losses, scratch
-from enbanc.replica.election import Term
-from enbanc.replica.fitness import ailment, problems
-from enbanc.replica.member import Member
-from enbanc.replica.pulse import Pulse
-from enbanc.replica.status import Status
+from enbanc.replica.election.member import Member
+from enbanc.replica.election.rules import Term
+from enbanc.replica.health import losses
+from enbanc.replica.health.fitness import ailment, problems
+from enbanc.replica.health.pulse import Pulse
+from enbanc.replica.health.status import Status
+from enbanc.replica.postgres import buffers, scratch
 
 LOGS = [(1, 0xFE), (1, 0xFF), (2, 0)]
 BOTH = ("coordinator", "gateway")

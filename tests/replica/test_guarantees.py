@@ -12,12 +12,12 @@ import pytest
 from cryptography import x509
 
 from enbanc.replica.config import Port, endpoint
-from enbanc.replica.status import https, survey
+from enbanc.replica.health.status import https, survey
 from enbanc.store import Store, Unavailable, open_store
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Servers, dial, glance
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import REVOCATIONS_DOCUMENT, Role
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import REVOCATIONS_DOCUMENT, Role
 from tests.replica.trio import HOST, Trio
 from tests.store.samples import ROSTER, accepts, append, create, tokens
 

@@ -11,11 +11,11 @@ import pytest
 from enbanc.gateway.status.store import StoreWatch
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import PORTS, Port, member_name
-from enbanc.replica.status import Status, publishing
+from enbanc.replica.health.status import Status, publishing
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import LOST, dial, postgres_address
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials, Role
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials, Role
 from tests.replica.trio import HOST, Trio, until
 
 

@@ -10,8 +10,8 @@ from unittest.mock import AsyncMock, MagicMock
 import asyncpg
 import pytest
 
-from enbanc.replica import damage, pages
-from enbanc.replica.inspector import Inspector
+from enbanc.replica.integrity import damage, pages
+from enbanc.replica.integrity.inspector import Inspector
 
 
 async def rest_after_a_freeze(monkeypatch: pytest.MonkeyPatch, leisure_s: float) -> float:

@@ -13,11 +13,12 @@ import pytest
 from enbanc.domain.session import Session
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.standins import standin_tokenizer
-from enbanc.replica.fitness import problems
-from enbanc.replica.status import survey
-from enbanc.store import open_store, repair
+from enbanc.replica.health.fitness import problems
+from enbanc.replica.health.status import survey
+from enbanc.store import open_store
+from enbanc.store.integrity import repair
 from enbanc.store.postgres.servers import LOST, dial
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Rig
 from tests.gateway.test_lost_rows import Read, answer, is_refusal, write

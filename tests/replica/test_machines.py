@@ -9,9 +9,9 @@ import subprocess
 
 import pytest
 
-from enbanc.replica import patroni
 from enbanc.replica.config import Port, endpoint
-from enbanc.replica.status import https
+from enbanc.replica.health.status import https
+from enbanc.replica.postgres import patroni
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import dial
 from enbanc.wire import address

@@ -10,11 +10,11 @@ import asyncpg
 import pytest
 
 from enbanc.lab import processes
-from enbanc.replica import pages
-from enbanc.replica.disk import Disk
+from enbanc.replica.integrity import pages
+from enbanc.replica.postgres.disk import Disk
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import dial
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from tests.replica.load import loaded
 from tests.replica.test_disks import leave_behind
 from tests.replica.test_rejoining import diverge, named, superuser

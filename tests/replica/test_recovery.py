@@ -4,9 +4,9 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from enbanc.replica import keeper
-from enbanc.replica.election import Position, Term, Vote
-from enbanc.replica.member import Member
+from enbanc.replica.election.member import Member
+from enbanc.replica.election.rules import Position, Term, Vote
+from enbanc.replica.postgres import keeper
 
 
 @pytest.mark.parametrize(("peers", "ending"), [(2, "mute"), (1, "restart")])

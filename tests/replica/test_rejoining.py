@@ -10,10 +10,10 @@ import psutil
 import pytest
 
 from enbanc.lab import processes
-from enbanc.replica.status import survey
+from enbanc.replica.health.status import survey
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import LOST, Connection, dial
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from tests.replica.load import loaded
 from tests.replica.test_disks import leave_behind
 from tests.replica.trio import Trio, until

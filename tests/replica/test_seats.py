@@ -7,11 +7,11 @@ from pathlib import Path
 import pytest
 
 from enbanc.lab.ports import Ports
-from enbanc.replica import fitness
 from enbanc.replica.config import PORTS, Port, StoreConfig, endpoint
-from enbanc.replica.etcd import Etcd, OtherNodes
-from enbanc.replica.status import Status, https
-from enbanc.wire.credentials import Role
+from enbanc.replica.election.etcd import Etcd, OtherNodes
+from enbanc.replica.health import fitness
+from enbanc.replica.health.status import Status, https
+from enbanc.wire.identity.credentials import Role
 from tests.replica.test_blank_outcomes import reports
 from tests.replica.trio import HOST, Trio, until
 

@@ -7,12 +7,12 @@ from typer.testing import CliRunner
 
 from enbanc.cli.main import build
 from enbanc.lab.ports import Ports
-from enbanc.replica.installed import postgres_for, require_programs
+from enbanc.replica.postgres.installed import postgres_for, require_programs
 from enbanc.store import StoreError, Unavailable, open_store
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import Servers, parse_address, postgres_address
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Role
 
 
 def test_missing_programs_are_named_with_how_to_install_them(

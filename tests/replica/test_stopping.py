@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from enbanc.replica import pages
+from enbanc.replica.integrity import pages
 from enbanc.replica.node import Node
-from enbanc.replica.programs import ProgramFailed
+from enbanc.replica.postgres.programs import ProgramFailed
 from enbanc.store.postgres.servers import dial
 from tests.replica.trio import Trio, until
 

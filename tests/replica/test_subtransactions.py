@@ -8,8 +8,8 @@ from unittest.mock import AsyncMock, MagicMock
 import asyncpg
 import pytest
 
-from enbanc.replica.savepoints import shut_out
-from enbanc.replica.timelines import file_name
+from enbanc.replica.election.timelines import file_name
+from enbanc.replica.postgres.savepoints import shut_out
 from enbanc.store.postgres.servers import dial
 from tests.replica.load import loaded
 from tests.replica.test_blank_outcomes import administrator, condemned_since, restartpoint

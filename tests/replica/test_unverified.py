@@ -7,8 +7,8 @@ import asyncpg
 import pytest
 from msgspec.structs import replace
 
-from enbanc.replica import outcomes
-from enbanc.replica.outcomes import Seal
+from enbanc.replica.integrity import outcomes
+from enbanc.replica.integrity.outcomes import Seal
 from enbanc.store import open_store
 from tests.replica.test_blank_outcomes import (
     condemned_since,

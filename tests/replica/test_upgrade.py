@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.replica.fitness import TOO_OLD
+from enbanc.replica.health.fitness import TOO_OLD
 from tests.replica.load import loaded
 from tests.replica.test_rejoining import depose
 from tests.replica.test_unverified import sealed

@@ -15,7 +15,7 @@ import asyncpg
 import pytest
 from msgspec.structs import replace
 
-from enbanc.replica import outcomes, pages
+from enbanc.replica.integrity import outcomes, pages
 from enbanc.store.postgres.servers import fetch
 from tests.replica.test_blank_outcomes import (
     administrator,

@@ -15,13 +15,13 @@ import psutil
 from enbanc.lab import processes
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import NODES, PORTS, StoreConfig, member_name
-from enbanc.replica.installed import require_programs
-from enbanc.replica.status import survey
+from enbanc.replica.health.status import survey
+from enbanc.replica.postgres.installed import require_programs
 from enbanc.store import Store
 from enbanc.store.opening import connect
 from enbanc.store.postgres.servers import postgres_address
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Role
 
 HOST = "127.0.0.1"
 

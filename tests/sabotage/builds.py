@@ -13,7 +13,7 @@ Patch = Callable[[Any, str, Any], None]
 
 
 def coordinator_acknowledges_before_the_write(patch: Patch) -> None:
-    from enbanc.store.ledger import Committed, Ledger, Receipt
+    from enbanc.store.tables.ledger import Committed, Ledger, Receipt
 
     append = Ledger.append
 
@@ -62,7 +62,7 @@ def coordinator_blends_one_firm_too_few(patch: Patch) -> None:
 
 
 def coordinator_is_not_fenced(patch: Patch) -> None:
-    from enbanc.store import ledger
+    from enbanc.store.tables import ledger
 
     fence = " AND live.epoch = batch.epoch AND live.count = batch.start"
     assert fence in ledger._APPEND
@@ -71,7 +71,7 @@ def coordinator_is_not_fenced(patch: Patch) -> None:
 
 def coordinator_settles_an_append_without_its_epoch(patch: Patch) -> None:
     """An append whose outcome was unknown counts as saved if anybody has brought the session that far."""
-    from enbanc.store import ledger
+    from enbanc.store.tables import ledger
 
     reflects = ledger._reflects
     patch(ledger, "_reflects", lambda session, append: reflects(replace(session, epoch=append.epoch), append))
@@ -122,7 +122,7 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
     The true list would then contradict it and pause the session, so that second guard goes too.
     """
     from enbanc.coordinator.verify import answers
-    from enbanc.wire.scores import DIGEST_MASK
+    from enbanc.forest.scores import DIGEST_MASK
 
     take, decode, tables = answers.Answers.take, answers.decode, []
 

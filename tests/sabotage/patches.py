@@ -37,8 +37,8 @@ def _die(*, with_children: bool = False) -> None:
 
 
 def coordinator_dies_around_a_commit(patch: Patch) -> None:
-    from enbanc.store.ledger import Ledger
     from enbanc.store.sqlite import database
+    from enbanc.store.tables.ledger import Ledger
 
     append, statements = Ledger.append, database._statements
 
@@ -68,7 +68,7 @@ def coordinator_is_overtaken_in_a_commit(patch: Patch) -> None:
 
     The heir then writes nothing until the late write has reached the store, so the session is still open.
     """
-    from enbanc.store.ledger import Ledger
+    from enbanc.store.tables.ledger import Ledger
 
     append, overtook = Ledger.append, []
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
 
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.decoding.arrays import F32, I32
 from enbanc.domain.tokenizer import Tokenizer

@@ -13,10 +13,11 @@ import pytest
 from msgspec import inspect
 
 from enbanc.coordinator.engine import Step
+from enbanc.forest import varint
+from enbanc.forest.errors import ProtocolError
 from enbanc.jit import cache_home
-from enbanc.wire import feed, link, varint
+from enbanc.wire import feed, link
 from enbanc.wire.channel import Channel
-from enbanc.wire.errors import ProtocolError
 from enbanc.wire.frames import PREAMBLE, Deframer, frame
 from tests.simulation.parts import Coordinator
 from tests.simulation.world import World

@@ -12,7 +12,7 @@ import pytest
 
 from enbanc.coordinator.placement import homes
 from enbanc.decoding.arrays import Records
-from enbanc.wire.work import STAND_IN
+from enbanc.forest.work import STAND_IN
 from tests.sabotage import builds
 from tests.simulation.schedules import (
     CRASHES,

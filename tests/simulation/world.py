@@ -9,14 +9,14 @@ from unittest import mock
 
 from enbanc import reference
 from enbanc.coordinator.engine import Decided, Engine, Halted, Step
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.panel import Panel
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.settings import Reconstruction, Settings
-from enbanc.gateway.hub import Tail
+from enbanc.forest.errors import ProtocolError
+from enbanc.gateway.reading.hub import Tail
 from enbanc.store import Receipt, Store
 from enbanc.store.database import Batch, Row
 from enbanc.tuning import Tuning
-from enbanc.wire.errors import ProtocolError
 from enbanc.wire.feed import SavedTokens
 from tests.oracle import toys
 from tests.simulation.parts import (

@@ -10,7 +10,7 @@ from typing import Self
 from urllib.parse import quote
 
 from enbanc.lab.ports import Ports
-from enbanc.replica.installed import postgres_for
+from enbanc.replica.postgres.installed import postgres_for
 from tests.gateway.rig import issue_certificate
 
 PASSWORD = "p@ss/w:rd +§"

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from enbanc.cli.main import build
-from enbanc.store import Store, StoreError, backups, copying, open_store
+from enbanc.store import Store, StoreError, open_store
+from enbanc.store.backup import backups, copying
 from tests.store.samples import ROSTER, accepts, append, claim, create, request, roster, tokens
 
 

@@ -16,10 +16,11 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.cluster.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.models.standins import standin_tokenizer
-from enbanc.store import StoreError, Unavailable, backups
+from enbanc.store import StoreError, Unavailable
+from enbanc.store.backup import backups
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig
 from tests.store.test_terms import is_all_erased

@@ -11,7 +11,7 @@ import pytest
 
 from enbanc.domain.masks import Terms
 from enbanc.domain.session import Session
-from enbanc.gateway.isolation import Isolation
+from enbanc.gateway.cluster.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.openai import routes
 from enbanc.models.standins import standin_tokenizer

@@ -12,7 +12,8 @@ import pytest
 from asyncpg import connect_utils
 
 from enbanc.lab.ports import Ports
-from enbanc.store import Store, Unavailable, backups, open_store
+from enbanc.store import Store, Unavailable, open_store
+from enbanc.store.backup import backups
 from enbanc.store.database import Database, Statement, closing
 from enbanc.store.opening import connect
 from enbanc.store.postgres import ordinary
@@ -20,8 +21,8 @@ from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.ordinary import OrdinaryServers
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import Connection
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Role
 from tests.coordinator.consortium import Consortium
 from tests.coordinator.court import until
 from tests.store.server import Server

@@ -11,8 +11,9 @@ import msgspec
 import pytest
 
 from enbanc.domain.session import Session
-from enbanc.store import Store, StoreError, backups, open_store
-from enbanc.store.drafts import sole_replacer
+from enbanc.store import Store, StoreError, open_store
+from enbanc.store.backup import backups
+from enbanc.store.backup.scratch import sole_replacer
 from tests.store.samples import FIRMS, accepts, append, claim, create, tokens
 
 TEXT = list(range(1000, 1400))

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from enbanc.store import Coordinator, RosterRetired, Store, StoreError
-from enbanc.store.accounts import key_id
+from enbanc.store.tables.accounts import key_id
 from tests.store.samples import ROSTER, accepts, append, create, roster, tokens
 
 

@@ -10,9 +10,9 @@ from structlog.testing import capture_logs
 
 from enbanc.store import StoreError
 from enbanc.store.postgres.servers import tls
-from enbanc.wire import certificates, credentials
-from enbanc.wire.authority import Authority
-from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST, Credentials, Role
+from enbanc.wire.identity import certificates, credentials
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST, Credentials, Role
 
 
 def shake_hands(client: Path, server: Path) -> None:

@@ -8,7 +8,7 @@ import pytest
 
 from enbanc.domain.session import Span
 from enbanc.store import Lease, Store, Unavailable, open_store
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store.tables.standing import ServerId, Standings
 from tests.store.samples import FIRMS, ROSTER, accepts, append, claim, create, expected, tokens
 
 

@@ -14,7 +14,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.scopes import _unstamped
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
-from enbanc.store.terms import matter_key
+from enbanc.store.tables.scopes import matter_key
 from tests.store.test_terms import is_all_erased, scope
 
 SALE = matter_key("Sale")

@@ -9,12 +9,13 @@ import pytest
 
 from enbanc.client import Client
 from enbanc.lab.cluster import Cluster, ClusterError
-from enbanc.store import Store, StoreError, Unavailable, backups, open_store
+from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.store.address import is_replicated, shown
+from enbanc.store.backup import backups
 from enbanc.store.database import Trigger
 from enbanc.store.opening import snapshot
 from enbanc.store.postgres import libpq
-from enbanc.wire.certificates import Root, key_pem, new_key
+from enbanc.wire.identity.certificates import Root, key_pem, new_key
 from tests.gateway.rig import issue_certificate, until
 from tests.store.samples import ROSTER, append, create, tokens
 from tests.store.server import PASSWORD, Server

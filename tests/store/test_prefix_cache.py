@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from enbanc.store import Store, precedents
+from enbanc.store import Store
+from enbanc.store.tables import precedents
 from tests.store.samples import accepts, append, create
 
 

@@ -5,9 +5,10 @@ from collections.abc import AsyncIterator, Awaitable
 
 import pytest
 
-from enbanc.store import Store, StoreError, open_store, precedents
-from enbanc.store.accounts import MOST_OWN_KEYS, key_id, new_key
+from enbanc.store import Store, StoreError, open_store
 from enbanc.store.errors import KeyRevoked, LastAdminKey, RosterChanged, RosterRetired, TooManyKeys
+from enbanc.store.tables import precedents
+from enbanc.store.tables.accounts import MOST_OWN_KEYS, key_id, new_key
 from tests.store.samples import roster
 
 ROUNDS = 20

@@ -10,11 +10,13 @@ from pathlib import Path
 import pytest
 
 from enbanc.domain.session import Session
-from enbanc.store import Damaged, Store, StoreError, backups, open_store, repair
-from enbanc.store.accounts import key_id
-from enbanc.store.inventory import Loss
-from enbanc.store.sessions import Conditions
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store import Damaged, Store, StoreError, open_store
+from enbanc.store.backup import backups
+from enbanc.store.integrity import repair
+from enbanc.store.integrity.inventory import Loss
+from enbanc.store.tables.accounts import key_id
+from enbanc.store.tables.sessions import Conditions
+from enbanc.store.tables.standing import ServerId, Standings
 from tests.store.harm import lose, unrepaired
 from tests.store.samples import ROSTER, accepts, append, claim, create, request, roster, tokens
 from tests.store.server import Server

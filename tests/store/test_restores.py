@@ -20,20 +20,21 @@ import pytest
 
 from enbanc.config import ConfigError, GatewayConfig, load
 from enbanc.files import locked
-from enbanc.gateway import retention
+from enbanc.gateway.reading import retention
 from enbanc.gateway.status import servers
-from enbanc.store import Store, StoreError, Unavailable, backups, copying, fence, open_store
+from enbanc.store import Store, StoreError, Unavailable, open_store
+from enbanc.store.backup import backups, copying, fence
+from enbanc.store.backup.filling import Filling
 from enbanc.store.database import Statement, Trigger
-from enbanc.store.filling import Filling
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
-from enbanc.store.standing import Cap, ServerId, Standings
-from enbanc.store.terms import choices_in
-from enbanc.wire.certificates import Root
-from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
+from enbanc.store.tables.scopes import choices_in
+from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.wire.identity.certificates import Root
+from enbanc.wire.identity.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 from tests.store.samples import ROSTER, append, create, request, roster, tokens
 from tests.store.server import Server
 from tests.store.test_terms import chosen, hide

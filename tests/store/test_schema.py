@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.store import Store, StoreError, backups, open_store
+from enbanc.store import Store, StoreError, open_store
+from enbanc.store.backup import backups
 from enbanc.store.database import DropTrigger, Trigger
 from enbanc.store.layout import SESSION_ID, layout
 from enbanc.store.migrations import MIGRATIONS

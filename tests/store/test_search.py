@@ -4,7 +4,7 @@ import asyncio
 import random
 
 from enbanc.store import Store
-from enbanc.store.search import BLOCK
+from enbanc.store.tables.search import BLOCK
 from tests.store.samples import create
 
 

@@ -5,13 +5,14 @@ from collections.abc import Awaitable, Callable, Iterator
 
 import pytest
 
-from enbanc.store import Damaged, Store, StoreError, checking, open_store, repair
-from enbanc.store.accounts import key_id
+from enbanc.store import Damaged, Store, StoreError, open_store
+from enbanc.store.integrity import checking, repair
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.sessions import Conditions
-from enbanc.store.standing import ServerId, Standings
-from enbanc.store.terms import NEW, Change, Choice
+from enbanc.store.tables.accounts import key_id
+from enbanc.store.tables.scopes import NEW, Change, Choice
+from enbanc.store.tables.sessions import Conditions
+from enbanc.store.tables.standing import ServerId, Standings
 from tests.store.samples import ROSTER, append, create, request, roster
 from tests.store.server import Server
 

@@ -6,8 +6,8 @@ import pytest
 
 from enbanc.domain.session import Session
 from enbanc.store import NoSuchSession, Store
-from enbanc.store.sessions import Conditions, Outdated, new_id
-from enbanc.store.terms import NEW, Change, Choice, Scope, matter_key
+from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, matter_key
+from enbanc.store.tables.sessions import Conditions, Outdated, new_id
 from tests.store.samples import create, request
 
 

@@ -6,9 +6,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from enbanc.coordinator.vetting import Vetting
+from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.store import open_store
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store.tables.standing import ServerId, Standings
 from tests.replica.trio import Trio
 
 pytestmark = pytest.mark.heavy

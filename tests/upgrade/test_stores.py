@@ -11,7 +11,7 @@ import pytest
 
 from enbanc.lab.keeper import check_database
 from enbanc.store import open_store
-from enbanc.wire.authority import Authority
+from enbanc.wire.identity.authority import Authority
 from tests.upgrade.releases import unpack
 from tests.upgrade.stores import enbanc, upgrade
 

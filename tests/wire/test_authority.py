@@ -9,12 +9,12 @@ from unittest import mock
 import pytest
 from cryptography import x509
 
-from enbanc.coordinator.notary import Trust
-from enbanc.wire import certificates, credentials
-from enbanc.wire.authority import Authority
-from enbanc.wire.certificates import load_key, public_pem, revoked_grants
-from enbanc.wire.credentials import KEY, REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials, Role
-from enbanc.worker.join import enrol
+from enbanc.coordinator.firms.trust import Trust
+from enbanc.wire.identity import certificates, credentials
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.certificates import load_key, public_pem, revoked_grants
+from enbanc.wire.identity.credentials import KEY, REVOCATIONS, REVOCATIONS_DOCUMENT, Credentials, Role
+from enbanc.worker.joining.join import enrol
 from tests.coordinator.court import HELLO, Court, until
 
 

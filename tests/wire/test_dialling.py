@@ -18,10 +18,10 @@ from enbanc.config import ConfigError, WorkerConfig, load
 from enbanc.lab.ports import Ports
 from enbanc.store.postgres import servers
 from enbanc.wire import address
-from enbanc.wire.authority import Authority
 from enbanc.wire.channel import Channel, Guard
-from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.dialling import Backoff, connect
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Notice
 from enbanc.wire.proxies import proxy_for
 from tests.wire.paths import NAME, SILENT, proxy, serving, silent_first_address

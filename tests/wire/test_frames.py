@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from enbanc.wire.errors import ProtocolError
+from enbanc.forest.errors import ProtocolError
 from enbanc.wire.frames import CONTROL, PREAMBLE, Deframer, frame
 
 

@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 
 from enbanc.decoding.arrays import Lists
 from enbanc.decoding.codes import MAX_CODE
-from enbanc.wire import rice, scores
-from enbanc.wire.errors import ProtocolError
+from enbanc.forest import rice, scores
+from enbanc.forest.errors import ProtocolError
 
 HEAD = scores.Head(5, 6, b"a model!", 7)
 NUMBERS = st.integers(0, 3) | st.integers(0, 2**31 - 1)

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from enbanc.domain.settings import Settings
-from enbanc.wire import varint
+from enbanc.forest import varint
+from enbanc.forest.work import Tagged
 from enbanc.wire.reuse import IDLE_S, Erased, Published, handle_of
-from enbanc.wire.work import Tagged
 from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import VOCABULARY, MadeUp, Rig

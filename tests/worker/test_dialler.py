@@ -11,16 +11,16 @@ from collections.abc import AsyncIterator
 import pytest
 
 from enbanc.config import WorkerConfig
-from enbanc.coordinator.directory import Directory
-from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Trust
+from enbanc.coordinator.firms.directory import Directory
+from enbanc.coordinator.firms.links import Downlink, Links
+from enbanc.coordinator.firms.trust import Trust
 from enbanc.wire import address
 from enbanc.wire.capabilities import Capability
-from enbanc.wire.credentials import Role
-from enbanc.worker.consortium import survey
+from enbanc.wire.identity.credentials import Role
 from enbanc.worker.holdings import Holdings
+from enbanc.worker.joining.consortium import survey
+from enbanc.worker.joining.routes import Route, Routes
 from enbanc.worker.node import Worker
-from enbanc.worker.routes import Route, Routes
 from tests.coordinator.court import Court, until
 from tests.wire.paths import proxy, serving, splice
 from tests.worker.test_holdings import flat

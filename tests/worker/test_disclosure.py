@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from enbanc.config import WorkerConfig
 from enbanc.decoding.blend import RENORMALIZE, UNIFORM
 from enbanc.decoding.codes import UNIT
-from enbanc.wire import scores
-from enbanc.wire.work import LEVELS, MAX_NAMED, FollowUp, Open, Terms, Work
+from enbanc.forest import scores
+from enbanc.forest.work import LEVELS, MAX_NAMED, FollowUp, Open, Terms, Work
 from enbanc.worker.scorer import Scorer
 from tests.engine.test_exact import Hostile
 

@@ -4,8 +4,8 @@ import asyncio
 import os
 
 from enbanc.config import WorkerConfig
-from enbanc.wire.credentials import Role
 from enbanc.wire.frames import frame
+from enbanc.wire.identity.credentials import Role
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
 from tests.coordinator.court import Court, until

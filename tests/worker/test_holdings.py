@@ -11,7 +11,7 @@ from enbanc.config import WorkerConfig
 from enbanc.errors import ConfigError
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from enbanc.wire.link import Serve
 from enbanc.worker import holdings as holdings_module
 from enbanc.worker import node

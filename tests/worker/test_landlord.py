@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from enbanc.coordinator.placement.tenancy import Tenancy
 from enbanc.wire.leases import LAST_TICKET, Claim, Lease
-from enbanc.worker.landlord import Tenant, divide
+from enbanc.worker.leasing import Tenant, divide
 
 WHOLE = 1000
 

@@ -5,8 +5,8 @@ import copy
 import numpy as np
 
 from enbanc.domain.settings import Settings
+from enbanc.forest import varint
 from enbanc.models.bans import with_bans
-from enbanc.wire import varint
 from enbanc.wire.reuse import Published, handle_of
 from enbanc.worker.cache import Caches
 from enbanc.worker.holdings import Holdings

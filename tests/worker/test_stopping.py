@@ -11,7 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from enbanc.config import WorkerConfig
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
 from tests.coordinator.court import Court, until

@@ -10,7 +10,7 @@ import pytest
 from enbanc.config import ConfigError, WorkerConfig
 from enbanc.lab.ports import Ports
 from enbanc.tuning import Tuning
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.credentials import Role
 from enbanc.wire.link import Frozen, Linked
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.network import Twins

@@ -14,7 +14,7 @@ from enbanc.lab.bench.twins import mirror_of
 from enbanc.models.base import Model
 from enbanc.tuning import Tuning
 from enbanc.wire import address
-from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Linked
 from enbanc.wire.twins import MAX_ANNOUNCED, PIPE_MARK, TICKET_BYTES, Beat, Parcel
 from enbanc.worker.cache.chores import run_chores

@@ -12,8 +12,8 @@ from enbanc.errors import ConfigError
 from enbanc.files import write_private
 from enbanc.store import StoreError, open_store
 from enbanc.wire import address
-from enbanc.wire.authority import KIT_DAYS, Authority
-from enbanc.wire.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT, Role, grants_document
+from enbanc.wire.identity.authority import KIT_DAYS, Authority
+from enbanc.wire.identity.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT, Role, grants_document
 
 app = typer.Typer(help="Issue and revoke the certificates of nodes and firms.", no_args_is_help=True)
 

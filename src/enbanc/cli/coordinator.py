@@ -9,13 +9,13 @@ import typer
 from enbanc import log
 from enbanc.cli.node import configured, serve
 from enbanc.config import ConfigError, CoordinatorConfig
-from enbanc.coordinator.drafter_folder import DrafterFolder
+from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.engine import warm
 from enbanc.coordinator.node import Coordinator
 from enbanc.drafter.pace import Pace
 from enbanc.models.card import ModelError
 from enbanc.store import StoreError, open_store
-from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.identity.credentials import Credentials, Role
 
 app = typer.Typer()
 

@@ -16,7 +16,7 @@ from enbanc.cli.console import Bars, orderly
 from enbanc.decoding.loss import blended_loss
 from enbanc.documents import files_under, is_document, read_document
 from enbanc.domain.evaluation import NOISE, Evaluation
-from enbanc.gateway.evaluations import NewEvaluation
+from enbanc.gateway.routes.evaluations import NewEvaluation
 from enbanc.models import likelihood
 from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model

@@ -11,9 +11,9 @@ from enbanc.cli.administration import as_admin, day, table
 from enbanc.cli.remote import note
 from enbanc.client import Client, ClientError
 from enbanc.documents import files_under, is_document, read_document
-from enbanc.gateway.precedents import NewPrecedent, PrecedentList
-from enbanc.gateway.views import Deleted
-from enbanc.store.precedents import Precedent
+from enbanc.gateway.routes.precedents import NewPrecedent, PrecedentList
+from enbanc.gateway.routes.views import Deleted
+from enbanc.store.tables.precedents import Precedent
 
 app = typer.Typer(help="Publish the standard texts that the firms keep read.", no_args_is_help=True)
 

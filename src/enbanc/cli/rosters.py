@@ -8,7 +8,7 @@ from typer import Argument, Option
 
 from enbanc.cli.administration import as_admin, day, table
 from enbanc.client import Client, ClientError
-from enbanc.gateway.rosters import NewRoster, NewTokenizer, RosterList, Seat, StoredTokenizer
+from enbanc.gateway.routes.rosters import NewRoster, NewTokenizer, RosterList, Seat, StoredTokenizer
 from enbanc.models.card import load_tokenizer
 from enbanc.store import RosterRecord
 

@@ -8,8 +8,8 @@ from typer import Argument, Option
 
 from enbanc.cli.administration import as_admin
 from enbanc.client import Client, ClientError
-from enbanc.gateway.retention import Retention
-from enbanc.gateway.views import Deleted
+from enbanc.gateway.reading.retention import Retention
+from enbanc.gateway.routes.views import Deleted
 
 app = typer.Typer(help="Delete sessions, and set how long they are kept.", no_args_is_help=True)
 

@@ -15,15 +15,17 @@ from rich.progress import Progress, SpinnerColumn, TextColumn
 
 from enbanc import log
 from enbanc.cli.node import configured, serve
-from enbanc.replica import outcomes
 from enbanc.replica.archive.requests import repair_from_archive
 from enbanc.replica.config import StoreConfig
-from enbanc.replica.fitness import problems
+from enbanc.replica.health.fitness import problems
+from enbanc.replica.health.status import Status, survey
+from enbanc.replica.integrity import outcomes
 from enbanc.replica.node import run
-from enbanc.replica.status import Status, survey
-from enbanc.store import StoreError, backups, copying, repair
+from enbanc.store import StoreError
 from enbanc.store.address import is_replicated
-from enbanc.store.inventory import Loss
+from enbanc.store.backup import backups, copying
+from enbanc.store.integrity import repair
+from enbanc.store.integrity.inventory import Loss
 from enbanc.store.postgres.servers import parse_address
 
 app = typer.Typer(

@@ -20,11 +20,11 @@ from enbanc.cli import remote
 from enbanc.cli.administration import as_admin, day, table
 from enbanc.cli.sheets import Person, inert, read_people
 from enbanc.client import Client, ClientError
-from enbanc.gateway.admin import Account, Accounts, IssuedKeys, NewUser, NewUsers
-from enbanc.gateway.keys import Issued, KeyView, Revoked
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
+from enbanc.gateway.routes.admin import Account, Accounts, IssuedKeys, NewUser, NewUsers
+from enbanc.gateway.routes.keys import Issued, KeyView, Revoked
 from enbanc.store import open_store
-from enbanc.store.accounts import enrolled_id, new_key
+from enbanc.store.tables.accounts import enrolled_id, new_key
 
 app = typer.Typer(help="Create, list and revoke users and their keys.", no_args_is_help=True)
 

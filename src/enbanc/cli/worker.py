@@ -19,11 +19,11 @@ from enbanc.files import write_private
 from enbanc.models.check import Finding, compare
 from enbanc.models.check import check as check_model
 from enbanc.wire import address
-from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.proxies import usual_proxy
-from enbanc.worker.consortium import Survey, survey
 from enbanc.worker.holdings import Holdings
-from enbanc.worker.join import enrol, read_kit
+from enbanc.worker.joining.consortium import Survey, survey
+from enbanc.worker.joining.join import enrol, read_kit
 from enbanc.worker.node import Worker
 
 app = typer.Typer()

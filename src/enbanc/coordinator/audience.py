@@ -6,8 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from enbanc.wire.channel import Channel, Guard, encode
-from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.feed import MAX_REQUEST, Stranded, ToCoordinator, ToGateway
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)

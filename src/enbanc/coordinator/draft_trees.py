@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 
 from enbanc.coordinator.trees import MARK, PLAN, Editor, Trees, edit, sprout
 from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.forest.trees import NONE, child_of
+from enbanc.forest.work import DROP
 from enbanc.jit import inline_kernel, kernel, lean_kernel
 from enbanc.pinning import pinned
-from enbanc.wire.forest import NONE, child_of
-from enbanc.wire.work import DROP
 
 
 class Nodes(NamedTuple):

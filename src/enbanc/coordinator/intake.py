@@ -8,17 +8,17 @@ import structlog
 
 from enbanc.chores import describe
 from enbanc.config import CoordinatorConfig
+from enbanc.coordinator.audit.records import UNDECODABLE, Altered, require_resumable
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.links import Links
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.links import Links
+from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.policy.drafting import Drafter
-from enbanc.coordinator.records import UNDECODABLE, Altered, require_resumable
 from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session, Transcript
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store import Store
-from enbanc.store.inventory import apart
+from enbanc.store.integrity.inventory import apart
 
 _BATCH = 128
 _DAMAGED = "the stored record of this session is damaged"

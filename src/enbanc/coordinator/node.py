@@ -14,16 +14,16 @@ import structlog
 
 from enbanc.chores import describe
 from enbanc.config import ConfigError, CoordinatorConfig
-from enbanc.coordinator import vetting
 from enbanc.coordinator.audience import Audience, Follower
-from enbanc.coordinator.audits import Audits
-from enbanc.coordinator.caching import Caching
-from enbanc.coordinator.drafter_folder import DrafterFolder
-from enbanc.coordinator.evaluations import Evaluations
+from enbanc.coordinator.audit.audits import Audits
+from enbanc.coordinator.audit.evaluations import Evaluations
+from enbanc.coordinator.drafter_host.folder import DrafterFolder
+from enbanc.coordinator.firms import vetting
+from enbanc.coordinator.firms.links import Downlink, Links
+from enbanc.coordinator.firms.trust import Trust
 from enbanc.coordinator.intake import Intake
-from enbanc.coordinator.links import Downlink, Links
-from enbanc.coordinator.notary import Trust
 from enbanc.coordinator.ownership import Membership
+from enbanc.coordinator.prefix_cache.caching import Caching
 from enbanc.coordinator.repeating import repeat
 from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.domain.session import Session, Transcript
@@ -31,9 +31,9 @@ from enbanc.memory import return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
-from enbanc.wire.credentials import Credentials
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.feed import Audit, AuditResult, Cancel, Commits, Gone, Nudge, Spenders, Status, ToCoordinator
+from enbanc.wire.identity.credentials import Credentials
 
 _TICK_S = 0.25
 _REVIEW_S = 0.5

@@ -12,14 +12,14 @@ from dataclasses import dataclass, field
 from weakref import WeakSet
 
 from enbanc.coordinator.engine import Decided, Halted
-from enbanc.coordinator.kinship import Sharing
-from enbanc.coordinator.panel import Panel
+from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement.states import Event
+from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
-from enbanc.store.standing import ServerId
+from enbanc.store.tables.standing import ServerId
 from enbanc.wire.feed import SILENCE_S, Queued, SavedTokens
 from enbanc.wire.reuse import handle_of
 

@@ -7,11 +7,11 @@ import numpy as np
 from enbanc.coordinator.verify.states import AWAITED
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
+from enbanc.forest.arena import grown
+from enbanc.forest.trees import NONE, Forest, apply
+from enbanc.forest.work import ADD, ADVANCE, CLOSE, FollowUp, Terms
 from enbanc.jit import lean_kernel
 from enbanc.pinning import pinned
-from enbanc.wire.arena import grown
-from enbanc.wire.forest import NONE, Forest, apply
-from enbanc.wire.work import ADD, ADVANCE, CLOSE, FollowUp, Terms
 
 MARK = np.dtype(
     [

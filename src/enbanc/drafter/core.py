@@ -13,9 +13,9 @@ from enbanc.decoding.arrays import ASK, F64, I64, Batch, Lists, Records
 from enbanc.drafter.guard import Guarded
 from enbanc.drafter.messages import CURVE, HINT, KINDS, SESSION, Brief, Cost, Guesses
 from enbanc.drafter.search import TEXT, Memory, advance, search, spell, take_hints, take_lists
+from enbanc.forest.arena import Arena, grown
 from enbanc.models.base import Model
 from enbanc.tuning import Tuning
-from enbanc.wire.arena import Arena, grown
 
 _LEAST_CHANCE = 1e-3
 """However low a bar is, a session's tree stays a few thousand prefixes."""

@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I64
+from enbanc.forest.trees import NONE
 from enbanc.jit import inline_kernel
-from enbanc.wire.forest import NONE
 
 _WAYS = 8
 """The rows that one digest may have. Their digests fill a cache line."""

@@ -9,8 +9,8 @@ import numpy as np
 from enbanc.decoding.arrays import I64, Lists, Records
 from enbanc.drafter.index import Index, claim, find
 from enbanc.drafter.messages import GUESS, GUESSES, Brief, Guesses, Hello
+from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
-from enbanc.wire.forest import NONE
 
 _ROWS = 1 << 18
 """Some seconds of a busy drafter's guesses. Nearly all that are ever used are used within one."""

@@ -13,8 +13,8 @@ from enbanc.decoding.codes import entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
 from enbanc.drafter.index import Index, claim, find
 from enbanc.drafter.messages import GUESS, GUESSES, RATIOS
+from enbanc.forest.trees import NONE
 from enbanc.jit import inline_kernel, kernel, lean_kernel
-from enbanc.wire.forest import NONE
 
 ROWS = 1 << 17
 _MOST_VISITS = ROWS // 4

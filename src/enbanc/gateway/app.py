@@ -5,15 +5,12 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway import admin, cors, evaluations, keys, monitoring, native, page, precedents, rosters
+from enbanc.gateway import page
+from enbanc.gateway.cluster.isolation import Interrupted
+from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
-from enbanc.gateway.isolation import Interrupted
-from enbanc.gateway.limits import bounds
-from enbanc.gateway.masking import always
-from enbanc.gateway.openai import routes as openai
-from enbanc.gateway.openapi import routes as openapi
-from enbanc.gateway.outage import outwait
-from enbanc.gateway.replies import (
+from enbanc.gateway.http import cors
+from enbanc.gateway.http.replies import (
     ApiError,
     StoreAway,
     draining,
@@ -21,6 +18,11 @@ from enbanc.gateway.replies import (
     outcome_unknown,
     store_damaged,
 )
+from enbanc.gateway.limits import bounds
+from enbanc.gateway.masking import always
+from enbanc.gateway.openai import routes as openai
+from enbanc.gateway.openapi import routes as openapi
+from enbanc.gateway.routes import admin, evaluations, keys, monitoring, native, precedents, rosters
 from enbanc.gateway.sign_in import providers
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status

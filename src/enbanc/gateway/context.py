@@ -12,20 +12,20 @@ from aiohttp import web
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import RequestError, convert, parse_object
-from enbanc.gateway.catalog import Catalog
-from enbanc.gateway.coordinators import Coordinators
-from enbanc.gateway.damage import DamageWatch
-from enbanc.gateway.history import History
-from enbanc.gateway.hub import Hub
-from enbanc.gateway.intake import Asker, Intake
+from enbanc.gateway.cluster.catalog import Catalog
+from enbanc.gateway.cluster.coordinators import Coordinators
+from enbanc.gateway.cluster.damage import DamageWatch
+from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.http.revocation import KeyWatch, refusal_of_key
 from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares, visit
-from enbanc.gateway.metrics import Metrics
-from enbanc.gateway.replies import ApiError
-from enbanc.gateway.revocation import KeyWatch, refusal_of_key
-from enbanc.gateway.sessions import SessionService
+from enbanc.gateway.reading.history import History
+from enbanc.gateway.reading.hub import Hub
+from enbanc.gateway.reading.sessions import SessionService
+from enbanc.gateway.routes.metrics import Metrics
+from enbanc.gateway.starting.intake import Asker, Intake
 from enbanc.store import Store, User
-from enbanc.store.accounts import key_id
+from enbanc.store.tables.accounts import key_id
 
 _MAX_BODY, _LIGHT_BODY = 1 << 20, 1 << 16
 _MOST_BRACKETS = 50_000

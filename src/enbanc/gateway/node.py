@@ -17,10 +17,11 @@ from aiohttp.typedefs import Handler
 
 from enbanc.chores import persist
 from enbanc.config import ConfigError, GatewayConfig
-from enbanc.gateway import https, retention
 from enbanc.gateway.app import build
 from enbanc.gateway.context import Gateway
+from enbanc.gateway.http import https
 from enbanc.gateway.limits.metering import MeteredThreads
+from enbanc.gateway.reading import retention
 from enbanc.memory import collect_on_growth, return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address

@@ -20,8 +20,8 @@ from enbanc.lab.manifest import Manifest, write_json
 from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins, distilled_drafter, public_drafter, standin_tokenizer
-from enbanc.store.accounts import new_key
 from enbanc.store.address import is_postgres, shown
+from enbanc.store.tables.accounts import new_key
 
 Progress = Callable[[str, int, int], None]
 _LOCK_WAIT_S = 3.0

@@ -13,11 +13,11 @@ from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import firm_name
 from enbanc.lab.home import Home
 from enbanc.store import RosterRetired, Store, Unavailable, open_store
-from enbanc.store.accounts import key_id
 from enbanc.store.address import shown
+from enbanc.store.backup.stamps import table_names
 from enbanc.store.database import closing
 from enbanc.store.opening import connect
-from enbanc.store.stamps import table_names
+from enbanc.store.tables.accounts import key_id
 
 _POLL_S = 0.25
 

@@ -20,12 +20,12 @@ from enbanc.lab.roll_outs import keep_rolled_out
 from enbanc.lab.supervisor import Node
 from enbanc.lab.topology import of_role, role_of, seat_of
 from enbanc.replica import config as replica
-from enbanc.replica.installed import require_programs
+from enbanc.replica.postgres.installed import require_programs
 from enbanc.store.address import is_postgres
 from enbanc.store.postgres.servers import postgres_address
-from enbanc.wire.authority import Authority
 from enbanc.wire.capabilities import Capability
-from enbanc.wire.credentials import Role
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.credentials import Role
 from enbanc.wire.proxies import DIRECT
 from enbanc.wire.twins import MAX_TWINS
 

@@ -6,8 +6,8 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from enbanc.decoding.arrays import F32, I32, Batch
+from enbanc.forest.errors import ProtocolError
 from enbanc.models.base import Model, States, Stretches
-from enbanc.wire.errors import ProtocolError
 
 
 class _Rebanned(Model):

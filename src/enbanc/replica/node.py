@@ -13,21 +13,22 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from enbanc.replica import buffers, fitness, revocations
 from enbanc.replica.archive.archiver import Archiver
 from enbanc.replica.archive.repairer import Repairer
 from enbanc.replica.config import NODES, Port, StoreConfig
-from enbanc.replica.disk import Disk
-from enbanc.replica.etcd import Etcd, EtcdError, OtherNodes
-from enbanc.replica.keeper import Keeper, recover
-from enbanc.replica.member import Estranged, Member
-from enbanc.replica.programs import Process, ProgramFailed
-from enbanc.replica.scratch import scratch
-from enbanc.replica.status import POLL_S, Peers, Status, https, publishing
+from enbanc.replica.election.etcd import Etcd, EtcdError, OtherNodes
+from enbanc.replica.election.member import Estranged, Member
+from enbanc.replica.health import fitness
+from enbanc.replica.health.status import POLL_S, Peers, Status, https, publishing
+from enbanc.replica.postgres import buffers, revocations
+from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.keeper import Keeper, recover
+from enbanc.replica.postgres.programs import Process, ProgramFailed
+from enbanc.replica.postgres.scratch import scratch
 from enbanc.store import StoreError
 from enbanc.wire import address
-from enbanc.wire.certificates import Identity
-from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.identity.certificates import Identity
+from enbanc.wire.identity.credentials import Credentials, Role
 
 _SEATS_S = 2.0
 

@@ -5,17 +5,17 @@ Whatever a method returns is durable. Any method but `ledger.append` may raise `
 
 from typing import Self
 
-from enbanc.store.accounts import Accounts
 from enbanc.store.database import Database
 from enbanc.store.lanes import HistoryLane
-from enbanc.store.ledger import Ledger
-from enbanc.store.precedents import Precedents
-from enbanc.store.registry import Registry
-from enbanc.store.rosters import Rosters
-from enbanc.store.search import SearchIndex
-from enbanc.store.sessions import Sessions
-from enbanc.store.terms import Scopes
-from enbanc.store.uptime import Uptime
+from enbanc.store.tables.accounts import Accounts
+from enbanc.store.tables.ledger import Ledger
+from enbanc.store.tables.precedents import Precedents
+from enbanc.store.tables.registry import Registry
+from enbanc.store.tables.rosters import Rosters
+from enbanc.store.tables.scopes import Scopes
+from enbanc.store.tables.search import SearchIndex
+from enbanc.store.tables.sessions import Sessions
+from enbanc.store.tables.uptime import Uptime
 
 
 class Store:

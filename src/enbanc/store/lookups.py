@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Hashable, Mapping
 from typing import Generic, TypeVar
 
 from enbanc.store.errors import Unavailable
-from enbanc.store.inventory import apart
+from enbanc.store.integrity.inventory import apart
 
 _ALONE = 2
 _MOST_OVERLAPPING = 6

@@ -8,10 +8,10 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from enbanc.store.address import is_postgres, is_replicated, shown, sqlite_path
+from enbanc.store.backup.fence import reason_not_to_open, reason_not_to_serve
 from enbanc.store.base import Store
 from enbanc.store.database import Database, Reader, closing
 from enbanc.store.errors import StoreError, Unavailable
-from enbanc.store.fence import reason_not_to_open, reason_not_to_serve
 from enbanc.store.schema import is_of_earlier_release, migrate
 from enbanc.store.sqlite.database import SqliteDatabase
 from enbanc.store.sqlite.database import snapshot as sqlite_snapshot

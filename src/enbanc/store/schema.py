@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 
+from enbanc.store.backup.stamps import table_names
 from enbanc.store.database import Conversion, Database, Migration, Reader, Step
 from enbanc.store.errors import StoreError, Unavailable
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.stamps import table_names
 
 VERSION = "SELECT coalesce(max(version), 0) FROM migrations"
 _STEP_PATIENCE_S = 3600.0

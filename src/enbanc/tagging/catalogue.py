@@ -11,8 +11,8 @@ from enbanc.domain.layouts import LAYOUTS, lay_out
 from enbanc.domain.prompts import for_models
 from enbanc.domain.tokenizer import Tokenizer, fingerprint_of
 from enbanc.domain.turn import Turn
-from enbanc.store.precedents import Precedents
-from enbanc.wire.prefixes import Prefixes
+from enbanc.forest.prefixes import Prefixes
+from enbanc.store.tables.precedents import Precedents
 
 _LONGEST_PRECEDENT = 1 << 18
 """Tokens. So many fit in one message."""

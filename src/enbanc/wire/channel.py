@@ -10,11 +10,11 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from enbanc.forest.errors import ProtocolError
 from enbanc.wire import address
-from enbanc.wire.certificates import Identity, public_pem
-from enbanc.wire.credentials import Credentials, Role
-from enbanc.wire.errors import ProtocolError
 from enbanc.wire.frames import CONTROL, HEARTBEAT, PING, PONG, PREAMBLE, Deframer, frame
+from enbanc.wire.identity.certificates import Identity, public_pem
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Revocations
 
 BEAT_S = 0.25

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from enbanc.chores import persist
 from enbanc.domain.session import Session
 from enbanc.wire.channel import Channel, Guard, encode
-from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.dialling import dial
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.feed import (
@@ -28,6 +27,7 @@ from enbanc.wire.feed import (
     Status,
     ToGateway,
 )
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Revocations
 from enbanc.wire.spans import Affinity, Bid, Span, choose
 from enbanc.wire.versions import OtherVersions

@@ -3,7 +3,7 @@
 import struct
 from collections.abc import Iterator
 
-from enbanc.wire.errors import ProtocolError
+from enbanc.forest.errors import ProtocolError
 
 VERSION = 4
 _MAGIC = b"enbanc\x00"

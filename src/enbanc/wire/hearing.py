@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from enbanc.wire.work import Count, Terms
+from enbanc.forest.work import Count, Terms
 
 _Digest = Annotated[str, Meta(max_length=256)]
 

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from enbanc.wire.work import Count, Int64
+from enbanc.forest.work import Count, Int64
 
 IDLE_S = 1800.0
 """How long a server keeps an ended session that nothing reuses, and how often tags change."""

@@ -7,7 +7,7 @@ import hashlib
 
 import msgspec
 
-from enbanc.wire.work import Count, Int64
+from enbanc.forest.work import Count, Int64
 
 PART = 8192
 """The most bytes in one."""

@@ -7,8 +7,8 @@ import numpy as np
 from msgspec import Meta
 
 from enbanc.decoding.arrays import Records
-from enbanc.wire.errors import ProtocolError
-from enbanc.wire.work import Count
+from enbanc.forest.errors import ProtocolError
+from enbanc.forest.work import Count
 
 MAX_TWINS = 63
 """A set of them is the bits of one number."""

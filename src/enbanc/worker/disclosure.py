@@ -20,10 +20,10 @@ from enbanc.decoding.blend import EXACT, UNIFORM, missing_mass, rebuilding, rebu
 from enbanc.decoding.noise import mix
 from enbanc.decoding.penalties import drop, dropped_boost
 from enbanc.decoding.select import count_output
+from enbanc.forest.scores import CAPPED, MODEL_FAILED, REMARK
+from enbanc.forest.trees import Forest
 from enbanc.jit import kernel
 from enbanc.models.base import Model
-from enbanc.wire.forest import Forest
-from enbanc.wire.scores import CAPPED, MODEL_FAILED, REMARK
 from enbanc.worker import containment
 
 _RESERVED_ONE_IN = 4

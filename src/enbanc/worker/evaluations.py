@@ -9,9 +9,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from enbanc.config import WorkerConfig
+from enbanc.forest.errors import ProtocolError
 from enbanc.models import likelihood
 from enbanc.models.base import Model
-from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluate, Evaluated, Refusal
 from enbanc.worker import containment
 from enbanc.worker.disclosure import reserve

@@ -3,15 +3,15 @@
 import numpy as np
 
 from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
+from enbanc.forest import varint
+from enbanc.forest.arena import grown
+from enbanc.forest.errors import ProtocolError
+from enbanc.forest.scores import Head, model_tag
+from enbanc.forest.trees import NONE, Forest, following
+from enbanc.forest.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
 from enbanc.jit import kernel
 from enbanc.models.base import Model
-from enbanc.wire import varint
-from enbanc.wire.arena import grown
-from enbanc.wire.errors import ProtocolError
-from enbanc.wire.forest import NONE, Forest, following
 from enbanc.wire.leases import DRAFTS
-from enbanc.wire.scores import Head, model_tag
-from enbanc.wire.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
 from enbanc.worker.twins.books import BLANK, BOOK
 
 

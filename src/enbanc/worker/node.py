@@ -18,17 +18,18 @@ import structlog
 from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
+from enbanc.forest import varint
+from enbanc.forest.errors import ProtocolError
 from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import score_one_token
-from enbanc.wire import link, varint
+from enbanc.wire import link
 from enbanc.wire.capabilities import RELEASE, Capability, all_but, known
 from enbanc.wire.channel import Channel, Guard, encode
-from enbanc.wire.credentials import Credentials, Role
-from enbanc.wire.errors import ProtocolError
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import frame
 from enbanc.wire.hearing import Summons
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import (
     Accused,
@@ -54,11 +55,11 @@ from enbanc.wire.texts import Part, Sought
 from enbanc.wire.window import Window
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
-from enbanc.worker.dialler import Dialler
 from enbanc.worker.drain import Drain
 from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
-from enbanc.worker.landlord import Tenant, divide, is_news
+from enbanc.worker.joining.dialler import Dialler
+from enbanc.worker.leasing import Tenant, divide, is_news
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool

@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from enbanc.decoding.arrays import I32, I64
+from enbanc.forest.scores import Columns, Head, encode
 from enbanc.models.base import Model
-from enbanc.wire.scores import Columns, Head, encode
 from enbanc.worker import containment
 from enbanc.worker.cache import Chore, run_chores
 from enbanc.worker.disclosure import Disclosure, Questions

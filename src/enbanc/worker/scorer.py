@@ -7,15 +7,15 @@ from msgspec.structs import replace
 
 from enbanc.decoding.arrays import I64
 from enbanc.decoding.blend import UNIFORM
+from enbanc.forest.errors import ProtocolError
+from enbanc.forest.scores import Head
+from enbanc.forest.trees import Forest
+from enbanc.forest.work import Terms, Work
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
 from enbanc.tuning import Tuning
-from enbanc.wire.errors import ProtocolError
-from enbanc.wire.forest import Forest
 from enbanc.wire.link import Load
-from enbanc.wire.scores import Head
-from enbanc.wire.work import Terms, Work
 from enbanc.worker.budget import Budget
 from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure

@@ -6,11 +6,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from enbanc.decoding.codes import UNIT
+from enbanc.forest import varint
+from enbanc.forest.trees import Forest
 from enbanc.models.bans import with_bans
 from enbanc.models.base import Model
 from enbanc.models.probe import probe
-from enbanc.wire import varint
-from enbanc.wire.forest import Forest
 from enbanc.wire.hearing import Summons, Testimony
 from enbanc.wire.reuse import handle_of
 from enbanc.worker import containment

@@ -9,11 +9,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from enbanc.wire.errors import ProtocolError
+from enbanc.forest.errors import ProtocolError
+from enbanc.forest.work import Open
 from enbanc.wire.link import MAX_REQUEST
 from enbanc.wire.reuse import Published, handle_of
 from enbanc.wire.texts import Found, Part, Sought, digest_of
-from enbanc.wire.work import Open
 from enbanc.worker.cache.caches import ORPHAN_S
 
 

@@ -14,12 +14,13 @@ import pytest
 from enbanc.domain.masks import LONGEST_MASK, Terms
 from enbanc.domain.request import RequestError
 from enbanc.gateway.limits.shares import Shares, Visit
-from enbanc.gateway.masking import detector, recogniser
+from enbanc.gateway.masking import detector
 from enbanc.gateway.masking.detector import passages
-from enbanc.gateway.masking.finding import find
-from enbanc.gateway.masking.hiding import hide
-from enbanc.gateway.masking.recogniser import Guess
 from enbanc.lab.study.masking import score
+from enbanc.masking.detect import recogniser
+from enbanc.masking.detect.finding import find
+from enbanc.masking.detect.recogniser import Guess
+from enbanc.masking.match.hiding import hide
 
 pytestmark = pytest.mark.heavy
 TUNING, INSTRUCTIONS = (

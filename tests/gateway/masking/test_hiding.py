@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 
 from enbanc.domain.masks import RULE, Mask, Masking, Terms
 from enbanc.domain.request import RequestError
-from enbanc.gateway.masking.hiding import hide
-from enbanc.gateway.masking.matching import Abandoned, Effort
-from enbanc.gateway.masking.parties import with_short_forms
+from enbanc.masking.match.hiding import hide
+from enbanc.masking.match.matching import Abandoned, Effort
+from enbanc.masking.match.parties import with_short_forms
 
 FOUND = {"Acme": "Party", "Acme Ltd": "Party", "Jo O'Roe": "Person", "Ltd Jo": "Party", "$5": "Amount"}
 FOUND["Zed Inc."] = "Party"

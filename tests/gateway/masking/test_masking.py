@@ -14,8 +14,9 @@ import docx
 import pytest
 
 from enbanc.client import Client as Program
-from enbanc.gateway.masking import detector, recogniser
-from enbanc.gateway.masking.matching import Abandoned, Effort
+from enbanc.gateway.masking import detector
+from enbanc.masking.detect import recogniser
+from enbanc.masking.match.matching import Abandoned, Effort
 from tests.gateway.rig import Client, Rig, joined, until
 
 pytestmark = pytest.mark.heavy

@@ -6,8 +6,8 @@ from enbanc.domain.layouts import lay_out
 from enbanc.domain.masks import Terms
 from enbanc.domain.request import SessionRequest
 from enbanc.domain.turn import Turn
-from enbanc.gateway.masking.hiding import hide
 from enbanc.gateway.masking.masker import Masker
+from enbanc.masking.match.hiding import hide
 from tests.gateway.rig import Rig
 from tests.store.samples import request
 

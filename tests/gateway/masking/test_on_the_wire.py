@@ -13,8 +13,8 @@ import pytest
 
 from enbanc.client import Client
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.forest import varint
 from enbanc.lab.cluster import Cluster
-from enbanc.wire import varint
 
 TAPPED = """
 import os

@@ -7,7 +7,7 @@ import shutil
 import pytest
 from playwright.async_api import Error, Locator, Page, Route, expect
 
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.http.replies import ApiError
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
 NEEDS_BROWSER = [pytest.mark.heavy, pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not on PATH")]

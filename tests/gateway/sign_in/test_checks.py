@@ -13,7 +13,7 @@ from joserfc.jwk import ECKey, KeySet, OctKey
 from yarl import URL
 
 from enbanc.errors import ConfigError
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.sign_in import oidc, providers
 from tests.gateway.rig import Client, Rig
 from tests.gateway.sign_in.careless import Careless

@@ -4,7 +4,7 @@ import aiohttp
 import pytest
 import structlog.testing
 
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.sign_in.oidc import RelyingParty
 from enbanc.gateway.sign_in.providers import Provider
 from tests.wire.paths import proxy

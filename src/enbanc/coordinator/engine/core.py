@@ -30,11 +30,11 @@ from enbanc.decoding.rule import Rule
 from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
+from enbanc.forest.work import Tagged
 from enbanc.tuning import Tuning
 from enbanc.wire.link import Load
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.spans import Span
-from enbanc.wire.work import Tagged
 
 COUNTERS = (
     "tokens",

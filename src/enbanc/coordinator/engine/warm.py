@@ -12,11 +12,11 @@ from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.drafter.messages import GUESS, Cost, Guesses, Hello
 from enbanc.drafter.remote import Remote
+from enbanc.forest import scores, varint
+from enbanc.forest.trees import Forest
+from enbanc.forest.work import Work
 from enbanc.memory import keep_freed_memory
 from enbanc.models.flat import FlatModel
-from enbanc.wire import scores, varint
-from enbanc.wire.forest import Forest
-from enbanc.wire.work import Work
 
 
 def warm() -> None:

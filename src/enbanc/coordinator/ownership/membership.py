@@ -6,9 +6,9 @@ import time
 from collections import Counter
 from typing import get_args
 
-from enbanc.coordinator.directory import Directory
+from enbanc.coordinator.firms.directory import Directory
+from enbanc.coordinator.firms.links import Links
 from enbanc.coordinator.intake import Intake
-from enbanc.coordinator.links import Links
 from enbanc.coordinator.ownership.notes import Reach
 from enbanc.coordinator.ownership.pulse import SILENCE_S, Pulse, Round
 from enbanc.coordinator.ownership.succession import Reason

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from enbanc.forest.work import HOME, Open
 from enbanc.wire.texts import PART, Found, Part, Sought, digest_of
 from enbanc.wire.window import Window
-from enbanc.wire.work import HOME, Open
 
 _MOST_SOUGHT = 4096
 """In one message."""

@@ -20,11 +20,11 @@ from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.servers import Server
 from enbanc.decoding.arrays import F32, F64, U8, Records
+from enbanc.forest.scores import Head
+from enbanc.forest.work import ABSENT, NO_SOURCE, STAND_IN, STANDBY, Tagged
 from enbanc.tuning import Tuning
 from enbanc.wire.link import Load
-from enbanc.wire.scores import Head
 from enbanc.wire.spans import Span
-from enbanc.wire.work import ABSENT, NO_SOURCE, STAND_IN, STANDBY, Tagged
 
 _INSPECT_S = 0.2
 _OVERDUE_ANSWERS = 3

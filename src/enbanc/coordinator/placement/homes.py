@@ -20,12 +20,12 @@ from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.decoding.arrays import F64, I64, U8, Records
+from enbanc.forest.arena import grown
+from enbanc.forest.trees import NONE
+from enbanc.forest.work import HOME, NO_SOURCE, STAND_IN, STANDBY
 from enbanc.jit import kernel, lean_kernel
 from enbanc.tuning import Tuning
-from enbanc.wire.arena import grown
-from enbanc.wire.forest import NONE
 from enbanc.wire.spans import Affinity, Span
-from enbanc.wire.work import HOME, NO_SOURCE, STAND_IN, STANDBY
 
 FEWEST_SESSIONS = 16
 """With fewer, every copy scores: sharing would save less time than it takes to notice a stall."""

@@ -7,7 +7,7 @@ answer, and running ahead would only lengthen its queue. The median of the last 
 import math
 from collections import deque
 
-from enbanc.wire.scores import Head
+from enbanc.forest.scores import Head
 
 _ANSWERS, _MIDDLE = 5, 2
 _MOST_UNANSWERED = 1024

@@ -6,8 +6,8 @@ import numpy as np
 
 from enbanc.coordinator.placement.health import Health
 from enbanc.decoding.arrays import F64, I64, Flags, Records
+from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
-from enbanc.wire.forest import NONE
 from enbanc.wire.spans import Span
 
 SERVER = np.dtype(

@@ -12,8 +12,8 @@ from enbanc.coordinator.placement.room import DRAFTS
 from enbanc.coordinator.trees import Trees
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.decoding.arrays import F64, Records
+from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
-from enbanc.wire.forest import NONE
 
 
 @kernel

@@ -10,10 +10,10 @@ import numpy as np
 
 from enbanc.coordinator.trees import Editor
 from enbanc.decoding.arrays import F32, I64, U8, Records
+from enbanc.forest import varint
+from enbanc.forest.trees import NONE, following
+from enbanc.forest.work import ABSENT, ADD, ADVANCE, CLOSE, DROP, STAND_IN, FollowUp, Open, Tagged, Work
 from enbanc.jit import kernel, lean_kernel
-from enbanc.wire import varint
-from enbanc.wire.forest import NONE, following
-from enbanc.wire.work import ABSENT, ADD, ADVANCE, CLOSE, DROP, STAND_IN, FollowUp, Open, Tagged, Work
 
 
 class Contents(NamedTuple):

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from enbanc.wire.work import Work
+from enbanc.forest.work import Work
 
 Payloads = dict[tuple[object, ...], tuple[bytes, list[Work]]]
 """Those of one sending, so that servers with the same work share them. Each keeps its parts' ids in use."""

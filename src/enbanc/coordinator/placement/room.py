@@ -15,10 +15,10 @@ import numpy as np
 from enbanc.coordinator.placement.loads import Loads, costs
 from enbanc.coordinator.placement.tenancy import Place
 from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
+from enbanc.forest.trees import NONE
+from enbanc.forest.work import ABSENT, NO_SOURCE
 from enbanc.jit import kernel
-from enbanc.wire.forest import NONE
 from enbanc.wire.leases import DRAFTS, FILL, Lease
-from enbanc.wire.work import ABSENT, NO_SOURCE
 
 __all__ = ["DRAFTS", "FILL", "Room", "is_limited", "spare_room", "trim_copies"]
 

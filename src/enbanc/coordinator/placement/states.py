@@ -21,7 +21,7 @@ from enum import Enum, auto
 
 from enbanc.coordinator.verify.terms import Arrival
 from enbanc.domain.settings import Settings
-from enbanc.wire.work import Tagged
+from enbanc.forest.work import Tagged
 
 RETRY_S = 5.0
 """How long a session rests after a firm contradicted itself, left out a list, or lacked the server for it."""

@@ -7,8 +7,8 @@ from enbanc.coordinator.policy.evidence import Evidence, fold_guesses, kind_of
 from enbanc.coordinator.policy.odds import Odds, weigh
 from enbanc.decoding.arrays import I32, I64, Lists, Records
 from enbanc.drafter.messages import GUESSES, HINT, SESSION
+from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
-from enbanc.wire.forest import NONE
 
 
 @kernel

@@ -12,8 +12,8 @@ from enbanc.decoding.arrays import I32, Records
 from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
 from enbanc.decoding.noise import boost
 from enbanc.drafter.messages import GUESSES
+from enbanc.forest.trees import NONE
 from enbanc.jit import inline_kernel, lean_kernel
-from enbanc.wire.forest import NONE
 
 _LENGTHS, _BOOSTS = 8, 4
 _MATCHES = _LENGTHS * _BOOSTS * 2

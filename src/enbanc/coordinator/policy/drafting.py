@@ -15,11 +15,11 @@ from enbanc.decoding.arrays import F32, I64, Batch, Lists, Records
 from enbanc.drafter.guard import Guarded, no_guesses
 from enbanc.drafter.messages import GUESSES, SESSION, Brief
 from enbanc.drafter.remote import Remote
+from enbanc.forest.arena import grown
+from enbanc.forest.trees import NONE
 from enbanc.models.base import Model
 from enbanc.pinning import pinned
 from enbanc.tuning import Tuning
-from enbanc.wire.arena import grown
-from enbanc.wire.forest import NONE
 
 Drafter = Model | Remote
 """A drafter that is cheap enough to call in line, or one that works by itself."""

@@ -15,10 +15,10 @@ from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
 from enbanc.decoding.penalties import drop, penalised_entry, times_in
 from enbanc.drafter.messages import GUESSES
+from enbanc.forest.arena import grown
+from enbanc.forest.trees import NONE
 from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
 from enbanc.pinning import pinned
-from enbanc.wire.arena import grown
-from enbanc.wire.forest import NONE
 
 UNSEEN = -2
 _SHORT_LIST = 16

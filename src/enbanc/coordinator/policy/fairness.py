@@ -27,11 +27,11 @@ from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.terms import Arrival
 from enbanc.decoding.arrays import I64, Records
 from enbanc.decoding.codes import UNIT
+from enbanc.forest.arena import grown
+from enbanc.forest.work import Terms
 from enbanc.jit import kernel
 from enbanc.tuning import Tuning
-from enbanc.wire.arena import grown
 from enbanc.wire.feed import Spenders
-from enbanc.wire.work import Terms
 
 _SHRINK, _WAIT, _PARK = 1.0, 1.5, 2.0
 _UNREAD = 2.0

@@ -13,8 +13,8 @@ from enbanc.coordinator.policy.evidence import Evidence, belief_of, fold_guesses
 from enbanc.coordinator.policy.odds import Odds, weigh
 from enbanc.decoding.arrays import ASK, F32, I32, I64, Lists, Records
 from enbanc.drafter.messages import GUESSES
+from enbanc.forest.trees import NONE
 from enbanc.jit import inline_kernel, kernel
-from enbanc.wire.forest import NONE
 
 SHAPE = np.dtype(
     [

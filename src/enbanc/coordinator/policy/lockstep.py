@@ -9,7 +9,7 @@ import math
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.base import Plan, Policy, Setting
 from enbanc.coordinator.verify.answers import Taken
-from enbanc.wire.forest import NONE
+from enbanc.forest.trees import NONE
 
 
 class Lockstep(Policy):

@@ -21,8 +21,8 @@ from enbanc.coordinator.policy.evidence import Evidence
 from enbanc.decoding.arrays import F32, I32, I64, Records
 from enbanc.decoding.noise import mix
 from enbanc.drafter.messages import CURVE, GUESSES, KINDS, RATIOS
+from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
-from enbanc.wire.forest import NONE
 
 _BANDS, _SIDE, _DISTANCES, _TAILS = 14, 8, 24, 8
 _DEGREES = 2 * _SIDE + 1

@@ -14,8 +14,8 @@ from enbanc.coordinator.policy.price import Market, load_of, roots_s
 from enbanc.coordinator.policy.slowness import Slowness
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.decoding.arrays import F32, F64, I64
-from enbanc.wire.arena import grown
-from enbanc.wire.work import pack_urgencies
+from enbanc.forest.arena import grown
+from enbanc.forest.work import pack_urgencies
 
 MAX_AHEAD = 256
 """How many tokens a session may run ahead of its last decided one."""

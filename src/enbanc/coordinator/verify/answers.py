@@ -14,11 +14,11 @@ from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import well_formed, within
 from enbanc.domain.roster import Roster
+from enbanc.forest.errors import ProtocolError
+from enbanc.forest.scores import CAPPED, DIGEST_MASK, MODEL_FAILED, SCORED, Columns, Head, decode, model_tag
+from enbanc.forest.trees import asked
+from enbanc.forest.work import MAX_NAMED
 from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
-from enbanc.wire.errors import ProtocolError
-from enbanc.wire.forest import asked
-from enbanc.wire.scores import CAPPED, DIGEST_MASK, MODEL_FAILED, SCORED, Columns, Head, decode, model_tag
-from enbanc.wire.work import MAX_NAMED
 
 _INTERIM, _DECLINED, _STALE, _FAILED_HERE, _CONTRADICTS = range(-5, 0)
 """What an answer can be besides an event.

@@ -3,7 +3,7 @@
 from typing import Literal, NamedTuple
 
 from enbanc.decoding.arrays import I64
-from enbanc.wire.work import Terms
+from enbanc.forest.work import Terms
 
 Reason = Literal[
     "contradiction", "omission", "server_away", "disclosure_cap", "audit_refused", "model_failed"

@@ -8,9 +8,9 @@ from enbanc.coordinator.verify.states import FOLLOW_UP, move
 from enbanc.decoding.arrays import I64
 from enbanc.decoding.blend import Blend
 from enbanc.decoding.proof import contenders
+from enbanc.forest.trees import NONE
+from enbanc.forest.work import FOLLOW_UPS, LEVELS, MAX_NAMED, FollowUp
 from enbanc.jit import lean_kernel
-from enbanc.wire.forest import NONE
-from enbanc.wire.work import FOLLOW_UPS, LEVELS, MAX_NAMED, FollowUp
 
 INCONCLUSIVE = -2
 """A node's verdict while every firm has answered its latest question, and the answers prove nothing."""

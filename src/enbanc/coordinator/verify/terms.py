@@ -9,8 +9,8 @@ from enbanc.coordinator.trees import PLAN
 from enbanc.decoding.arrays import I64, Records
 from enbanc.decoding.blend import EXACT
 from enbanc.decoding.rule import Rule
+from enbanc.forest.work import Terms
 from enbanc.wire.reuse import handle_of
-from enbanc.wire.work import Terms
 
 FIRST_LIST, REACH = 32, 15
 """Where tokens are proven, a first list is at most this long, and within this factor of its best scores."""

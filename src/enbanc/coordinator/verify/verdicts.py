@@ -16,10 +16,10 @@ from enbanc.decoding.proof import UNPROVEN, prove
 from enbanc.decoding.ties import prove_tie
 from enbanc.decoding.unlisted import Sweep
 from enbanc.domain.roster import Roster
+from enbanc.forest.trees import NONE, child_of, following
+from enbanc.forest.work import ADVANCE, CLOSE, LEVELS, MAX_NAMED
 from enbanc.jit import kernel, lean_kernel
 from enbanc.pinning import pinned
-from enbanc.wire.forest import NONE, child_of, following
-from enbanc.wire.work import ADVANCE, CLOSE, LEVELS, MAX_NAMED
 
 _VERDICT = np.dtype(
     [

@@ -15,8 +15,8 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from enbanc.config import GatewayConfig
+from enbanc.gateway.http.replies import ApiError, draining
 from enbanc.gateway.limits.shares import visit
-from enbanc.gateway.replies import ApiError, draining
 from enbanc.store import Store, StoreError
 
 _RECOUNT_S = 0.5

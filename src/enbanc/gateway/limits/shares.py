@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator
 from contextvars import ContextVar
 
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.http.replies import ApiError
 from enbanc.store import lanes
 
 TURNS = 8

@@ -4,11 +4,11 @@ import msgspec
 from aiohttp import web
 
 from enbanc.domain.request import RequestError
-from enbanc.gateway.admin import Name
 from enbanc.gateway.context import body, require_admin
-from enbanc.gateway.replies import ApiError, reply
+from enbanc.gateway.http.replies import ApiError, reply
+from enbanc.gateway.routes.admin import Name
 from enbanc.store import Store
-from enbanc.store.accounts import ALWAYS_MASKED
+from enbanc.store.tables.accounts import ALWAYS_MASKED
 
 routes = web.RouteTableDef()
 

@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from enbanc.domain.masks import MAX_TERMS, Terms
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import term_key
-from enbanc.store.terms import NEW, Choice
+from enbanc.store.tables.scopes import NEW, Choice
 
 MOST_INHERITED = 10_000
 _UNCHOSEN = Choice(())

@@ -10,13 +10,13 @@ from weakref import WeakValueDictionary
 
 import structlog
 
+from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.limits.metering import MeteredThreads
-from enbanc.gateway.masking import recogniser
-from enbanc.gateway.masking.finding import find
-from enbanc.gateway.masking.links import links
-from enbanc.gateway.masking.reading import Found
-from enbanc.gateway.masking.words import Ordinary
-from enbanc.gateway.replies import ApiError
+from enbanc.masking.detect import recogniser
+from enbanc.masking.detect.finding import find
+from enbanc.masking.detect.reading import Found
+from enbanc.masking.match.links import links
+from enbanc.masking.match.words import Ordinary
 
 _PASSAGE = re.compile(
     r".{0,2000}?[^\n]{100}[a-z][.;]\n\n|.{1,2000}(?:\Z|(?<=[a-z]{4}[.;])\s)|(?P<cut>.{1000,2000}\s|.{2000})",

@@ -17,12 +17,12 @@ from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
 from enbanc.gateway.masking.choices import Choices
 from enbanc.gateway.masking.detector import Detector
-from enbanc.gateway.masking.hiding import OWN, Hidden, hide, kind_of
-from enbanc.gateway.masking.matching import Effort
-from enbanc.gateway.masking.parties import with_short_forms
 from enbanc.gateway.masking.sources import Sources, no_such_parent
+from enbanc.masking.match.hiding import OWN, Hidden, hide, kind_of
+from enbanc.masking.match.matching import Effort
+from enbanc.masking.match.parties import with_short_forms
 from enbanc.store import Damaged, Store
-from enbanc.store.terms import Change, Remembered, Scope, is_matter, matter_key, new_family
+from enbanc.store.tables.scopes import Change, Remembered, Scope, is_matter, matter_key, new_family
 
 Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
 

@@ -6,7 +6,7 @@ import msgspec
 
 from enbanc.domain.masks import Masking
 from enbanc.domain.session import NewSession
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.http.replies import ApiError
 
 
 class Preview(Masking, frozen=True, kw_only=True):

@@ -9,7 +9,7 @@ from enbanc.domain.session import Transcript
 from enbanc.domain.spelling import term_key
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.masking import choices
-from enbanc.gateway.masking.hiding import kind_of
+from enbanc.masking.match.hiding import kind_of
 
 _MOST_MATTERS = 20
 _WORD_WITH_PLACEHOLDER = re.compile(rf"\w{{0,40}}(?:\[?({LABEL.pattern})\]?\w{{0,40}}){{1,4}}")

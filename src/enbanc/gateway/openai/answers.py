@@ -10,10 +10,10 @@ from msgspec import UNSET, UnsetType
 
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import Session
-from enbanc.gateway import sse
+from enbanc.gateway.http import sse
+from enbanc.gateway.http.replies import ApiError, draining
 from enbanc.gateway.openai.running import Indexed, ended_early
 from enbanc.gateway.openai.shapes import Choice, Choices, Completion, Said, Usage
-from enbanc.gateway.replies import ApiError, draining
 
 _encode = msgspec.json.Encoder().encode
 

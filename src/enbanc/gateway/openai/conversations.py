@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 from enbanc.domain.request import MAX_MESSAGES, RequestError
 from enbanc.gateway.context import Gateway
+from enbanc.gateway.http.replies import no_such_session
 from enbanc.gateway.openai.messages import so_far
 from enbanc.gateway.openai.responses import session_of_item
 from enbanc.gateway.openai.shapes import Item, Message, ResponseRequest
-from enbanc.gateway.replies import no_such_session
 from enbanc.store import User
 
 _MOST_REFERRED = 1 << 20

@@ -15,6 +15,7 @@ from enbanc.domain.request import (
     SessionRequest,
     convert,
 )
+from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.openai.messages import as_prompt, as_turns, kept_apart, stored_length
 from enbanc.gateway.openai.neutral import without_neutral
 from enbanc.gateway.openai.shapes import (
@@ -27,7 +28,6 @@ from enbanc.gateway.openai.shapes import (
     Message,
     ResponseRequest,
 )
-from enbanc.gateway.replies import ApiError
 
 Fields = dict[str, object]
 _Request = TypeVar("_Request", bound=Delivery)

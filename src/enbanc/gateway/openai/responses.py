@@ -13,10 +13,10 @@ from msgspec import UNSET, UnsetType
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import FinishReason, Session
 from enbanc.domain.text import TextStream
-from enbanc.gateway import sse
+from enbanc.gateway.http import sse
+from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.openai.running import Indexed, Running
 from enbanc.gateway.openai.shapes import MODEL
-from enbanc.gateway.replies import ApiError
 
 Status = Literal["in_progress", "completed", "incomplete", "cancelled", "failed"]
 

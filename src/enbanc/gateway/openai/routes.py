@@ -5,17 +5,18 @@ from functools import partial
 from aiohttp import web
 
 from enbanc.domain.session import Session
-from enbanc.gateway import native, sse
 from enbanc.gateway.context import GATEWAY, ID, asking, caller, fields, while_authorised, whole_number
-from enbanc.gateway.intake import Ask
+from enbanc.gateway.http import sse
+from enbanc.gateway.http.replies import ApiError, draining, reply
 from enbanc.gateway.masking.revealing import for_streaming
 from enbanc.gateway.openai import conversations, requests, responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.responses import ResponseStream
 from enbanc.gateway.openai.running import following, running
 from enbanc.gateway.openai.shapes import Choices, ModelCard, ModelList
-from enbanc.gateway.replies import ApiError, draining, reply
-from enbanc.gateway.sessions import Events
+from enbanc.gateway.reading.sessions import Events
+from enbanc.gateway.routes import native
+from enbanc.gateway.starting.intake import Ask
 from enbanc.store import User
 
 routes = web.RouteTableDef()

@@ -10,10 +10,10 @@ from aiohttp import web
 from enbanc.domain.events import Done
 from enbanc.domain.session import Session
 from enbanc.gateway.context import CALLER, GATEWAY, Gateway, asking
-from enbanc.gateway.events import Event
-from enbanc.gateway.intake import Ask
 from enbanc.gateway.masking.revealing import for_streaming
-from enbanc.gateway.sessions import Events
+from enbanc.gateway.reading.events import Event
+from enbanc.gateway.reading.sessions import Events
+from enbanc.gateway.starting.intake import Ask
 from enbanc.store import StoreError
 
 _USAGE_S = 4.0

@@ -6,8 +6,8 @@ from typing import Any
 
 import msgspec
 
+from enbanc.gateway.http.replies import ErrorBody
 from enbanc.gateway.openapi.operations import GROUPS, Operation
-from enbanc.gateway.replies import ErrorBody
 
 Json = dict[str, Any]
 JSON = "application/json"

@@ -6,20 +6,20 @@ from dataclasses import dataclass, field
 from enbanc.domain.evaluation import Evaluation
 from enbanc.domain.health import Report
 from enbanc.domain.request import SessionRequest
-from enbanc.gateway import admin, keys, precedents, rosters, views
-from enbanc.gateway.evaluations import NewEvaluation
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
 from enbanc.gateway.masking.previews import Preview
-from enbanc.gateway.monitoring import Health
 from enbanc.gateway.openai import shapes
 from enbanc.gateway.openai.responses import Response
 from enbanc.gateway.page.passages import Passages
 from enbanc.gateway.page.redline import Redline
 from enbanc.gateway.page.uploads import DocumentText
-from enbanc.gateway.retention import Retention
+from enbanc.gateway.reading.retention import Retention
+from enbanc.gateway.routes import admin, keys, precedents, rosters, views
+from enbanc.gateway.routes.evaluations import NewEvaluation
+from enbanc.gateway.routes.monitoring import Health
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.store import RosterRecord
-from enbanc.store.precedents import Precedent
+from enbanc.store.tables.precedents import Precedent
 from enbanc.wire.feed import AuditResult
 
 _EVENTS = "text/event-stream"

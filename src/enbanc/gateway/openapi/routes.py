@@ -7,9 +7,9 @@ from html import escape
 
 from aiohttp import web
 
+from enbanc.gateway.http.replies import reply
 from enbanc.gateway.openapi import document
 from enbanc.gateway.openapi.document import JSON, Json
-from enbanc.gateway.replies import reply
 
 routes = web.RouteTableDef()
 

@@ -6,10 +6,10 @@ from aiohttp import web
 
 from enbanc.domain.session import Session
 from enbanc.gateway.context import GATEWAY, ID, caller, whole_number
+from enbanc.gateway.http.replies import reply
 from enbanc.gateway.page import word
 from enbanc.gateway.page.passages import Passages, passages
 from enbanc.gateway.page.redline import Redline, redline
-from enbanc.gateway.replies import reply
 from enbanc.store import User
 
 routes = web.RouteTableDef()

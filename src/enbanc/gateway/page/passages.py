@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.roster import Member
 from enbanc.domain.session import Span, Transcript
-from enbanc.gateway.catalog import Entry
+from enbanc.gateway.cluster.catalog import Entry
 from enbanc.gateway.masking.revealing import readable_stream
 
 

@@ -12,7 +12,7 @@ from aiohttp import web
 from enbanc.domain.published import as_if_published, with_published_start
 from enbanc.domain.request import RequestError
 from enbanc.gateway.context import GATEWAY, caller, upload
-from enbanc.gateway.replies import reply
+from enbanc.gateway.http.replies import reply
 
 routes = web.RouteTableDef()
 

@@ -20,7 +20,7 @@ from joserfc.errors import JoseError
 from joserfc.jwk import KeySet
 from yarl import URL
 
-from enbanc.gateway.replies import ApiError
+from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.sign_in.providers import Provider
 from enbanc.wire.proxies import proxy_for
 

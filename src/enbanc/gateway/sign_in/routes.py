@@ -11,10 +11,10 @@ import msgspec
 import structlog
 from aiohttp import web
 
-from enbanc.gateway import keys
+from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import GATEWAY, ID, body
-from enbanc.gateway.outage import outwait
-from enbanc.gateway.replies import ApiError, reply
+from enbanc.gateway.http.replies import ApiError, reply
+from enbanc.gateway.routes import keys
 from enbanc.gateway.sign_in.oidc import Claims, RelyingParty, not_asked, one_line
 from enbanc.gateway.sign_in.providers import Providers
 from enbanc.store.errors import LoginSpent

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 
 from enbanc.domain.health import Point
-from enbanc.gateway.metrics import paused
+from enbanc.gateway.routes.metrics import paused
 from enbanc.wire.feed import Status
 
 _SERVER_TOTALS = "bytes_in", "answers", "waited_s", "stalls"

@@ -10,16 +10,16 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from enbanc.chores import persist
+from enbanc.gateway.cluster.damage import problem
 from enbanc.gateway.context import GATEWAY, Gateway, require_admin, whole_number
-from enbanc.gateway.damage import problem
-from enbanc.gateway.replies import ApiError, reply
+from enbanc.gateway.http.replies import ApiError, reply
+from enbanc.gateway.routes.views import Deleted
 from enbanc.gateway.status import certificates, servers
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import other_versions, report
 from enbanc.gateway.status.store import StoreWatch
-from enbanc.gateway.views import Deleted
 from enbanc.store import Damaged, StoreError, Unavailable
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
 routes = web.RouteTableDef()

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import msgspec
 
 from enbanc.store import Store
-from enbanc.store.standing import ServerId, Standings
+from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
 _SERVERS, _COORDINATORS = "servers", "served coordinators"

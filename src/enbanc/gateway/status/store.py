@@ -5,8 +5,8 @@ from typing import NoReturn
 
 import structlog
 
-from enbanc.replica.fitness import problems
-from enbanc.replica.status import Peers, https
+from enbanc.replica.health.fitness import problems
+from enbanc.replica.health.status import Peers, https
 from enbanc.store.address import is_replicated
 from enbanc.store.postgres.servers import parse_address
 

@@ -6,11 +6,11 @@ from collections.abc import Callable, Iterable, Iterator
 
 from enbanc.client import Client
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.gateway.precedents import NewPrecedent
-from enbanc.gateway.views import Deleted
+from enbanc.gateway.routes.precedents import NewPrecedent
+from enbanc.gateway.routes.views import Deleted
 from enbanc.lab.bench.gauges import read_metrics
 from enbanc.lab.cluster import Cluster
-from enbanc.store.precedents import Precedent
+from enbanc.store.tables.precedents import Precedent
 
 _POLL_S = 0.25
 _STUCK_S = 10.0

@@ -26,13 +26,13 @@ import uvloop
 
 from enbanc.config import WorkerConfig
 from enbanc.decoding.arrays import F32, I32
+from enbanc.forest.work import NO_SOURCE, Terms
 from enbanc.lab.ports import Ports
 from enbanc.models.base import Model, States, Stretches
 from enbanc.tuning import Tuning
-from enbanc.wire.authority import Authority
-from enbanc.wire.certificates import Root
-from enbanc.wire.credentials import FIRMS_ROOT, Credentials, Role
-from enbanc.wire.work import NO_SOURCE, Terms
+from enbanc.wire.identity.authority import Authority
+from enbanc.wire.identity.certificates import Root
+from enbanc.wire.identity.credentials import FIRMS_ROOT, Credentials, Role
 from enbanc.worker.cache import Chore
 from enbanc.worker.cache.chores import run_chores
 from enbanc.worker.mirror import Mirror

@@ -22,7 +22,7 @@ from enbanc.lab.conditions import Conditions, firm_name
 from enbanc.lab.home import Home
 from enbanc.lab.spread import prepare
 from enbanc.lab.topology import Host, Hosts, StoreKind, node_names, of_role, role_of
-from enbanc.replica.status import survey
+from enbanc.replica.health.status import survey
 
 SQLITE = "store"
 """Stands for the SQLite file's disk, which is no node."""

@@ -11,12 +11,12 @@ from enbanc.coordinator.engine import Decided, Engine
 from enbanc.drafter.messages import Hello
 from enbanc.drafter.remote import Remote
 from enbanc.drafter.timing import is_cheap, measure
+from enbanc.forest.trees import NONE
 from enbanc.lab.conditions import Firm
 from enbanc.lab.links.shaping import Cap
 from enbanc.lab.sim.drafter import DrafterNode, Timed
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.tuning import Tuning
-from enbanc.wire.forest import NONE
 from enbanc.wire.twins import Beat
 from enbanc.worker.cache import run_chores
 from enbanc.worker.passes import Pass

@@ -20,6 +20,7 @@ from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.drafter.pace import Pace
+from enbanc.forest.work import Tagged
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.workloads import Request, Workload, blinded
@@ -34,7 +35,6 @@ from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.spans import Affinity, Bid, choose, span_of
-from enbanc.wire.work import Tagged
 
 _POLL_S = _REPORT_S = 0.5
 _STATUS_S = 0.25

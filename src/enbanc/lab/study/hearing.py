@@ -8,8 +8,8 @@ from typing import NamedTuple
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.coordinator.engine import Engine
 from enbanc.errors import Explained
+from enbanc.forest.work import Work
 from enbanc.lab.study.panel import Ensemble, Prompted
-from enbanc.wire.work import Work
 from enbanc.worker.scorer import Scorer
 
 _TURN_S = 0.05

@@ -16,9 +16,9 @@ from typing import Any
 
 from enbanc.domain.masks import Mask, Terms
 from enbanc.gateway.masking.detector import Detector
-from enbanc.gateway.masking.hiding import hide, kind_of
-from enbanc.gateway.masking.parties import with_short_forms
-from enbanc.gateway.masking.words import HONORIFICS
+from enbanc.masking.match.hiding import hide, kind_of
+from enbanc.masking.match.parties import with_short_forms
+from enbanc.masking.match.words import HONORIFICS
 
 _WORD = re.compile(r"[^\W_]+")
 _SAYS_NOTHING = HONORIFICS | {"the"}

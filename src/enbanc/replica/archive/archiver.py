@@ -18,10 +18,10 @@ from enbanc.replica.archive.catalog import BACKUPS, MANIFEST, Backup, Catalog
 from enbanc.replica.archive.repository import NoRoom, Repository
 from enbanc.replica.archive.state import ArchiveState
 from enbanc.replica.config import StoreConfig
-from enbanc.replica.disk import Disk
-from enbanc.replica.member import Member
-from enbanc.replica.status import Peers
-from enbanc.replica.timelines import SEGMENT, History, parse_name
+from enbanc.replica.election.member import Member
+from enbanc.replica.election.timelines import SEGMENT, History, parse_name
+from enbanc.replica.health.status import Peers
+from enbanc.replica.postgres.disk import Disk
 from enbanc.store import StoreError
 
 _TURN_S = 0.5

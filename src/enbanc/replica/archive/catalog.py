@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple, Self
 
-from enbanc.replica.timelines import SEGMENT, History, parse_lsn, parse_name
+from enbanc.replica.election.timelines import SEGMENT, History, parse_lsn, parse_name
 
 STANZA = "enbanc"
 BACKUPS = f"backup/{STANZA}"

@@ -8,8 +8,8 @@ from collections.abc import AsyncIterator
 
 from enbanc.replica.archive.catalog import Backup
 from enbanc.replica.archive.repository import NoRoom, Repository
-from enbanc.replica.disk import Disk
-from enbanc.replica.programs import Process, ProgramFailed
+from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.programs import Process, ProgramFailed
 from enbanc.store.database import Database, closing
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, connect

@@ -13,7 +13,7 @@ from pathlib import Path
 from enbanc.files import sync_folder
 from enbanc.replica.archive.catalog import BACKUPS, INFO, Backup, Catalog
 from enbanc.replica.archive.repository import FOLDER, Repository
-from enbanc.replica.disk import Disk
+from enbanc.replica.postgres.disk import Disk
 from enbanc.store.postgres.servers import LOST, Connection, dial, glance
 
 _PIECE = 1 << 20

@@ -16,18 +16,19 @@ from enbanc.replica.archive.requests import CHANNEL
 from enbanc.replica.archive.search import Search, stretches
 from enbanc.replica.archive.state import ArchiveState
 from enbanc.replica.config import StoreConfig
-from enbanc.replica.disk import Disk
-from enbanc.replica.member import Member
-from enbanc.replica.status import POLL_S
-from enbanc.replica.timelines import SEGMENT
-from enbanc.store import StoreError, checking, repair
+from enbanc.replica.election.member import Member
+from enbanc.replica.election.timelines import SEGMENT
+from enbanc.replica.health.status import POLL_S
+from enbanc.replica.postgres.disk import Disk
+from enbanc.store import StoreError
+from enbanc.store.backup.stamps import CLOSED, DAMAGE
 from enbanc.store.database import Database, closing
-from enbanc.store.inventory import Loss
+from enbanc.store.integrity import checking, repair
+from enbanc.store.integrity.inventory import Loss
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Connection, Servers, dial, fetch
-from enbanc.store.stamps import CLOSED, DAMAGE
 
 _TURN_S = 0.5
 _FIRST_RETRY_S, _LAST_RETRY_S = 2.0, 900.0

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from enbanc.replica.archive.catalog import BACKUPS, INFO, MANIFEST, STANZA, Backup, Catalog
 from enbanc.replica.config import StoreConfig
-from enbanc.replica.disk import Disk
-from enbanc.replica.timelines import format_lsn
+from enbanc.replica.election.timelines import format_lsn
+from enbanc.replica.postgres.disk import Disk
 from enbanc.wire import address
 
 FOLDER = "archive"

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 
-from enbanc.replica.status import survey
+from enbanc.replica.health.status import survey
 from enbanc.store import StoreError
 from enbanc.store.database import closing
 from enbanc.store.opening import connect

@@ -11,13 +11,13 @@ from typing import NamedTuple
 import structlog
 
 from enbanc.replica.archive.catalog import Backup, Catalog
-from enbanc.replica.programs import ProgramFailed
-from enbanc.replica.timelines import History, format_lsn
-from enbanc.store import repair
+from enbanc.replica.election.timelines import History, format_lsn
+from enbanc.replica.postgres.programs import ProgramFailed
+from enbanc.store.backup.stamps import why_closed
 from enbanc.store.database import Database
-from enbanc.store.inventory import Loss
+from enbanc.store.integrity import repair
+from enbanc.store.integrity.inventory import Loss
 from enbanc.store.schema import migrate
-from enbanc.store.stamps import why_closed
 
 Restore = Callable[[Backup, int], AbstractAsyncContextManager[Database]]
 _RECORD = 24

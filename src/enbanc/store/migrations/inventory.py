@@ -1,4 +1,4 @@
-"""Part of version 7: the inventory, which `store/inventory.py` explains.
+"""Part of version 7: the inventory, which `store/integrity/inventory.py` explains.
 
 No trigger follows a DELETE, so that a row which a stray statement removes counts as lost.
 """

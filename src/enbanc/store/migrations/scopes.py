@@ -21,7 +21,7 @@ from enbanc.store.database import (
     Trigger,
     same,
 )
-from enbanc.store.terms import Choice, digest, is_matter, matter_key
+from enbanc.store.tables.scopes import Choice, digest, is_matter, matter_key
 
 _HIDE, _RELEASE = "hide", "release"
 _AT_ONCE = 200

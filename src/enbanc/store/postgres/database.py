@@ -11,7 +11,7 @@ import asyncpg
 
 from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Step, Value
 from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
-from enbanc.store.inventory import Loss
+from enbanc.store.integrity.inventory import Loss
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, fetch

@@ -20,8 +20,8 @@ from cryptography import x509
 from enbanc.sockets import open_socket
 from enbanc.store.errors import StoreError
 from enbanc.wire import address
-from enbanc.wire.certificates import revoked_grants
-from enbanc.wire.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST
+from enbanc.wire.identity.certificates import revoked_grants
+from enbanc.wire.identity.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST
 
 Connection = Any
 """asyncpg has no type annotations."""

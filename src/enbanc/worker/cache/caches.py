@@ -14,12 +14,12 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I32, Flags
+from enbanc.forest.arena import grown
+from enbanc.forest.prefixes import shared_length
+from enbanc.forest.work import Tagged
 from enbanc.models.base import Model
-from enbanc.wire.arena import grown
 from enbanc.wire.leases import DRAFTS
-from enbanc.wire.prefixes import shared_length
 from enbanc.wire.reuse import CacheUse, Erased, Published
-from enbanc.wire.work import Tagged
 from enbanc.worker.cache.chores import Chore, restore, save
 from enbanc.worker.cache.library import Library
 from enbanc.worker.cache.shelf import Bounds, Entry, Shelf

@@ -11,9 +11,9 @@ from functools import partial
 import numpy as np
 
 from enbanc.decoding.arrays import I32
+from enbanc.forest import varint
+from enbanc.forest.errors import ProtocolError
 from enbanc.models.base import Model
-from enbanc.wire import varint
-from enbanc.wire.errors import ProtocolError
 from enbanc.wire.reuse import Published, handle_of
 from enbanc.worker.cache.chores import Chore
 from enbanc.worker.cache.shelf import Entry, Shelf

@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 from enbanc.config import DEFAULT_CACHE_MIB, DEFAULT_CACHE_TOKENS
 from enbanc.decoding.arrays import I32
+from enbanc.forest.prefixes import Prefixes
 from enbanc.models.base import Model, States
-from enbanc.wire.prefixes import Prefixes
 from enbanc.wire.reuse import IDLE_S
 from enbanc.worker.cache.chores import Chore, restore, save
 

@@ -4,9 +4,9 @@ import numpy as np
 
 from enbanc.decoding.arrays import I32, I64, U8, Flags, Records
 from enbanc.decoding.noise import mix
+from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import STRETCH, Stretches
-from enbanc.wire.forest import NONE
 from enbanc.wire.twins import RUN, WANT
 
 BOOK = np.dtype(

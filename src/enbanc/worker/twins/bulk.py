@@ -20,11 +20,11 @@ from typing import Any, NoReturn, TypeVar
 import numpy as np
 from cryptography import x509
 
+from enbanc.forest.errors import ProtocolError
 from enbanc.sockets import open_socket
 from enbanc.wire import address
-from enbanc.wire.certificates import Identity
 from enbanc.wire.channel import Channel
-from enbanc.wire.errors import ProtocolError
+from enbanc.wire.identity.certificates import Identity
 from enbanc.wire.twins import MAX_ANNOUNCED, PIPE_MARK, PIPES, TICKET_BYTES, Parcel
 from enbanc.worker.twins import decrypter
 from enbanc.worker.twins.decrypter import SIZE, fill, read_size

@@ -13,7 +13,7 @@ import struct
 import sys
 import threading
 
-from enbanc.wire.credentials import Credentials, Role
+from enbanc.wire.identity.credentials import Credentials, Role
 
 SIZE = struct.Struct("<Q")
 _PIECE = 128 << 10

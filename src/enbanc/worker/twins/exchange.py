@@ -14,10 +14,10 @@ from functools import partial
 import numpy as np
 
 from enbanc.decoding.arrays import Records
+from enbanc.forest.errors import ProtocolError
+from enbanc.forest.trees import NONE
 from enbanc.models.base import Model, States, Stretches
 from enbanc.tuning import Tuning
-from enbanc.wire.errors import ProtocolError
-from enbanc.wire.forest import NONE
 from enbanc.wire.twins import MAX_IN_BEAT, MAX_TWINS, RUN, WANT, Beat, Parcel, Wants, records
 from enbanc.wire.window import Window
 from enbanc.worker import containment

@@ -20,13 +20,13 @@ import msgspec
 import structlog
 
 from enbanc.config import WorkerConfig
+from enbanc.forest.errors import ProtocolError
 from enbanc.sockets import open_listeners
 from enbanc.tuning import Tuning
 from enbanc.wire import address
 from enbanc.wire.channel import Channel, Guard
-from enbanc.wire.credentials import Credentials, Role
 from enbanc.wire.dialling import dial
-from enbanc.wire.errors import ProtocolError
+from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Frozen, Linked
 from enbanc.wire.twins import MAX_IN_BEAT, MAX_MESSAGE, TICKET_BYTES, Beat, Greeting, Parcel
 from enbanc.worker.twins import bulk

@@ -1,0 +1,1 @@
+"""Audits and evaluations, which ask the firms about texts that exist."""

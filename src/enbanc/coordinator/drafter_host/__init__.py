@@ -1,0 +1,1 @@
+"""Loads a coordinator's drafter, and keeps its process running."""

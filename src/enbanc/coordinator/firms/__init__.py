@@ -1,0 +1,1 @@
+"""The firms' connections, and which of their servers may be used."""

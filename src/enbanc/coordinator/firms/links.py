@@ -1,0 +1,483 @@
+"""The firms' connections. A server is seated on a panel only if it is the very model in the roster."""
+
+import asyncio
+import itertools
+import shlex
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Coroutine, Iterable
+from typing import Any, NamedTuple
+
+import msgspec
+import structlog
+
+from enbanc.coordinator.firms.delays import with_sample
+from enbanc.coordinator.firms.directory import Directory
+from enbanc.coordinator.firms.panel import Line, Panel
+from enbanc.coordinator.firms.trust import Trust
+from enbanc.coordinator.placement.carrier import Carrier, link_window
+from enbanc.coordinator.prefix_cache.publisher import Publisher
+from enbanc.coordinator.verify.events import Evidence
+from enbanc.domain.outline import Outline
+from enbanc.domain.roster import Roster
+from enbanc.forest.errors import ProtocolError
+from enbanc.store import StoreError
+from enbanc.store.tables.standing import Cap, ServerId
+from enbanc.wire import link
+from enbanc.wire.capabilities import Capability, all_but, known
+from enbanc.wire.channel import BEAT_S, Channel, Guard
+from enbanc.wire.evaluation import Evaluated
+from enbanc.wire.feed import SILENCE_S, Delays, ServerStatus
+from enbanc.wire.frames import LANES
+from enbanc.wire.hearing import Testimony
+from enbanc.wire.identity.credentials import Role
+from enbanc.wire.leases import Lease
+from enbanc.wire.link import (
+    Accused,
+    Certificate,
+    Describe,
+    Description,
+    Echo,
+    Enrol,
+    FromWorker,
+    Frozen,
+    Hello,
+    Linked,
+    MayLeave,
+    Needed,
+    Notice,
+    Offer,
+    Offers,
+    Release,
+    Serve,
+    ServerReport,
+    Welcome,
+)
+from enbanc.wire.reuse import Erased, Reused
+from enbanc.wire.texts import Found
+from enbanc.wire.versions import OtherVersions
+
+_INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
+_REPLACEABLE_S = 1.0
+_RENEW_EVERY_S = 3600.0
+_log = structlog.get_logger()
+
+
+class DisputeCase(NamedTuple):
+    """A dispute, with all that a hearing needs."""
+
+    parties: list[ServerId]
+    model: str
+    banned: tuple[int, ...]
+    evidence: Evidence
+
+
+class Links:
+    """`on_work` is called when an engine has something new, `on_change` when a server comes or goes."""
+
+    def __init__(
+        self, trust: Trust, timeout_s: float, on_work: Callable[[], None], on_change: Callable[[], None]
+    ) -> None:
+        self.trust = trust
+        self.timeout_s = timeout_s
+        self.on_work = on_work
+        self.on_change = on_change
+        self.on_reuse: Callable[[str, Reused], None] = lambda _firm, _reused: None
+        self.on_evaluated: Callable[[Line, Evaluated], None] = lambda _line, _answer: None
+        self.on_dispute: Callable[[dict[ServerId, str], DisputeCase | None], None] = lambda _reasons, _case: (
+            None
+        )
+        self.on_testimony: Callable[[ServerId, Testimony], None] = lambda _server, _testimony: None
+        self.on_accused: Callable[[str, Iterable[Accused]], None] = lambda _firm, _accused: None
+        self.on_distrust: Callable[[ServerId], None] = lambda _server: None
+        self.disputed: dict[ServerId, str] = {}
+        """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
+        self.caps: dict[ServerId, Cap] = {}
+        """Of every server that has connected to any coordinator, and was not forgotten."""
+        self.panels: dict[str, Panel] = {}
+        self.current = ""
+        """The id of the roster that new sessions get."""
+        self.servers: dict[tuple[str, int], Downlink] = {}
+        self.answered_at: dict[str, float] = {}
+        """For each firm, when one of its servers last answered work."""
+        self.left_at: dict[ServerId, float] = {}
+        """When each server that has left was last heard."""
+        self.probes: dict[tuple[str, int, str, str, str], bool] = {}
+        """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
+        self.other_versions = OtherVersions()
+        self.directory = Directory()
+        self.ids = itertools.count()
+        self._past: Counter[str] = Counter()
+
+    def counters(self) -> Counter[str]:
+        """The sum of all engines' counters, those of drained rosters included."""
+        total = self._past.copy()
+        for panel in self.panels.values():
+            total.update(panel.engine.counters)
+        return total
+
+    def require(self, rosters: Collection[Roster]) -> None:
+        """Tell each server which of its firm's models are in these rosters, which are all that are in use."""
+        for (firm, _), server in list(self.servers.items()):
+            models = frozenset(
+                each.model for roster in rosters for each in roster.members if each.firm == firm
+            )
+            if server.needed != models:
+                server.needed = models
+                server.send(Needed(models))
+
+    def add(self, panel: Panel) -> None:
+        self.panels[panel.id] = panel
+        panel.expect(self.caps)
+        heard = self.left_at | {ServerId(*name): server.heard_at for name, server in self.servers.items()}
+        for name in sorted(heard, key=heard.__getitem__):
+            panel.backdate(name.firm, heard[name])
+        for server in list(self.servers.values()):
+            server.review()
+
+    def expect(self, caps: dict[ServerId, Cap]) -> None:
+        if caps != self.caps:
+            self.caps = caps
+            for panel in self.panels.values():
+                panel.expect(caps)
+
+    def hear_disputes(self, panel: Panel) -> None:
+        """Nobody can tell which of two answers is the wrong one, so both servers go, until a hearing."""
+        reasons: dict[ServerId, str] = {}
+        while panel.engine.disputes:
+            (firm, numbers), evidence = panel.engine.disputes.popitem()
+            servers = [ServerId(panel.firms[firm], number) for number in sorted(numbers)]
+            story = f"{' and '.join(map(str, servers))} gave two different answers for one position"
+            _log.error("servers are in dispute", reason=story, roster=panel.id)
+            reasons |= dict.fromkeys(servers, story)
+            case = DisputeCase(
+                servers, panel.roster.members[firm].model, panel.roster.vocabulary.banned, evidence
+            )
+            self.on_dispute(dict.fromkeys(servers, story), case)
+        self.suspend(self.disputed | reasons)
+
+    def suspend(self, disputed: dict[ServerId, str]) -> None:
+        """Unseat exactly these servers, and discard all that they have answered."""
+        before, self.disputed = self.disputed, disputed
+        for server in dict(before.items() ^ disputed.items()):
+            for panel in self.panels.values():
+                if server in disputed and server.firm in panel.firms:
+                    panel.engine.distrust(panel.firms.index(server.firm), server.number)
+            if server in disputed:
+                self.on_distrust(server)
+            if server in self.servers:
+                self.servers[server].review()
+            self.on_change()
+
+    def remove(self, roster: str) -> None:
+        self._past.update(self.panels.pop(roster).engine.counters)
+        for server in list(self.servers.values()):
+            server.review()
+
+
+class Downlink(Channel[FromWorker]):
+    """The connection from one server, or from a firm that is joining."""
+
+    def __init__(self, links: Links) -> None:
+        super().__init__(
+            _INBOX,
+            Guard(links.trust.credentials, (Role.FIRM, Role.INVITED), passes_on_revocations=True),
+            timeout_s=links.timeout_s,
+            max_message=link.MAX_MESSAGE,
+            max_queue=link.MAX_QUEUE,
+        )
+        self.hello: Hello | None = None
+        self.capabilities: frozenset[Capability] = frozenset()
+        """Those that both ends have named."""
+        self.needed: frozenset[str] | None = None
+        self.window = link_window()
+        """For the bulk that it is sent. Pings are the marks."""
+        self.publishers: dict[int, Publisher] = {}
+        """By lane."""
+        self._links = links
+        self._carriers: dict[int, Carrier] = {}
+        self._linked: frozenset[int] = frozenset()
+        self._report = ServerReport()
+        self._delays = Delays()
+        self._answered: tuple[Panel, int] | None = None
+        """The seat of its latest answer, if one has come since its last report."""
+        self._lanes: dict[int, tuple[Panel, int]] = {}
+        self._next_lane = LANES[0]
+        self._objection = ""
+        self._errand: asyncio.Task[None] | None = None
+        self._renew_at = 0.0
+
+    def on_message(self, message: FromWorker) -> None:
+        match message:
+            case ServerReport() if self.hello:
+                self._report = message
+                self.send(Echo(message.sent_at))
+                for lane, (panel, seat) in self._lanes.items():
+                    panel.engine.expect(seat, message.quickest_s)
+                    panel.engine.overhear(seat, message.load)
+                    if Capability.LEAVE in self.capabilities and panel.engine.may_leave(seat):
+                        self.send(MayLeave(lane))
+                self._sample()
+                self._renew()
+            case Lease(lane) if self.hello:
+                if lane in self._lanes:  # otherwise it crossed our release
+                    panel, seat = self._lanes[lane]
+                    panel.lease(seat, message)
+                    self._links.on_work()
+            case Found(lane) if self.hello:
+                if lane in self._lanes:
+                    self._carriers[lane].hear(message)
+                    self._carry()
+            case Testimony() if self.hello:
+                self._links.on_testimony(ServerId(self.hello.firm, self.hello.server), message)
+            case Linked(twins) if self.hello:
+                self._linked = twins
+                for panel, seat in self._lanes.values():
+                    panel.engine.note_twins(seat, twins)
+                self._links.on_work()
+            case Frozen(twin) if self.hello:
+                if sum(panel.engine.alarm(seat, twin) for panel, seat in self._lanes.values()):
+                    self._links.on_work()
+            case Reused() if self.hello:
+                self._links.on_reuse(self.hello.firm, message)
+            case Evaluated() if self.hello:
+                self._links.on_evaluated(self, message)
+            case Accused() if self.hello:
+                self._links.on_accused(self.hello.firm, [message])
+            case Hello() if not self.hello and self.identity.role == Role.FIRM:
+                self._admit(message)
+            case Offers(offers) if self.hello:
+                self.hello = msgspec.structs.replace(self.hello, offers=offers)
+                self.review()
+            case Describe() if not self.hello and self.identity.role == Role.FIRM:
+                current = self._links.panels.get(self._links.current)
+                outline = Outline.of(current.tokenizer) if current else None
+                self.send(Description(outline, self._links.directory.listing))
+                self.close("described", flush=True)
+            case Enrol(public_key) if not self._errand and self.identity.role == Role.INVITED:
+                self._run(self._enrol(public_key))
+            case _:
+                raise ProtocolError(f"an unexpected {type(message).__name__}")
+
+    def on_payload(self, lane: int, payload: bytes) -> None:
+        if lane >= self._next_lane:
+            raise ProtocolError(f"an answer on lane {lane}, which was never opened")
+        if self.hello and lane in self._lanes:  # otherwise it crossed our release
+            self._links.answered_at[self.hello.firm] = self.heard_at
+            panel, seat = self._answered = self._lanes[lane]
+            if panel.receive(seat, payload, self.heard_at):
+                self._links.on_work()
+            if panel.engine.disputes:
+                self._links.hear_disputes(panel)
+
+    def write(self, frames: bytes) -> None:
+        super().write(frames)
+        if self.window.wants_mark:
+            self.ping()
+
+    def ping(self) -> None:
+        self.window.mark(time.monotonic())
+        super().ping()
+
+    def on_pong(self) -> None:
+        self.window.acknowledge(self.heard_at)
+        self._carry()
+
+    def erase(self, handles: list[int]) -> None:
+        self.send(Erased(handles))
+        for carrier in self._carriers.values():
+            carrier.erase(handles)
+
+    def wants_echo(self) -> bool:
+        """Any one link that works vouches for its firm, but one that owes an answer must vouch for itself."""
+        if self.hello is None:
+            return False
+        owes = any(panel.seats[seat].waits.since is not None for panel, seat in self._lanes.values())
+        answered_at = max(self.payload_at, 0 if owes else self._links.answered_at.get(self.hello.firm, 0))
+        return time.monotonic() - answered_at > BEAT_S
+
+    def on_close(self, reason: str) -> None:
+        if self.hello is None:
+            self._links.other_versions.note(self)
+            return
+        _log.warning("server left", server=f"{self.hello.firm}/{self.hello.server}", reason=reason)
+        del self._links.servers[self.hello.firm, self.hello.server]
+        self._links.left_at[ServerId(self.hello.firm, self.hello.server)] = self.heard_at
+        for panel, seat in self._lanes.values():
+            panel.unseat(seat)
+        self._lanes.clear()
+        self._links.on_change()
+
+    def refuse(self, reason: str) -> None:
+        self.send(Notice(reason))
+        self.close(reason, flush=True)
+
+    def review(self) -> None:
+        """Sit on exactly the panels that this server may sit on."""
+        assert self.hello is not None
+        links, hello = self._links, self.hello
+        name = ServerId(hello.firm, hello.server)
+        disputed = name in links.disputed
+        for lane, (panel, seat) in list(self._lanes.items()):
+            if disputed or panel not in links.panels.values() or isinstance(panel.match(hello), str):
+                del self._lanes[lane], self._carriers[lane], self.publishers[lane]
+                panel.unseat(seat)
+                self.send(Release(lane))
+        seated, objections = {panel for panel, _ in self._lanes.values()}, []
+        for panel in links.panels.values():
+            offer = panel.match(hello)
+            if isinstance(offer, str):
+                objections.append(offer)
+            elif (
+                claim := (hello.firm, hello.server, offer.model, offer.probe, offer.successor)
+            ) not in links.probes:
+                self._run(self._pin(*claim))
+            elif not links.probes[claim]:
+                differs = "scores the probes differently" + ", or is configured otherwise," * bool(claim[-1])
+                objections.append(f"model {offer.model} {differs} here than it first did")
+            elif not disputed and panel not in seated:
+                if self._next_lane not in LANES:
+                    self.close("its lanes are used up")
+                    return
+                self._sit(panel, hello, offer)
+        if disputed:
+            command = shlex.join(["enbanc", "status", "--trust", str(name)])
+            objections.append(f"{links.disputed[name]}. Once the firm has found this server sound: {command}")
+        self._object("; ".join(objections), hello)
+        links.on_change()
+
+    def status(self) -> ServerStatus:
+        assert self.hello is not None
+        hello, report = self.hello, self._report
+        seats = self._lanes.values()
+        well_at = [panel.well_at(seat) for panel, seat in seats]
+        well = bool(well_at) and time.monotonic() - min(well_at) < SILENCE_S
+        waits = [panel.seats[seat].waits for panel, seat in seats]
+        offers = [  # from which the operator may make a roster
+            offer
+            for offer in hello.offers
+            if (hello.firm, hello.server) not in self._links.disputed
+            and self._links.probes.get(
+                (hello.firm, hello.server, offer.model, offer.probe, offer.successor), True
+            )
+        ]
+        return ServerStatus(
+            firm=hello.firm,
+            server=hello.server,
+            state="serving" if well else "silent" if well_at else "refused",
+            detail=self._objection,
+            models=[offer.model for offer in hello.offers],
+            bytes_in=self.bytes_in,
+            passes=report.passes,
+            scored=report.scored,
+            read=report.read,
+            answers=sum(wait.count for wait in waits),
+            waited_s=sum(wait.total_s for wait in waits),
+            stalls=sum(wait.stalls for wait in waits),
+            expires_at=self.identity.expires_at,
+            offers=offers,
+            cache=report.cache,
+            max_entries=hello.max_entries,
+            evaluations=hello.evaluations,
+            delays=self._delays,
+            taken=report.taken,
+            alarms=report.alarms,
+            false_alarms=report.false_alarms,
+            release=hello.release,
+            lacks=sorted(all_but(self.capabilities)),
+        )
+
+    def _carry(self) -> None:
+        for lane, (panel, _) in self._lanes.items():
+            if self._carriers[lane].carry():
+                panel.engine.want_batch()
+                self._links.on_work()
+        for lane in self._lanes:
+            self.publishers[lane].carry()
+
+    def _sample(self) -> None:
+        answered, self._answered = self._answered, None
+        if answered and answered in self._lanes.values() and self._report.quickest_s is not None:
+            panel, seat = answered
+            if (lag := panel.engine.lag(seat)) and lag.answer_s:
+                full = panel.engine.full_firm == panel.seats[seat].firm
+                self._delays = with_sample(self._delays, lag, self._report, full=full)
+
+    def _admit(self, hello: Hello) -> None:
+        name = f"{hello.firm}/{hello.server}"
+        if hello.firm != self.identity.name:
+            self.refuse(f"this certificate is {self.identity.name}'s, so it cannot answer for {hello.firm}")
+            return
+        self.capabilities = known(hello.capabilities)
+        if self.capabilities:
+            root = self._links.trust.credentials.firms_root.pem()
+            self.send(Welcome(self.capabilities, root * (Capability.TWINS in self.capabilities)))
+        rival = self._links.servers.get((hello.firm, hello.server))
+        if self._links.directory.greet(
+            self, hello, rival if rival and rival.quiet_s < _REPLACEABLE_S else None
+        ):
+            self.close("it is spare", flush=True)
+            return
+        if rival:
+            if rival.quiet_s < _REPLACEABLE_S:
+                self.refuse(f"{name} is already connected; give each server its own number")
+                return
+            rival.close("it has connected again")
+        _log.info("server joined", server=name)
+        self.hello, self.ponged_at = hello, self.heard_at
+        self._links.servers[hello.firm, hello.server] = self
+        self.ping()  # to time the link while it is empty
+        self._links.on_accused(hello.firm, hello.accused)
+        self._renew()
+        self.review()
+
+    def _sit(self, panel: Panel, hello: Hello, offer: Offer) -> None:
+        lane, seat = self._next_lane, next(self._links.ids)
+        self._next_lane += 1
+        self._lanes[lane] = panel, seat
+        self.frames.max_payload = link.MAX_ANSWER
+        banned = panel.roster.vocabulary.banned
+        self.send(Serve(lane, offer.model, None if banned == offer.vocabulary.banned else banned))
+        tell = self.send if Capability.PARTS in self.capabilities else None
+        carrier = self._carriers[lane] = Carrier(self.window, lane, tell)
+        self.publishers[lane] = Publisher(self.window, self.send, in_parts=tell is not None)
+        panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
+        panel.engine.note_twins(seat, self._linked)
+
+    def _object(self, objection: str, hello: Hello) -> None:
+        if objection and objection != self._objection:
+            _log.warning("server refused", server=f"{hello.firm}/{hello.server}", reason=objection)
+            self.send(Notice(objection))
+        self._objection = objection
+
+    def _renew(self) -> None:
+        if self.heard_at >= self._renew_at:
+            self._renew_at = self.heard_at + _RENEW_EVERY_S
+            if pem := self._links.trust.renewal(self.identity, self.public_key):
+                self.send(Certificate(pem))
+
+    def _run(self, errand: Coroutine[Any, Any, None]) -> None:
+        """One errand to the store at a time. A pin ends with another review, which finds the next."""
+        if self._errand:
+            errand.close()
+        else:
+            self._errand = asyncio.create_task(errand)
+
+    async def _pin(self, firm: str, server: int, model: str, probe: str, successor: str) -> None:
+        claim = firm, server, model, probe, successor
+        aliases = [x.model for x in self.hello.offers if x.successor == successor] if self.hello else []
+        try:
+            self._links.probes[claim] = await self._links.trust.pin(*claim, aliases)
+        except Exception as error:  # or the server would never be looked at again
+            _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
+            await asyncio.sleep(1.0)
+        self._errand = None
+        if not self.ended.done():
+            self.review()
+
+    async def _enrol(self, public_key: bytes) -> None:
+        try:
+            self.send(Certificate(await self._links.trust.enrol(self.identity, public_key)))
+            self.close("enrolled", flush=True)
+        except (ValueError, StoreError) as error:
+            self.refuse(str(error))

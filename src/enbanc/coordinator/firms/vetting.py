@@ -1,0 +1,138 @@
+"""Shares, through the store, which servers are in dispute and how much each one discloses.
+
+Until the store has a dispute, the firm's servers hold it, and tell every coordinator that could use them.
+"""
+
+import asyncio
+import math
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+import structlog
+
+from enbanc.coordinator.firms.hearings import Hearings
+from enbanc.coordinator.firms.links import DisputeCase, Links
+from enbanc.store import Store
+from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.wire.link import Accused, Recorded
+
+PERIOD_S = 0.25
+_FRESH_S = 1.0
+_MOST_HEARD = 64
+"""Of a server that is out already, so that a firm cannot fill the store with them."""
+_HEARSAY = "a coordinator has found this server in dispute, and its log says why"
+_DISSENT = "it scored a disputed position otherwise than most of its firm's servers"
+_log = structlog.get_logger()
+
+
+class Vetting:
+    def __init__(self, store: Store, links: Links) -> None:
+        self.hurry = asyncio.Event()
+        self.caps_changed = asyncio.Event()
+        self.informed = asyncio.Event()
+        """Set once the store has been read. No server may be seated before that."""
+        self._standings = Standings(store)
+        self._links = links
+        self._unsaved: dict[tuple[ServerId, int], str] = {}
+        """The reasons, by server and dispute."""
+        self._known: defaultdict[ServerId, set[int]] = defaultdict(set)
+        self._new_caps: dict[ServerId, Cap] = {}
+        """Those that the latest reading lacked."""
+        self._read_at = -math.inf
+        """When the latest reading that has ended was begun."""
+        self._read = asyncio.Event()
+        self._hearings = Hearings(links)
+        self._cases: asyncio.Queue[tuple[DisputeCase, dict[ServerId, int]]] = asyncio.Queue()
+        """Each with the numbers of its parties' disputes."""
+        self._acquitted: list[tuple[ServerId, int]] = []
+        links.on_dispute, links.on_accused = self._dispute, self._accuse
+
+    async def announce(self) -> None:
+        """For servers that have connected since. It is apart from `review`, which waits for the store."""
+        for server, number in self._unsaved:
+            self._tell(server.firm, Accused(server.number, number))
+
+    async def catch_up(self) -> None:
+        """Returns once we know every dispute that the store had a second before the call."""
+        since = time.monotonic() - _FRESH_S
+        if self._read_at < since:
+            _log.info("commits wait until the disputes have been read")
+        while self._read_at < since:
+            self.hurry.set()
+            self._read.clear()
+            await self._read.wait()
+
+    async def review(self) -> None:
+        links = self._links
+        for (server, number), reason in list(self._unsaved.items()):
+            await self._standings.dispute(server, reason, number, overrule=reason != _HEARSAY)
+            del self._unsaved[server, number]
+            self._tell(server.firm, Recorded(Accused(server.number, number)))
+        while self._acquitted and self._acquitted[0] not in self._unsaved:
+            await self._standings.acquit(*self._acquitted[0])
+            del self._acquitted[0]
+        began = time.monotonic()
+        stored = await self._standings.read(urgent=True)
+        links.suspend(self._reasons() | stored.disputes)
+        self._read_at = began
+        self._read.set()
+        present = {
+            ServerId(*server): Cap(hello.max_entries, hello.audits, frozenset(x.model for x in hello.offers))
+            for server, link in links.servers.items()
+            if (hello := link.hello)
+        }
+        links.expect(stored.caps | present)
+        self.informed.set()
+        self._new_caps = dict(present.items() - stored.caps.items())
+        if self._new_caps:
+            self.caps_changed.set()
+
+    async def save_caps(self) -> None:
+        """It is apart from `review`, for which commits wait."""
+        while self._new_caps:
+            await self._standings.note_cap(*self._new_caps.popitem())
+
+    async def hold_hearing(self) -> None:
+        """For the next dispute that was found here. A party that it does not acquit awaits the operator."""
+        case, numbers = await self._cases.get()
+        if ruling := await self._hearings.hold(case):
+            _log.info("a hearing has ended", faulty=" ".join(map(str, ruling.dissenters)) or "none was shown")
+            self._dispute(dict.fromkeys(ruling.dissenters - self._links.disputed.keys(), _DISSENT))
+            self._links.suspend(self._reasons() | self._links.disputed)
+            self._acquitted += [(server, numbers[server]) for server in ruling.acquitted]
+            self.hurry.set()
+
+    def _dispute(self, reasons: dict[ServerId, str], case: DisputeCase | None = None) -> None:
+        numbers = {server: secrets.randbits(63) for server in reasons}
+        for server, reason in reasons.items():
+            self._note(server, numbers[server], reason)
+        if case:
+            self._cases.put_nowait((case, numbers))
+
+    def _accuse(self, firm: str, accusations: Iterable[Accused]) -> None:
+        """Whoever hears of one saves it too, since its finder may die first."""
+        for accused in accusations:
+            server, number = ServerId(firm, accused.server), accused.dispute
+            if number in self._known[server]:
+                if (server, number) not in self._unsaved:
+                    self._tell(firm, Recorded(accused))
+            elif len(self._known[server]) < _MOST_HEARD or server not in self._links.disputed:
+                self._note(server, number, _HEARSAY)
+        self._links.suspend(self._reasons() | self._links.disputed)
+
+    def _note(self, server: ServerId, number: int, reason: str) -> None:
+        self._unsaved[server, number] = reason
+        self._known[server].add(number)
+        self._tell(server.firm, Accused(server.number, number))
+        self.hurry.set()
+
+    def _reasons(self) -> dict[ServerId, str]:
+        return {server: reason for (server, _), reason in self._unsaved.items()}
+
+    def _tell(self, firm: str, message: msgspec.Struct) -> None:
+        for (its_firm, _), server in self._links.servers.items():
+            if its_firm == firm:
+                server.send(message)

@@ -1,0 +1,1 @@
+"""What the firms' prefix caches keep, and who may reuse it."""

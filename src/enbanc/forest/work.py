@@ -1,0 +1,167 @@
+"""What a coordinator sends its workers: edits to the trees that they mirror."""
+
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+
+from enbanc.decoding.arrays import F64, I64, U8
+from enbanc.decoding.blend import EXACT, UNIFORM
+from enbanc.decoding.codes import UNIT
+from enbanc.forest import varint
+from enbanc.forest.errors import ProtocolError
+
+ADD, DROP, ADVANCE, CLOSE = range(4)
+"""An edit is four numbers: its kind, the node that it acts on, and two more.
+
+ADD      parent, child, token    a new draft
+DROP     node                    it and its descendants are no longer wanted
+ADVANCE  child of the root       its token is decided: it joins the trunk, and its rivals go
+CLOSE    root                    the session is over
+"""
+
+ABSENT, STANDBY, STAND_IN, HOME = range(4)
+"""A server's role in a session.
+
+ABSENT    its mirror does not hold the session
+STANDBY   it keeps the text's states. If it has no source it reads them, and scores a first token
+STAND_IN  it scores the session for now, as the home does
+HOME      it scores the session
+"""
+
+NO_SOURCE = 255
+
+MAX_NAMED = 64
+FOLLOW_UPS = ((128, 4), (128, 16), (2048, 32), ((1 << 31) - 1, MAX_NAMED))
+"""For each level from 2 on, the length of list that is asked for and the most tokens that are named.
+
+Level 1 is what the session's terms say. A firm cuts both down to its cap.
+"""
+LEVELS = 1 + len(FOLLOW_UPS)
+
+MAX_NODES = 1 << 21
+MAX_SLOTS = 1 << 17
+
+Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
+Int64 = Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
+
+
+class Terms(msgspec.Struct, frozen=True, array_like=True):
+    """All that a firm learns of a session besides its text."""
+
+    handle: Int64
+    room: Count
+    """The prompt's length plus `max_tokens`."""
+    k: Annotated[int, Meta(ge=1, lt=1 << 31)]
+    top_p: Annotated[int, Meta(ge=0, le=UNIT)]
+    key: Int64
+    heat: Annotated[int, Meta(ge=0, le=2 * UNIT)]
+    reach: Count
+    """Above 0 if tokens are proven. A first list then holds only entries within this factor of the best."""
+    audit: Annotated[int, Meta(ge=0, le=1)]
+    rebuild: Annotated[int, Meta(ge=EXACT, le=UNIFORM)] = EXACT
+    """A plain reconstruction that the firm is to apply to its own `top_k` before it ranks the row."""
+    top_k: Count = 0
+    frequency: Annotated[int, Meta(ge=-2 * UNIT, le=2 * UNIT)] = 0
+    presence: Annotated[int, Meta(ge=-2 * UNIT, le=2 * UNIT)] = 0
+    """The penalties. A firm ranks under them only where tokens are proven."""
+    prompt: Count = 0
+    """The prompt's length, if there are penalties. They count the tokens after it."""
+
+    def values(self) -> tuple[int, ...]:
+        return msgspec.structs.astuple(self)
+
+
+class Open(msgspec.Struct, frozen=True, array_like=True):
+    slot: Count
+    root: Count
+    terms: Terms
+    prefix: bytes
+    new: bool = False
+    """Whether the session has just come to the engine. Otherwise it is under way, and has moved here."""
+    carried: Count = 0
+    """How many bytes of the text have gone ahead, as `wire/texts.py` describes. `prefix` is the rest."""
+
+    @classmethod
+    def of(cls, slot: int, root: int, terms: Terms, prefix: I64, *, new: bool = False) -> "Open":
+        return cls(slot, root, terms, varint.pack(prefix), new)
+
+
+class Tagged(msgspec.Struct, frozen=True, array_like=True):
+    """This session may reuse, and be reused by, those with which it has a prefix-cache tag in common."""
+
+    handle: Int64
+    tags: Annotated[list[Int64], Meta(max_length=2)]
+    expendable: bool = False
+    """Once the session has ended, a full cache drops it before the others."""
+
+
+class FollowUp(msgspec.Struct, frozen=True, array_like=True):
+    """A node's next question: the list of that level, and the named tokens whether it holds them or not."""
+
+    node: Count
+    level: Annotated[int, Meta(ge=2, le=LEVELS)]
+    named: Annotated[list[Count], Meta(max_length=MAX_NAMED)]
+    """In order of importance, since a firm's cap may not cover them all."""
+
+
+class Work(msgspec.Struct, frozen=True, array_like=True):
+    """One step's changes, or with `mirror` a snapshot that starts a mirror afresh.
+
+    Tags are applied first, then opens, edits and follow-ups. A mirror that holds no session, and is to hold
+    none, is sent nothing, so its serials may jump.
+    """
+
+    serial: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+    mirror: Int64 | None
+    nodes: Annotated[int, Meta(ge=0, le=MAX_NODES)]
+    slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
+    opens: list[Open]
+    edits: bytes
+    follow_ups: list[FollowUp] = []
+    roles: bytes = b""
+    """For each slot, this server's role. Empty if it is the home of all."""
+    awaited: bool = False
+    """Whether the sender waits for an answer, even one with no lists."""
+    urgencies: bytes = b""
+    """For each slot, the worth of serving it first; see `pack_urgencies`. Empty if all are equal."""
+    tags: list[Tagged] = []
+    """Of the sessions that it opens, and of those that the mirror held if theirs have changed."""
+    skipped: Annotated[int, Meta(ge=0)] = 0
+    """How many serials since this mirror's last were never sent to it. Any other gap is a lost message."""
+    sources: bytes = b""
+    """For each slot, the twin from which to take its states, or `NO_SOURCE`. Empty if there is none."""
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @staticmethod
+    def decode(payload: bytes) -> "Work":
+        try:
+            return _DECODER.decode(payload)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise ProtocolError(f"malformed work: {error}") from None
+
+
+def unpack_roles(packed: bytes, slots: int, usual: int = HOME) -> U8:
+    """Or sources."""
+    if packed and len(packed) != slots:
+        raise ProtocolError("the roles are not one for each slot")
+    return np.frombuffer(packed or bytes([usual]) * slots, np.uint8)
+
+
+def pack_urgencies(urgencies: F64) -> bytes:
+    """One byte each, on a logarithmic scale. Coordinators' urgencies can be compared with each other."""
+    codes = np.searchsorted(_URGENCIES, urgencies)
+    return np.minimum(codes, len(_URGENCIES) - 1).astype(np.uint8).tobytes()
+
+
+def unpack_urgencies(packed: bytes, slots: int) -> F64:
+    if packed and len(packed) != slots:
+        raise ProtocolError("the urgencies are not one for each slot")
+    return np.asarray(_URGENCIES[np.frombuffer(packed, np.uint8)]) if packed else np.ones(slots)
+
+
+_URGENCIES = 2 ** (np.arange(256) / 8 - 14)
+_DECODER = msgspec.msgpack.Decoder(Work)

@@ -1,0 +1,128 @@
+"""What a gateway knows of the coordinators: where they are, and which firms they lack."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import NoReturn
+
+from enbanc.config import GatewayConfig
+from enbanc.domain.request import RequestError
+from enbanc.domain.roster import Roster
+from enbanc.domain.session import Session
+from enbanc.domain.settings import Reconstruction, Settings
+from enbanc.gateway.cluster.affinities import Affinities
+from enbanc.gateway.cluster.catalog import Catalog
+from enbanc.gateway.cluster.isolation import BEAT_S, Isolation
+from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.reading.hub import Hub
+from enbanc.store import Store, StoreError
+from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.wire.feeds import Feeds
+from enbanc.wire.identity.credentials import Credentials, Role
+from enbanc.wire.spans import Affinity
+
+_POLL_S = 0.25
+_RESTART_S = 10.0
+"""How long a new session waits for any coordinator at all. A restart takes less."""
+
+
+class Coordinators:
+    def __init__(self, store: Store, catalog: Catalog, hub: Hub, config: GatewayConfig) -> None:
+        credentials = Credentials(config.identity, Role.GATEWAY) if config.identity else None
+        self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all, credentials)
+        self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
+        self.affinities = Affinities(store, catalog, self.feeds)
+        self._store = store
+        self._catalog = catalog
+        self._hub = hub
+        self._roster = ""
+        self._caps: dict[ServerId, Cap] = {}
+        self._silent: dict[str, list[str]] = {}
+        self._paused: dict[str, list[str]] = {}
+        self._changed = asyncio.Event()
+
+    @property
+    def isolated(self) -> bool:
+        return bool(self.isolation.cause)
+
+    @property
+    def able(self) -> int:
+        """How many coordinators could start a session on the current roster now."""
+        if self.feeds.absent(self._roster):
+            return 0
+        return sum(status.absent.get(self._roster) == [] for status in self.feeds.statuses)
+
+    def waiting_for(self, session: Session) -> list[str]:
+        return self.feeds.waiting_for(session.id, session.roster, session.owner) if session.open else []
+
+    def place(self, session: Session) -> int | None:
+        return self.feeds.place(session.id) if session.open else None
+
+    async def choose(self, roster: str, patience_s: float, affinity: Affinity | None) -> str:
+        """The owner for a new session, once every firm of its roster can answer."""
+        await self._until(lambda: self.feeds.absent(roster) is not None, _RESTART_S)
+        await self._until(lambda: self.feeds.absent(roster) == [], patience_s)
+        if firms := self.feeds.absent(roster):
+            message = f"every firm must answer, and there is no answer from {', '.join(firms)}"
+            raise ApiError(503, "firm_unavailable", message, retry_after=2)
+        owner = self.feeds.choose(roster, affinity)
+        if owner is None:
+            raise ApiError(503, "coordinator_unavailable", "no coordinator is running", retry_after=5)
+        return owner
+
+    def require_disclosure(self, roster: Roster, settings: Settings) -> None:
+        """Refuse a plain `k` above a firm's cap. A firm's cap is its most generous server's, even if away."""
+        if settings.reconstruction is Reconstruction.EXACT:
+            return
+        caps: dict[str, int] = {}
+        for status in self.feeds.statuses:
+            for server in status.servers:
+                if server.state != "refused" and server.firm in roster.firms:
+                    caps[server.firm] = max(caps.get(server.firm, 0), server.max_entries)
+        members = {(member.firm, member.model) for member in roster.members}
+        for (firm, _), known in self._caps.items():
+            if any((firm, model) in members for model in known.models):
+                caps[firm] = max(caps.get(firm, 0), known.max_entries)
+        cap, firm = min(((cap, firm) for firm, cap in caps.items()), default=(settings.k, ""))
+        if settings.k > cap:
+            reason = f"{firm} discloses no more; `exact` gives the full blend at any k"
+            raise RequestError(
+                f"k can be at most {cap:,} under `{settings.reconstruction}`, as {reason}", "k"
+            )
+
+    async def discover(self) -> NoReturn:
+        """Follow whichever coordinators the store lists. While it is away, keep those already known."""
+        try:
+            while True:
+                with contextlib.suppress(StoreError, ApiError):
+                    self.feeds.follow(found.address for found in await self._store.registry.coordinators())
+                    self.isolation.heard()
+                    self._roster = (await self._catalog.current()).id
+                    self._caps = (await Standings(self._store).read()).caps
+                await asyncio.sleep(_POLL_S)
+        finally:
+            await self.feeds.close()
+
+    async def beat(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(BEAT_S)
+            self.isolation.beat()
+            self.feeds.tell_spenders()
+
+    async def _until(self, condition: Callable[[], bool], timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    self._changed.clear()
+                    await self._changed.wait()
+
+    def _on_status(self) -> None:
+        self._changed.set()
+        if any(not feed.quiet_s for feed in self.feeds.live):
+            self.isolation.heard()
+        silent = {roster: firms for roster, firms in self.feeds.silent.items() if firms}
+        paused = {name: firms for status in self.feeds.statuses for name, firms in status.paused.items()}
+        if silent != self._silent:
+            self._hub.wake_all()
+        self._hub.wake(name for name in paused | self._paused if paused.get(name) != self._paused.get(name))
+        self._silent, self._paused = silent, paused

@@ -1,0 +1,65 @@
+"""What the store has lost, for the status. Gateways tell each other through the store, if it lets them."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Sequence
+from typing import NoReturn
+
+import structlog
+
+from enbanc.store import Damaged, Store, StoreError
+from enbanc.store.integrity.checking import losses, record, recorded
+
+_CHECK_EVERY_S = 3600.0
+_RECHECK_S = 60.0
+_LEAST_GAP_S = 5.0
+_REST = 9
+"""A check rests this many times as long as it works."""
+_MOST = 10
+
+
+def problem(findings: Sequence[str]) -> str:
+    more = ", and more" * (len(findings) > _MOST)
+    return f"The store is damaged: {'; '.join(findings[:_MOST])}{more}. Run: enbanc store repair"
+
+
+class DamageWatch:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._met: dict[str, None] = {}
+        """What requests have met, and the store's record may lack."""
+        self._hurry = asyncio.Event()
+
+    def note(self, error: Damaged) -> None:
+        if str(error) not in self._met and len(self._met) <= _MOST:
+            structlog.get_logger().error("the store is damaged", reason=str(error))
+            self._met[str(error)] = None
+            self._hurry.set()
+
+    async def problems(self) -> list[str]:
+        findings = list(dict.fromkeys([*self._met, *await recorded(self._store.database)]))
+        return [problem(findings)] if findings else []
+
+    async def watch(self) -> NoReturn:
+        """Checks the whole store, so that a loss is found while a copy still holds it."""
+        wait_s = _RECHECK_S
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(wait_s * random.uniform(0.5, 1)):
+                    await self._hurry.wait()
+            self._hurry.clear()
+            wait_s = _RECHECK_S
+            with contextlib.suppress(StoreError):
+                if not await self._check():
+                    wait_s = _CHECK_EVERY_S
+            await asyncio.sleep(_LEAST_GAP_S)
+
+    async def _check(self) -> list[str]:
+        database, met = self._store.database, list(self._met)
+        if met and not await recorded(database):  # A large store takes minutes to check.
+            await record(database, met)
+        findings = [str(loss.error()) for loss in await losses(database, rest=_REST)] or met
+        await record(database, findings)
+        self._met = {each: None for each in self._met if each not in met}
+        return findings

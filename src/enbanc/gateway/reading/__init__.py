@@ -1,0 +1,1 @@
+"""From saved sessions to what their users read."""

@@ -1,0 +1,89 @@
+"""What one reader of a session is told, whichever protocol carries it."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncGenerator, Callable
+
+from enbanc.domain.events import Commit, Done, Paused, Resumed
+from enbanc.domain.text import TextStream
+from enbanc.gateway.http.replies import store_damaged
+from enbanc.gateway.masking.revealing import RevealedStream
+from enbanc.gateway.reading.hub import Tail
+from enbanc.wire.feeds import Feeds
+
+_MOST_TOKENS = 1024
+"""In one event, so that a backlog makes no line too long for a client's buffer."""
+_STATUS_LAG_S = 0.5
+"""Tokens can show that a firm is back before its coordinator's status does."""
+
+
+class Heartbeat:
+    """There has been nothing to say for a while."""
+
+
+Event = Commit | Paused | Resumed | Done | Heartbeat
+
+
+async def events(
+    session: str,
+    roster: str,
+    tail: Tail,
+    text: TextStream,
+    feeds: Feeds,
+    after: int,
+    heartbeat_s: float,
+    leave: Callable[[], bool],
+) -> AsyncGenerator[Event, None]:
+    """The session from output token `after` to its end, or until it is time to `leave`.
+
+    Nothing is queued for the reader: whatever was committed while it was busy is one event.
+    """
+    said: list[str] = []
+    spoke_at, resumed_at = time.monotonic(), -math.inf
+    while not leave():
+        if text.count < after:
+            text.feed(tail.tokens[text.count : after])
+        start = text.count
+        fresh = [] if text.finish_reason else tail.tokens[start : start + _MOST_TOKENS].tolist()
+        finish_reason = text.finish_reason or tail.finish_reason
+        waiting = [] if finish_reason else feeds.waiting_for(session, roster)
+        # A coordinator that has just started names no firm yet, which is no reason to say resumed.
+        if said and (fresh or (not waiting and feeds.absent(roster) == [])):
+            said, resumed_at = [], time.monotonic()
+            yield Resumed()
+        elif fresh:
+            taken, released = text.feed(fresh)
+            yield Commit(start, fresh[:taken], released)
+        elif finish_reason:
+            unknown = text.unknown_placeholders() if isinstance(text, RevealedStream) else []
+            yield Done(finish_reason, start, text.held, tail.failure, unknown)
+            return
+        elif tail.damaged:
+            raise store_damaged()
+        elif waiting and waiting != said and _is_current(waiting, feeds, time.monotonic() - resumed_at):
+            said = waiting
+            yield Paused(waiting)
+        elif time.monotonic() - spoke_at >= heartbeat_s:
+            yield Heartbeat()
+        else:
+            await (_wait(tail, resumed_at + _STATUS_LAG_S) if waiting and waiting != said else tail.wait())
+            continue
+        spoke_at = time.monotonic()
+
+
+async def _wait(tail: Tail, until: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(until - time.monotonic()):
+            await tail.wait()
+
+
+def _is_current(waiting: list[str], feeds: Feeds, resumed_s: float) -> bool:
+    """Tokens that a firm scored before it left may be committed long after, and do not show that it is back.
+
+    A coordinator tells of a server that joins before it can have any answer from it.
+    """
+    return resumed_s > _STATUS_LAG_S or not set(waiting) <= {
+        server.firm for status in feeds.statuses for server in status.servers
+    }

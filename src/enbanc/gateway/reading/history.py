@@ -1,0 +1,126 @@
+"""A user's history: lists, searches, and the chore that keeps the store's search index up to date."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import AsyncIterator
+from itertools import chain
+from typing import NoReturn
+
+import structlog
+
+from enbanc.chores import describe
+from enbanc.domain.layouts import without_layout
+from enbanc.domain.search import Match, distinct_words, first_match, fold, query_words
+from enbanc.domain.session import Session, Transcript
+from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.limits.shares import visit
+from enbanc.gateway.reading.sessions import SessionService
+from enbanc.store import Store, StoreError
+from enbanc.store.integrity.inventory import apart
+from enbanc.store.tables.search import Unread
+
+_AT_ONCE = 16
+"""Whole sessions in memory for one request. The longest kind takes about 1 MB."""
+_INDEX_EVERY_S = 5.0
+_REST = 4
+"""The chore rests this many times as long as it worked."""
+_log = structlog.get_logger()
+
+
+class History:
+    def __init__(self, store: Store, sessions: SessionService) -> None:
+        self._store = store
+        self._sessions = sessions
+
+    async def find(
+        self, user: str, query: str, most: int, *, before: str | None, matter: str | None
+    ) -> AsyncIterator[tuple[Session, Match | None]]:
+        """Up to `most` of the user's sessions that hold every word of the query, newest first."""
+        if not (words := query_words(query)):
+            for left in range(most, 0, -_AT_ONCE):
+                found = await self._store.history.history(
+                    user, limit=min(left, _AT_ONCE), before=before, matter=matter
+                )
+                for session in found:
+                    yield session, None
+                if len(found) < _AT_ONCE:
+                    return
+                before, found = found[-1].id, []
+                await visit().pace()
+            return
+        scan = self._store.search.scan(user, words, before=before, matter=matter)
+        while most and not scan.done:
+            await visit().pace()
+            candidates = await scan.step()
+            while most and candidates:
+                await visit().pace()
+                count = min(most, _AT_ONCE)
+                hits, candidates = await self._confirm(candidates[:count], words), candidates[count:]
+                most -= len(hits)
+                for hit in hits:
+                    yield hit
+
+    async def index(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_INDEX_EVERY_S * random.uniform(0.5, 1.5))  # gateways seldom coincide
+            with contextlib.suppress(StoreError):
+                await self.index_unread()
+
+    async def index_unread(self) -> None:
+        """Gives the index every ended session that it lacks. A search reads those itself, more slowly."""
+        last: Unread | None = None
+        while unread := await self._store.search.unread(last, _AT_ONCE):
+            began, last = time.monotonic(), unread[-1]
+            by_id, read = {each.session: each for each in unread}, []
+            parts, _ = await apart(self._read, list(by_id))
+            for transcript in chain(*parts):
+                session = transcript.session
+                # Another gateway may be able to load its tokenizer.
+                if (output := await self._output(transcript)) is not None:
+                    read.append(
+                        (by_id[session.id], distinct_words(f"{session.matter} {_asked(session)}{output}"))
+                    )
+            await self._store.search.add(read)
+            await asyncio.sleep(min(_REST * (time.monotonic() - began), _INDEX_EVERY_S))
+
+    async def _confirm(self, candidates: list[str], words: list[str]) -> list[tuple[Session, Match | None]]:
+        hits = []
+        for transcript in sorted(
+            await self._read(candidates), key=lambda each: candidates.index(each.session.id)
+        ):
+            session = transcript.session
+            text = _asked(session) + (await self._output(transcript) or "")
+            folded = fold(f"{session.matter} {text}")
+            if all(word in folded for word in words):
+                own = text if session.messages else text[session.clause_start :]
+                hits.append((session, first_match(own, words) or first_match(text, words)))
+        return hits
+
+    async def _read(self, sessions: list[str]) -> list[Transcript]:
+        """All but those whose records cannot be decoded."""
+        try:
+            return await self._store.history.read_many(sessions)
+        except StoreError:
+            raise
+        except Exception as error:
+            if len(sessions) > 1:
+                return [found for each in sessions for found in await self._read([each])]
+            _log.error("a session's record cannot be read", session=sessions[0], error=describe(error))
+            return []
+
+    async def _output(self, transcript: Transcript) -> str | None:
+        """None if its tokenizer will not load, or lacks one of its tokens."""
+        try:
+            return await self._sessions.text(transcript)
+        except (ApiError, IndexError):
+            return None
+
+
+def _asked(session: Session) -> str:
+    """The user's own words, with none of a template's or layout's. An assistant's last message runs on."""
+    if not session.messages:
+        return session.prompt_text
+    text = "\n\n".join(without_layout(session.messages))
+    return text if session.messages[-1].role == "assistant" else f"{text}\n\n"

@@ -1,0 +1,117 @@
+"""What can be done with a session that exists, apart from how any route spells it."""
+
+import time
+from collections import Counter
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import aclosing, asynccontextmanager
+
+from enbanc.config import GatewayConfig
+from enbanc.domain.request import RequestError
+from enbanc.domain.session import Session, Transcript
+from enbanc.gateway.cluster.catalog import Catalog
+from enbanc.gateway.cluster.coordinators import Coordinators
+from enbanc.gateway.http.replies import ApiError, no_such_session
+from enbanc.gateway.reading.events import Event, events
+from enbanc.gateway.reading.hub import Hub, Tail
+from enbanc.store import Store, User
+
+Events = AsyncGenerator[Event, None]
+
+
+class SessionService:
+    def __init__(
+        self, config: GatewayConfig, store: Store, catalog: Catalog, hub: Hub, coordinators: Coordinators
+    ) -> None:
+        self._config = config
+        self._store = store
+        self._catalog = catalog
+        self._hub = hub
+        self._coordinators = coordinators
+        self._feeds = coordinators.feeds
+        self._streams: Counter[str] = Counter()
+
+    async def get(self, user: User, session_id: str) -> Session:
+        session = await self._store.sessions.get(session_id)
+        if session is None or session.user != user.id:
+            raise no_such_session()
+        return session
+
+    async def read(self, user: User, session_id: str) -> Transcript:
+        transcript = await self._store.sessions.read(session_id)
+        if transcript is None or transcript.session.user != user.id:
+            raise no_such_session()
+        return transcript
+
+    async def is_masked(self, user: User, session_id: str) -> bool:
+        """False too if it is missing or is someone else's."""
+        session = await self._store.sessions.get(session_id)
+        return session is not None and session.user == user.id and session.masking is not None
+
+    async def text(self, transcript: Transcript) -> str:
+        """What a stream has said by the end of the transcript."""
+        stream = await self._catalog.text_stream(transcript.session)
+        return stream.feed(transcript.tokens).text + ("" if transcript.session.open else stream.held)
+
+    async def cancel(self, user: User, session_id: str) -> None:
+        if (await self.get(user, session_id)).open:
+            await self._store.sessions.cancel(session_id)
+            self.closed(session_id)
+
+    async def delete(self, session_id: str) -> None:
+        """Erase a session, whoever owns it."""
+        if not await self._store.sessions.delete(session_id):
+            raise no_such_session()
+        self.closed(session_id, deleted=True)
+
+    @asynccontextmanager
+    async def follow(self, user: User, session_id: str, after: int) -> AsyncIterator[Events]:
+        """The session's events, for a client that can resume. Every refusal comes on entering."""
+        if self._streams[user.id] >= self._config.max_sessions:
+            raise ApiError(429, "too_many_streams", "close some of your streams first", retry_after=5)
+        with self._hub.follow(session_id) as tail:
+            self._streams[user.id] += 1
+            try:
+                async with aclosing(await self._resume(user, session_id, tail, after)) as stream:
+                    yield stream
+            finally:
+                self._streams[user.id] -= 1
+
+    @asynccontextmanager
+    async def follow_new(self, session: Session, *, resumable: bool = False) -> AsyncIterator[Events]:
+        """The events of a session that this request started. The hub fetches any that it missed."""
+        with self._hub.follow(session.id) as tail:
+            async with aclosing(await self._events(session, tail, 0, resumable=resumable)) as stream:
+                yield stream
+
+    async def _resume(self, user: User, session_id: str, tail: Tail, after: int) -> Events:
+        """Apart from `follow`, so that a stream does not keep its session's prompt in memory."""
+        transcript = await self.read(user, session_id)
+        session = transcript.session
+        last = session.settings.max_tokens if session.open else session.count
+        if after > last:
+            raise RequestError(f"after can be at most {last} for this session", "after")
+        tail.absorb(transcript)
+        return await self._events(session, tail, after, resumable=True)
+
+    async def _events(self, session: Session, tail: Tail, after: int, *, resumable: bool) -> Events:
+        text = await self._catalog.text_stream(session)
+
+        known, heard_at = 0, time.monotonic()
+
+        def leave() -> bool:
+            nonlocal known, heard_at
+            if resumable:
+                return self._hub.draining or self._coordinators.isolated
+            if not self._coordinators.isolated or len(tail.tokens) > known or text.count < known:
+                known, heard_at = len(tail.tokens), time.monotonic()
+            elif time.monotonic() - heard_at > self._config.store_wait_s:
+                raise self._coordinators.isolation.refusal()  # or heartbeats would keep its client for ever
+            return self._hub.closing
+
+        return events(
+            session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave
+        )
+
+    def closed(self, session_id: str, *, deleted: bool = False) -> None:
+        self._feeds.cancel(session_id, deleted=deleted)
+        self._hub.check([session_id])

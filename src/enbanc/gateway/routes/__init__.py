@@ -1,0 +1,1 @@
+"""The native API's handlers: for users, the admin and monitors."""

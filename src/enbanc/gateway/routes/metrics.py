@@ -1,0 +1,171 @@
+"""Prometheus metrics: the gateway's own, and those that coordinators report on their feeds."""
+
+from collections.abc import Callable, Iterable, Iterator
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from enbanc.gateway.limits.admission import Admission
+from enbanc.gateway.limits.shares import Shares
+from enbanc.gateway.reading.hub import Hub
+from enbanc.wire.feed import Status
+from enbanc.wire.feeds import Feeds
+
+_LINK_TOTALS = {
+    "bytes_in": ("bytes_in", "Bytes from the server."),
+    "answers": ("answers", "Answers from the server."),
+    "waited_s": ("wait_seconds", "The time from asking to its next answer, summed over the answers."),
+    "stalls": ("stalls", "Waits that were much longer than is usual for the server."),
+}
+_SERVER_TOTALS = {
+    "taken": "Tokens whose states a server got from its twins.",
+    "alarms": "Times that a server reported a twin as frozen.",
+    "false_alarms": "Those after which it heard from the twin within 0.1 s.",
+    "passes": "Passes that the server has run.",
+    "scored": "Tokens that the server has scored.",
+    "read": "Prefix tokens that the server has read without scoring them.",
+}
+_CACHE_GAUGES = {
+    "kept": ("cache_tokens", "Tokens kept for ended sessions and published precedents."),
+    "published": ("published_tokens", "Tokens kept for published precedents."),
+    "warm_precedents": ("warm_precedents", "Published precedents that the server has read."),
+    "cold_precedents": ("cold_precedents", "Those that it has yet to read, or has no room for."),
+}
+
+
+class Metrics(Collector):
+    def __init__(self, hub: Hub, feeds: Feeds, admission: Admission, shares: Shares) -> None:
+        self.expiries: dict[str, Callable[[], float]] = {}
+        """When each of this gateway's own certificates expires."""
+        self._admission = admission
+        self._shares = shares
+        self._hub = hub
+        self._feeds = feeds
+        self.registry = CollectorRegistry()
+        self.requests = Counter(
+            "enbanc_http_requests", "Requests answered.", ["route", "status"], registry=self.registry
+        )
+        self.start_seconds = Histogram(
+            "enbanc_start_seconds",
+            "From a request to its durable session, queueing included.",
+            buckets=(0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30),
+            registry=self.registry,
+        )
+        ProcessCollector(registry=self.registry)
+        self.registry.register(self)
+
+    def collect(self) -> Iterator[Metric]:
+        statuses = self._feeds.statuses
+        yield GaugeMetricFamily("enbanc_streams", "Streams open on this gateway.", self._hub.readers)
+        yield CounterMetricFamily(
+            "enbanc_stream_repairs",
+            "Times that a stream was caught up from the store.",
+            self._hub.store_reads,
+        )
+        yield GaugeMetricFamily(
+            "enbanc_queued", "Requests waiting for a place here.", self._admission.waiting
+        )
+        yield CounterMetricFamily(
+            "enbanc_held_back_seconds",
+            "Time that users over their share have waited.",
+            self._shares.held_back_s,
+        )
+        yield GaugeMetricFamily("enbanc_coordinators", "Coordinators that this gateway hears.", len(statuses))
+        yield from _coordinators(statuses)
+        yield from _firms(statuses)
+        yield from _servers(statuses)
+        yield from _caches(statuses)
+        yield _certificates(statuses, {name: expiry() for name, expiry in self.expiries.items()})
+
+
+def paused(statuses: Iterable[Status]) -> int:
+    """The sessions of rosters that lack a firm, and those paused for a reason of their own."""
+    total = 0
+    for status in statuses:
+        lacking = sum(count for roster, count in status.rosters.items() if status.silent.get(roster))
+        total += min(status.sessions, lacking + len(status.paused))
+    return total
+
+
+def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
+    sessions = GaugeMetricFamily("enbanc_sessions", "Open sessions.", labels=["coordinator"])
+    for status in statuses:
+        sessions.add_metric([status.coordinator], status.sessions)
+    yield sessions
+    yield GaugeMetricFamily("enbanc_sessions_paused", "Sessions that wait for a firm.", paused(statuses))
+    lag = GaugeMetricFamily("enbanc_lag_seconds", "How long work waits for the loop.", labels=["coordinator"])
+    moved = CounterMetricFamily(
+        "enbanc_sessions_moved",
+        "Sessions that the coordinator took over, by what was wrong with their owner.",
+        labels=["coordinator", "reason"],
+    )
+    for status in statuses:
+        lag.add_metric([status.coordinator], status.lag_s)
+        for reason, count in status.moved.items():
+            moved.add_metric([status.coordinator, reason], count)
+    yield from (lag, moved)
+    for name in sorted({name for status in statuses for name in status.counters}):
+        counter = CounterMetricFamily(
+            f"enbanc_engine_{name}", f"The coordinator's count of {name}.", labels=["coordinator"]
+        )
+        for status in statuses:
+            counter.add_metric([status.coordinator], status.counters.get(name, 0))
+        yield counter
+
+
+def _firms(statuses: list[Status]) -> Iterator[Metric]:
+    lacked = [{firm for firms in status.silent.values() for firm in firms} for status in statuses]
+    connected = {server.firm for status in statuses for server in status.servers}
+    silent = GaugeMetricFamily(
+        "enbanc_firm_silent", "Whether no coordinator hears the firm.", labels=["firm"]
+    )
+    for firm in sorted(connected.union(*lacked)):
+        silent.add_metric([firm], all(firm in firms for firms in lacked))
+    yield silent
+
+
+def _certificates(statuses: list[Status], expiries: dict[str, float]) -> Metric:
+    for status in statuses:
+        expiries[status.coordinator] = status.expires_at
+        expiries.update({f"{server.firm}/{server.server}": server.expires_at for server in status.servers})
+    gauge = GaugeMetricFamily("enbanc_certificate_expiry_seconds", "In Unix time.", labels=["name"])
+    for name, expires_at in expiries.items():
+        if expires_at:
+            gauge.add_metric([name], expires_at)
+    return gauge
+
+
+def _caches(statuses: list[Status]) -> Iterator[Metric]:
+    caches = {(each.firm, str(each.server)): each.cache for status in statuses for each in status.servers}
+    for field, (name, meaning) in _CACHE_GAUGES.items():
+        gauge = GaugeMetricFamily(f"enbanc_server_{name}", meaning, labels=["firm", "server"])
+        for server, cache in caches.items():
+            gauge.add_metric(server, getattr(cache, field))
+        yield gauge
+
+
+def _servers(statuses: list[Status]) -> Iterator[Metric]:
+    labels = ["coordinator", "firm", "server"]
+    up = GaugeMetricFamily("enbanc_server_up", "Whether a connected server is serving.", labels=labels)
+    links = {
+        field: CounterMetricFamily(f"enbanc_server_{name}", meaning, labels=labels)
+        for field, (name, meaning) in _LINK_TOTALS.items()
+    }
+    totals: dict[tuple[str, str, str], int] = {}
+    for status in statuses:
+        for server in status.servers:
+            name = (server.firm, str(server.server))
+            up.add_metric([status.coordinator, *name], server.state == "serving")
+            for field, counter in links.items():
+                counter.add_metric([status.coordinator, *name], getattr(server, field))
+            for total in _SERVER_TOTALS:  # Every coordinator hears the same total, some a little later.
+                totals[total, *name] = max(totals.get((total, *name), 0), getattr(server, total))
+    yield up
+    yield from links.values()
+    for total, meaning in _SERVER_TOTALS.items():
+        counter = CounterMetricFamily(f"enbanc_server_{total}", meaning, labels=labels[1:])
+        for (which, *server_labels), value in totals.items():
+            if which == total:
+                counter.add_metric(server_labels, value)
+        yield counter

@@ -1,0 +1,69 @@
+"""The routes that monitors ask."""
+
+import msgspec
+from aiohttp import web
+from prometheus_client import Metric, generate_latest
+from prometheus_client.registry import Collector
+
+from enbanc.gateway.context import GATEWAY, caller
+from enbanc.gateway.http.replies import ApiError, reply
+
+routes = web.RouteTableDef()
+
+_OPERATOR = "operator"
+"""The firm of the operator's own users, such as Prometheus."""
+_FOR_ANY_KEY = (
+    "enbanc_coordinators",
+    "enbanc_firm_silent",
+    "enbanc_server_up",
+    "enbanc_certificate_expiry_seconds",
+)
+"""What no request moves. On a quiet cluster, any count of work, bytes or time measures one lawyer's draft."""
+
+
+class _ForAnyKey(Collector):
+    def __init__(self, whole: Collector) -> None:
+        self._whole = whole
+
+    def collect(self) -> list[Metric]:
+        return [metric for metric in self._whole.collect() if metric.name in _FOR_ANY_KEY]
+
+
+class Health(msgspec.Struct):
+    """`coordinators` counts those that hear from every firm."""
+
+    ready: bool
+    coordinators: int
+    status: str = "ok"
+
+
+@routes.get("/health")
+async def health(request: web.Request) -> web.Response:
+    """Answers from memory, so that it tells of this process alone. `ready` tells of the rest.
+
+    Load balancers ask it. It fails only while this gateway is cut off, or they would drop every one.
+    """
+    coordinators = request.app[GATEWAY].coordinators
+    if coordinators.isolated:
+        raise coordinators.isolation.refusal()
+    return reply(Health(coordinators.able > 0, coordinators.able))
+
+
+@routes.get("/ready")
+async def ready(request: web.Request) -> web.Response:
+    gateway = request.app[GATEWAY]
+    if not (able := gateway.coordinators.able):
+        raise ApiError(503, "not_ready", "no coordinator hears from every firm")
+    if not any(status.fit for status in gateway.coordinators.feeds.statuses):
+        raise ApiError(503, "not_ready", "every coordinator lacks the store or processor time")
+    if not gateway.admission.has_room(""):
+        raise ApiError(503, "not_ready", "the cluster has as many open sessions as it takes")
+    return reply(Health(True, able))
+
+
+@routes.get("/metrics")
+async def metrics(request: web.Request) -> web.Response:
+    user, registry = await caller(request), request.app[GATEWAY].metrics.registry
+    trusted = user.admin or user.firm == _OPERATOR
+    text = generate_latest(registry if trusted else _ForAnyKey(registry))
+    return web.Response(body=text, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})

@@ -1,0 +1,247 @@
+"""From a request to durable sessions that a coordinator is working on.
+
+Each write carries its own conditions, so it is safe however late or often it lands: see `Sessions.create`.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar
+from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
+
+from enbanc.config import GatewayConfig
+from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, seed_of
+from enbanc.domain.session import NewSession, Session
+from enbanc.domain.turn import today
+from enbanc.gateway.cluster.catalog import Catalog, Entry
+from enbanc.gateway.cluster.coordinators import Coordinators
+from enbanc.gateway.cluster.outage import outwait
+from enbanc.gateway.http.replies import ApiError, StoreAway, invalid_key
+from enbanc.gateway.limits.admission import Admission
+from enbanc.gateway.masking import previews
+from enbanc.gateway.masking.masker import Context
+from enbanc.gateway.reading.sessions import SessionService
+from enbanc.gateway.routes.metrics import Metrics
+from enbanc.gateway.starting import idempotency
+from enbanc.gateway.starting.proposals import Draft, Drafts
+from enbanc.store import RosterRetired, Store, StoreError, User
+from enbanc.store.errors import KeyRevoked
+from enbanc.store.tables.scopes import Change
+from enbanc.store.tables.sessions import Conditions, Outdated, new_id, scopes_of
+
+_LAST_WRITES_S = 2.0
+_TURN_S = 5.0
+"""Bounded, or in an outage each request would wait out the patience of all those before it."""
+_Result = TypeVar("_Result")
+_Started = tuple[Session, bool]
+Ask = Callable[[bool], list[SessionRequest]]
+"""Gives a request's sessions, told whether the roster has a chat template. They have one matter and mask."""
+
+
+@dataclass
+class Asker:
+    """One HTTP request, however often its handler runs."""
+
+    user: User
+    key_id: str
+    idempotency_key: str | None = None
+    deletions: int | None = None
+    """How many sessions with that key had been deleted when it came."""
+
+
+@dataclass
+class _Write:
+    id: str
+    new: NewSession
+    conditions: Conditions
+
+
+class Intake:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        store: Store,
+        catalog: Catalog,
+        coordinators: Coordinators,
+        admission: Admission,
+        sessions: SessionService,
+        metrics: Metrics,
+    ) -> None:
+        self.limits = Limits(
+            prompt_tokens=config.max_prompt_tokens, output_tokens=config.max_output_tokens, k=config.max_k
+        )
+        self._config = config
+        self._store = store
+        self._catalog = catalog
+        self._coordinators = coordinators
+        self._admission = admission
+        self._sessions = sessions
+        self._metrics = metrics
+        self._drafts = Drafts(store, catalog, self.limits)
+        self._writing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._errands: set[asyncio.Task[Any]] = set()
+
+    async def start(self, asker: Asker, request: SessionRequest) -> _Started:
+        """The durable session, and whether it is new rather than an earlier one with this key."""
+        earlier = await self._earlier(asker)
+        session, created = (earlier, False) if earlier else (await self._start(asker, lambda _: [request]))[0]
+        if not created:
+            idempotency.require_same(request, session)
+        return session, created
+
+    async def start_all(self, asker: Asker, ask: Ask) -> list[Session]:
+        """Starts them all on one roster, or leaves none behind."""
+        return [session for session, _ in await self._start(asker, ask)]
+
+    async def preview(self, user: User, request: SessionRequest) -> previews.Preview:
+        """The masking of the session that a request with a `mask` would start."""
+        context = await self._drafts.context(user, request)
+        assert context
+        draft = await self._drafts.draw_up(user, dated(request), await self._catalog.current(), context)
+        return previews.of((await draft.finish())[0], context.read.version)
+
+    def abandon(self, user: User, session_id: str) -> None:
+        """Cancel a session soon, whatever becomes of the request that asks."""
+        self._errand(outwait(lambda: self._sessions.cancel(user, session_id), math.inf))
+
+    async def close(self, patience_s: float) -> None:
+        """Nobody else knows of the errands, so they get that long to outlast an outage."""
+        if self._errands:
+            await asyncio.wait(self._errands, timeout=max(patience_s, _LAST_WRITES_S))
+        for errand in self._errands:
+            errand.cancel()
+        self._drafts.close()
+
+    async def _earlier(self, asker: Asker) -> Session | None:
+        if (key := asker.idempotency_key) is None:
+            return None
+        earlier, deletions = await self._store.sessions.under_key(asker.user.id, key)
+        if asker.deletions is None:
+            asker.deletions = deletions
+        return earlier
+
+    async def _start(self, asker: Asker, ask: Ask) -> list[_Started]:
+        """The usual request does not read the roster, since the write itself finds a newer one."""
+        if asker.user.admin:
+            raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
+        entry = self._catalog.latest
+        if entry is None or not self._is_clear(asker.user, entry):
+            entry = await self._catalog.current()
+        while True:
+            try:
+                return await self._start_on(entry, asker, ask(entry.roster.vocabulary.chat))
+            except RosterRetired:
+                entry = await self._catalog.current()
+            except (RequestError, ApiError) as error:
+                if isinstance(error, StoreAway) or getattr(error, "status", 400) in (401, 429):
+                    raise
+                tried, entry = entry, await self._catalog.current()
+                if entry.id == tried.id:
+                    raise
+
+    def _is_clear(self, user: User, entry: Entry) -> bool:
+        return self._admission.has_room(user.id) and self._coordinators.feeds.absent(entry.id) == []
+
+    async def _start_on(self, entry: Entry, asker: Asker, asked: list[SessionRequest]) -> list[_Started]:
+        user, date, began = asker.user, today(), time.monotonic()
+        self._admission.refuse_if_full(user.id)  # before paying to tokenize
+        digest = idempotency.digest(asked[0]) if asker.idempotency_key else b""
+        writes: dict[str, _Write] = {}
+        started = []
+        try:
+            context = await self._drafts.context(user, asked[0])
+            drafts: list[Draft] = []
+            for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
+                draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
+                drafts += [draft.seeded(seed_of(each)) for each in choices]
+            for draft in drafts:
+                async with self._admission.place(user.id):
+                    started.append(await self._save(asker, draft, context, digest, writes))
+                if context:
+                    context.saved = True
+                self._metrics.start_seconds.observe(time.monotonic() - began)
+                began = time.monotonic()
+        except BaseException as error:
+            if writes and not asker.idempotency_key:  # Nobody will ever ask for these sessions.
+                # All at once, since a gateway that stops can leave behind only what it has sent.
+                undoing = [self._errand(self._undo(write)) for write in reversed(writes.values())]
+                if isinstance(error, Exception) and not isinstance(error, StoreAway):
+                    await asyncio.wait(undoing, timeout=self._config.store_wait_s)
+            raise
+        return started
+
+    async def _save(
+        self, asker: Asker, draft: Draft, context: Context | None, digest: bytes, writes: dict[str, _Write]
+    ) -> _Started:
+        """Notes in `writes` what it sends to the store."""
+        new, change = await draft.finish()
+        if (
+            self._coordinators.feeds.absent(new.roster) != []
+            and (await self._catalog.current()).id != new.roster
+        ):
+            raise RosterRetired("it was replaced while the request waited")
+        affinity = self._coordinators.affinities.of(new)
+        owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
+        self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
+        session_id = draft.request.id_prefix + new_id()
+        async with self._turn(new, change):
+            while True:
+                new, change = await draft.finish()
+                conditions = Conditions(True, asker.key_id, asker.deletions, change)
+                writes[session_id] = write = _Write(
+                    session_id, replace(new, request_digest=digest), conditions
+                )
+                try:
+                    return await asyncio.shield(
+                        self._errand(self._create(write, asker.idempotency_key, owner))
+                    )
+                except KeyRevoked:
+                    raise invalid_key() from None
+                except Outdated:
+                    if context:
+                        await self._drafts.masker.refresh(context)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, new: NewSession, change: Change | None) -> AsyncIterator[None]:
+        """The store writes a user's scopes one at a time. Waiting here spares its connections."""
+        async with contextlib.AsyncExitStack() as stack:
+            if scopes_of(new, change):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_TURN_S):
+                        await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))
+            yield
+
+    async def _create(self, write: _Write, key: str | None, owner: str) -> _Started:
+        session, created = await outwait(
+            lambda: self._store.sessions.create(
+                write.new, idempotency_key=key, owner=owner, session_id=write.id, conditions=write.conditions
+            ),
+            self._config.store_wait_s,
+        )
+        self._coordinators.feeds.nudge(session, new=created)
+        return session, created
+
+    async def _undo(self, write: _Write) -> None:
+        barring = partial(self._store.sessions.bar, write.id, write.new, write.conditions.change)
+        await outwait(barring, math.inf)
+        self._sessions.closed(write.id, deleted=True)
+
+    def _errand(self, work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+        """Work that must outlive its request."""
+
+        def forget(task: asyncio.Task[_Result]) -> None:
+            self._errands.discard(task)
+            with contextlib.suppress(ApiError, StoreError, asyncio.CancelledError):
+                task.result()
+
+        task = asyncio.create_task(work)
+        self._errands.add(task)
+        task.add_done_callback(forget)
+        return task

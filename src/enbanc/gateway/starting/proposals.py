@@ -1,0 +1,142 @@
+"""From a request to the session that it would start. Nothing here writes."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from enbanc.domain.masks import AskedTerms
+from enbanc.domain.request import (
+    CompletionSessionRequest,
+    Limits,
+    RequestError,
+    ResponseSessionRequest,
+    SessionRequest,
+    resolve_tidied,
+    tidied,
+)
+from enbanc.domain.session import NewSession
+from enbanc.gateway.cluster.catalog import Catalog, Entry
+from enbanc.gateway.masking import previews
+from enbanc.gateway.masking.masker import Context, Masker
+from enbanc.gateway.masking.sources import Sources, no_such_parent
+from enbanc.gateway.starting.tokenizing import Tokenizing
+from enbanc.store import Store, User
+from enbanc.store.tables.scopes import Change
+
+Finished = tuple[NewSession, Change | None]
+_MESSAGE_LENGTH = 100
+"""Characters that cost about as much as rendering one message, however short it is."""
+
+
+class Draft(NamedTuple):
+    request: SessionRequest
+    finish: Callable[[], Awaitable[Finished]]
+    """Gives the session, masked by her choices as they were last read."""
+
+    def seeded(self, seed: int) -> "Draft":
+        """The same with another seed. It shares this one's work and its prompt."""
+
+        async def finish() -> Finished:
+            new, change = await self.finish()
+            return replace(new, settings=replace(new.settings, seed=seed)), change
+
+        return Draft(self.request, finish)
+
+
+class Drafts:
+    def __init__(self, store: Store, catalog: Catalog, limits: Limits) -> None:
+        self.masker = Masker(store)
+        self._store, self._catalog, self._limits = store, catalog, limits
+        self._tokenizing = Tokenizing()
+        self._token_ids: dict[int, int] = {}
+        """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
+
+    def close(self) -> None:
+        self._tokenizing.close()
+        self.masker.detector.close()
+
+    async def context(self, user: User, request: SessionRequest) -> Context | None:
+        """None if the request is not masked."""
+        if user.always_masked and not request.mask:
+            request = replace(request, mask=True)
+        sources = await self._sources(user, request)
+        if not (request.mask or (sources.masked and request.mask is None)):
+            return None
+        sources.require_few()
+        asked = request.mask if isinstance(request.mask, AskedTerms) else AskedTerms()
+        return await self.masker.begin(user.id, request.matter.strip(), asked, sources)
+
+    async def draw_up(
+        self, user: User, request: SessionRequest, entry: Entry, context: Context | None
+    ) -> Draft:
+        """Does the slow work, and refuses a bad request. Its date must be settled."""
+        if request.roster not in (None, entry.id):
+            raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
+
+        async def tokenize(text: SessionRequest) -> NewSession:
+            work = partial(self._tokenize, user, text, entry)
+            return await self._tokenizing.run(
+                user.id, text.length + _MESSAGE_LENGTH * len(text.messages), work
+            )
+
+        new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
+        detected = context and await self.masker.detect(new, request)
+        last: Finished = new, None
+
+        async def finish() -> Finished:
+            nonlocal last
+            if context and detected and not (last[1] and context.agrees_with(last[1])):
+                last = await self.masker.mask(new, request, context, detected, tokenize)
+            previews.require(request.preview, last[0])
+            return last
+
+        await finish()
+        return Draft(request, finish)
+
+    async def _sources(self, user: User, request: SessionRequest) -> Sources:
+        sources = Sources()
+        referred = request.referred if isinstance(request, ResponseSessionRequest) else ()
+        for name in dict.fromkeys(filter(None, (request.parent, *referred))):
+            draft = await self._store.sessions.read(name)
+            if draft is None or draft.session.user != user.id:
+                raise no_such_parent()
+            sources.add(draft, (await self._catalog.get(draft.session.roster)).tokenizer)
+            if sources.masked and request.mask is not False:
+                sources.require_few()
+            elif request.mask is False:
+                sources = Sources()
+        return sources
+
+    def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
+        request = tidied(request)
+        tokenizer, clause_start = entry.tokenizer, request.clause_start
+        if isinstance(request, CompletionSessionRequest):
+            request.refuse_if_templated(tokenizer.control_names)
+        prompt, settings = resolve_tidied(
+            request, entry.roster, tokenizer.encode_whole, self._limits, chat=tokenizer.encode_messages
+        )
+        if request.messages:
+            text = tokenizer.decode(prompt) + " " * settings.space_in_prompt
+            words = request.open_text if text.endswith(request.open_text) else request.open_text.strip()
+            clause_start = text.rfind(words) if words in text else max(len(text) - len(words), 0)
+        else:
+            text = request.open_text or tokenizer.decode(prompt)
+        if clause_start > len(text):
+            raise RequestError("clause_start lies past the end of the prompt", "clause_start")
+        return NewSession(
+            user=user.id,
+            roster=entry.id,
+            prompt=list(map(self._token_ids.setdefault, prompt, prompt)),
+            settings=settings,
+            prompt_text=text,
+            messages=request.messages,
+            matter=request.matter.strip(),
+            parent=request.parent,
+            clause_start=clause_start,
+            instructions_length=(
+                request.instructions_length if isinstance(request, ResponseSessionRequest) else None
+            ),
+            servers_registered=True,
+        )

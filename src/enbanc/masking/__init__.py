@@ -1,0 +1,1 @@
+"""Finds names in a text, and replaces them with placeholders. It keeps nothing of any user."""

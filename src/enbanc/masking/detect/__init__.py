@@ -1,0 +1,1 @@
+"""Finds the names, addresses, numbers and amounts in a passage."""

@@ -1,0 +1,130 @@
+"""A passage as words, each with what the model makes of it."""
+
+import bisect
+import re
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from enbanc.masking.detect.recogniser import Guess, Recogniser
+from enbanc.masking.match.dictionary import lemmas
+from enbanc.masking.match.words import GENERIC, GRAMMAR, HONORIFICS, PLACES, PUBLIC, ROLES, is_among
+
+Found = tuple[int, int, str]
+"""Start, end and kind."""
+
+WORD = re.compile(r"[^\W_]+")
+_TOKEN = re.compile(r"[^\W_]+|(\S)\1*|[\n\t]")
+_SHOUTING = re.compile(r"\b[A-Z]{2,}(?:[^\w\n]{1,3}[A-Z]+\b)+|\b[A-Z]{5,}\b")
+_ABSTRACT = re.compile(
+    r"(?i)\w{4,}(?:[st]ion|ity|[ae]nce|ment|ness|ing|[^e]ed|[^l]ly|lly|[ai]ble|ive|ous|ory|ic|ism)s?"
+)
+_WHERE = re.compile(r"(?:\b(?:in|at|of|the|and|or)|,) (?:[A-Z]\w+ )?\Z")
+_CONTEXT = 60
+"""Characters in which a label is looked for."""
+
+
+class Word(NamedTuple):
+    text: str
+    start: int
+    end: int
+    gap: str
+    """What lies between it and the word before."""
+    guess: Guess
+    shouted: bool
+    """Whether it stands in capitals, which then say nothing about it."""
+
+
+class Reading:
+    """`text` is plain: see `spelling.py`. `flat` is the same with spaces for line breaks and tabs."""
+
+    def __init__(self, text: str, model: Recogniser) -> None:
+        self.text, self.model = text, model
+        self.flat = text.replace("\n", " ").replace("\t", " ")
+        self._kinds = [""] * len(text)
+        self.words = list(self._words()) if WORD.search(text) else []
+        self._starts = [word.start for word in self.words]
+
+    def take(self, found: Iterable[Found]) -> list[Found]:
+        """Marks these as accounted for, and drops those that already were."""
+        fresh = []
+        for start, end, kind in found:
+            if not all(self._kinds[start:end]):
+                self._kinds[start:end] = [kind] * (end - start)
+                fresh.append((start, end, kind))
+        return fresh
+
+    def kind_at(self, at: int) -> str:
+        """What the character there has been taken for, if anything."""
+        return self._kinds[at] if at < len(self._kinds) else ""
+
+    def index(self, at: int) -> int:
+        """That of the first word which starts there or later."""
+        return bisect.bisect_left(self._starts, at)
+
+    def before(self, at: int) -> str:
+        return self.flat[max(0, at - _CONTEXT) : at]
+
+    def previous(self, word: Word) -> str:
+        """The word right before it, in lower case, if no more than a space or a title's stop parts them."""
+        at = self.index(word.start)
+        previous = self.words[at - 1].text.lower() if at else ""
+        return previous if word.gap in (" ", "\n") or (word.gap == ". " and previous in HONORIFICS) else ""
+
+    def closed(self, start: int, end: int) -> int:
+        """The end, moved past the bracket that closes one inside."""
+        return end + (self.text.count("(", start, end) > self.text.count(")", start, end)) * (
+            self.text[end : end + 1] == ")"
+        )
+
+    def is_place(self, word: Word) -> bool:
+        """A jurisdiction, or a well-known town. The model files some companies under places too."""
+        known = self.model.knows(word.text.capitalize()) and not self.model.is_ordinary(word.text)
+        is_town = known and word.guess.kind == "LOC" and word.guess.chance > 0.5
+        return word.text.lower() in PLACES or (is_town and bool(_WHERE.search(self.before(word.start))))
+
+    def _words(self) -> Iterator[Word]:
+        text = self.text
+        shouted = {at for found in _SHOUTING.finditer(text) for at in range(*found.span())}
+        tokens = [token for token in _TOKEN.finditer(text) if not self._is_wrap(token)]
+        shown = [
+            self._calmed(token[0]) if token.start() in shouted else token[1] or token[0].strip() or ","
+            for token in tokens
+        ]
+        end = 0
+        for token, guess in zip(tokens, self.model.guess(shown), strict=True):
+            if token[0][0].isalnum():
+                yield Word(
+                    token[0], *token.span(), text[end : token.start()], guess, token.start() in shouted
+                )
+                end = token.end()
+
+    def _calmed(self, word: str) -> str:
+        """The model learned from news, where capitals are rare. It is shown the case of prose."""
+        if word.lower() in GRAMMAR or (is_abstract(word) and self.model.is_ordinary(word)):
+            return word.lower()
+        return word if is_among(word, PUBLIC) else word.capitalize()
+
+    def _is_wrap(self, token: re.Match[str]) -> bool:
+        """Any other line break parts two items of a block, and the model is shown a comma for it."""
+        at = token.start()
+        return token[0].isspace() and (not self.text[at - 1 : at].isalnum() or is_wrap(self.text, at))
+
+
+def is_wrap(text: str, at: int) -> bool:
+    """Whether the character there is a line break within a sentence, as text from a PDF has."""
+    line = text[text.rfind("\n", 0, at) + 1 : at]
+    return text[at] == "\n" and len(line) > 50 and sum(map(str.islower, line.split())) > 3
+
+
+def is_generic(word: str) -> bool:
+    return word.lower() in GRAMMAR or any(is_among(word, words) for words in (GENERIC, ROLES, PUBLIC))
+
+
+def is_common(word: str) -> bool:
+    """Whether a contract or the dictionary has it."""
+    return is_generic(word) or bool(lemmas(word))
+
+
+def is_abstract(word: str) -> bool:
+    """Whether it ends as Attribution and Protected do, and few names."""
+    return bool(_ABSTRACT.fullmatch(word))

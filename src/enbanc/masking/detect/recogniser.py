@@ -1,0 +1,96 @@
+"""The model that tells names from other words: BERT tuned on CoNLL-2003, run by CTranslate2."""
+
+import functools
+import importlib
+import itertools
+import json
+import subprocess
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from enbanc.files import build_once
+from enbanc.jit import cache_home
+from enbanc.masking.match.words import GENERIC, ROLES, stems
+
+MODEL, REVISION = "dslim/bert-base-NER", "d1a3e8f13f8c3566299d95fcfc9a8d2382a9affc"
+TOKENIZER, HEAD = "tokenizer.json", "head.npz"
+
+_KINDS = ("MISC", "PER", "ORG", "LOC")
+"""After "no name", the model has two classes for each: a name's first word, and a later one."""
+_WINDOW, _OVERLAP = 128, 16
+"""Tokens. The model learned from single sentences, and misses more in longer text."""
+_FETCH_S = 1800
+_EXTRA = ("ctranslate2", "lemminflect", "phonenumbers", "stdnum")
+
+
+class RecogniserError(Exception):
+    """The model cannot be had. The message tells the operator why."""
+
+
+class Guess(NamedTuple):
+    """The `chance` that a word is part of a name, and the name's likeliest `kind`."""
+
+    chance: float
+    kind: str
+
+
+class Recogniser:
+    def __init__(self, folder: Path) -> None:
+        import ctranslate2
+        import tokenizers
+
+        self._tokenizer = tokenizers.Tokenizer.from_file(str(folder / TOKENIZER))
+        self._tokenizer.no_truncation()
+        self._ends = [self._tokenizer.token_to_id(token) for token in ("[CLS]", "[SEP]")]
+        json.loads((folder / "config.json").read_bytes())  # Without it, CTranslate2 would take defaults.
+        self._encoder = ctranslate2.Encoder(str(folder), inter_threads=2, intra_threads=1)
+        with np.load(folder / HEAD) as head:
+            self._weight, self._bias = head["weight"], head["bias"]
+
+    def knows(self, word: str) -> bool:
+        """Whether the word, in this case, is among the 23,000 commonest in English."""
+        return self._tokenizer.token_to_id(word) is not None
+
+    def is_ordinary(self, word: str) -> bool:
+        """Whether it is a number, or also a word in lower case."""
+        return word.isdigit() or any(
+            stem in ROLES or stem in GENERIC or self.knows(stem) for stem in stems(word)
+        )
+
+    def guess(self, words: Sequence[str]) -> list[Guess]:
+        pieces = [self._tokenizer.encode(word, add_special_tokens=False).ids for word in words]
+        ids, (first, last) = [piece for word in pieces for piece in word], self._ends
+        chances = np.zeros((len(ids) + 1, len(_KINDS)))
+        for start in range(0, max(1, len(ids) - _OVERLAP), _WINDOW - _OVERLAP):
+            output = self._encoder.forward_batch([[first, *ids[start : start + _WINDOW], last]])
+            odds = np.exp(np.array(output.last_hidden_state)[0, 1:-1] @ self._weight.T + self._bias)
+            window = chances[start : start + len(odds)]
+            np.maximum(window, (odds[:, 1::2] + odds[:, 2::2]) / odds.sum(1, keepdims=True), out=window)
+        # Only a word's first piece was trained.
+        starts = itertools.accumulate(map(len, pieces[:-1]), initial=0)
+        return [Guess(float(chances[at].sum()), _KINDS[chances[at].argmax()]) for at in starts]
+
+
+@functools.cache
+def load() -> Recogniser:
+    """The first call on a machine downloads 430 MB."""
+    folder = cache_home() / f"names-{REVISION[:8]}"
+    try:
+        for module in _EXTRA:
+            importlib.import_module(module)
+        return Recogniser(build_once(folder, _fetch))
+    except ImportError as error:
+        raise RecogniserError(f"{error}: install enbanc with its `masking` extra") from None
+    except Exception as error:  # For a file that is missing or cut short, tokenizers raises no narrower kind.
+        raise RecogniserError(f"{folder} cannot be loaded: {error}") from None
+
+
+def _fetch(folder: Path) -> None:
+    command = [sys.executable, "-m", f"{__package__}.convert", str(folder)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=_FETCH_S)
+    if done.returncode:
+        raise RecogniserError(f"{MODEL} could not be fetched: {done.stderr.strip()[-300:]}")

@@ -1,0 +1,1 @@
+"""Finds the spellings of known terms, and hides them."""

@@ -1,0 +1,1 @@
+"""Who leads, and which standbys confirm its commits."""

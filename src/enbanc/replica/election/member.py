@@ -1,0 +1,501 @@
+"""A node's part in elections: watching the primary, voting, and taking office."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Iterable
+
+import structlog
+from msgspec.structs import replace
+
+from enbanc.replica.config import NODES, StoreConfig, member_name
+from enbanc.replica.election import rules as election
+from enbanc.replica.election import witnesses
+from enbanc.replica.election.etcd import Etcd, EtcdError, TermRecord
+from enbanc.replica.election.rules import EMPTY, Position, Term, Vote
+from enbanc.replica.health import fitness
+from enbanc.replica.health.losses import Losses
+from enbanc.replica.health.pulse import Pulse
+from enbanc.replica.health.status import POLL_S, Peers, Role, Status
+from enbanc.replica.integrity.verification import Verification
+from enbanc.replica.postgres import relay
+from enbanc.replica.postgres.disk import Disk, Lineage
+from enbanc.replica.postgres.probe import Probe, Reading
+from enbanc.replica.postgres.settings import Duty
+
+_PROMOTION_S = 30.0
+_ESTRANGED_S = 10.0
+_HURRY_S = 3.0
+_CATCHING_UP_S = 5.0
+_COMPARING_S = 10.0
+_MENDED_S = 60.0
+"""How long a disk must have been well before its relay goes. Each change restarts the log's receiver."""
+
+RIVALS = "the store nodes hold different databases; empty the data_dir of the one that is wrong"
+
+log = structlog.get_logger()
+
+
+class Estranged(Exception):
+    """This node cannot work with the others, although they answer."""
+
+
+class Member:
+    """It lasts as long as one etcd member, and so never across a restart that might have swapped the disk."""
+
+    def __init__(self, config: StoreConfig, disk: Disk, etcd: Etcd, peers: Peers) -> None:
+        self.term: Term | None = None
+        self.reading: Reading | None = None
+        self.empty = False
+        """Set by the keeper of the database while there is none, and none is on its way."""
+        self.damaged = False
+        """Set by the keeper from when the database is found damaged until it has been replaced."""
+        self.bad_editions: set[str] = set()
+        """Databases in which a copy met a bad checksum. The keeper adds them; nodes tell each other."""
+        self.inspected = False
+        """Set by the inspector once the database's pages have been checked. Until then it does not vote."""
+        self.inspected_in = ""
+        """The reign, if any, in which the last such check began."""
+        self.verification = Verification(config, disk, peers)
+        self.released_in: Term | None = None
+        """Set by the keeper as it lets Patroni start, which will therefore never see an earlier term."""
+        self._config = config
+        self._name = disk.witness(config.name)
+        self._disk = disk
+        self._etcd = etcd
+        self._peers = peers
+        self._pulse = Pulse(disk.pulse, config.failover_after_s, self._logged)
+        self._losses = Losses(peers.nodes, config.failover_after_s * 2 / 3)
+        self._proven = False
+        self._target: Position | None = None
+        self._vote: Vote | None = None
+        self._won = ""
+        self._promoting_until = 0.0
+        self._primary_seen_at = self._term_began_at = time.monotonic()
+
+    def status(self) -> Status:
+        return replace(self._condition(), suspects=self.term.id if self.term and self._complaint() else "")
+
+    def _condition(self) -> Status:
+        term, reading = self.term, self.reading
+        return Status(
+            name=self._name,
+            role=self._role(),
+            position=reading.position if reading and not self._disk.surplus else EMPTY,
+            proven=self._proven,
+            leads=term.id if term and self._leads() else "",
+            unchecked=self.unchecked,
+            seal=self.verification.seal,
+            unverified=bool(reading and self.inspected and self.verification.lacking),
+            disk="damaged" if self.damaged or self.flawed else self._pulse.state,
+            edition=self._disk.edition,
+            bad_editions=tuple(self.bad_editions),
+            flush_s=self._pulse.flush_s,
+            hears=tuple(self._peers.current()),
+            resent=self._losses.shares,
+            callers=tuple(reading.callers) if reading else None,
+            seekers=tuple(reading.seekers) if reading else (),
+            vote=self._vote,
+        )
+
+    def working_primary(self) -> int | None:
+        """Another node that says it is primary in the present term."""
+        for index, peer in self._peers.current().items():
+            if self.term and (peer.role, peer.leads) == ("primary", self.term.id):
+                return index
+        return None
+
+    def streams_from_primary(self) -> bool:
+        """A standby whose log has diverged can stream too, but only an older timeline."""
+        primary = self.working_primary()
+        theirs = None if primary is None else self._peers.current().get(primary)
+        return bool(self.reading and theirs and self.reading.timeline == theirs.position.timeline)
+
+    @property
+    def reign(self) -> str:
+        """The term in which this node is primary, if it is."""
+        return self._won if self._leads() and self.reading and self.reading.primary else ""
+
+    @property
+    def unchecked(self) -> bool:
+        return self.reign not in ("", self.inspected_in)
+
+    async def primarys_lineage(self) -> Lineage | None:
+        """It waits until the primary, if there is one, has checked its pages."""
+        report_at = time.monotonic() + _HURRY_S
+        while (primary := self.working_primary()) is not None:
+            peer = self._peers.current().get(primary)
+            if peer and peer.vote and not peer.unchecked:
+                return Lineage(peer.vote.system, peer.position.timeline)
+            if time.monotonic() > report_at:
+                log.info("waiting until the primary has checked its pages", primary=member_name(primary))
+                report_at += 30
+            await asyncio.sleep(POLL_S)
+        return None
+
+    async def term_lasts(self, term: Term | None) -> bool:
+        """By a majority's word now, since `term` may be what this node last heard."""
+        try:
+            return (await self._etcd.read()).term == term
+        except EtcdError:
+            return False
+
+    async def others_hold_everything(self) -> bool:
+        """Asks both other databases, after this one has stopped. So of two that ask, one is refused.
+
+        It waits a little for a third node that is catching up.
+        """
+        term, primary = self.term, self.working_primary()
+        if primary is None:
+            return False
+        [third] = self._peers.nodes.keys() - {primary}
+        goal, until = await self._read(primary), time.monotonic() + _CATCHING_UP_S
+        while goal and goal.primary and self.term == term and time.monotonic() < until:
+            if not (peer := self._peers.current().get(third)):
+                break
+            theirs = await self._read(third) if peer.role == "standby" else None
+            if theirs and election.others_suffice(goal.position, theirs.position):
+                return True
+            await asyncio.sleep(POLL_S)
+        return False
+
+    @property
+    def hears_both(self) -> bool:
+        return len(self._peers.current()) == NODES - 1
+
+    def edition_of(self, node: int) -> str:
+        peer = self._peers.current().get(node)
+        return peer.edition if peer else ""
+
+    @property
+    def flawed(self) -> bool:
+        """A bad checksum gives errors and never wrong answers, so the log still counts in elections."""
+        return self._config.check_pages and self._disk.edition in self.bad_editions
+
+    def may_shed_flaw(self) -> bool:
+        """Only while both others are in service and well, or a shared flaw would go round for ever."""
+        others = sorted((peer.role, peer.disk) for peer in self._peers.current().values())
+        return self.flawed and others == [("primary", "sound"), ("standby", "sound")]
+
+    def duty(self) -> Duty:
+        if self._leads():
+            return "primary"
+        return "slow standby" if fitness.is_slow(self._config.index, self._statuses()) else "standby"
+
+    def all_empty(self) -> bool:
+        return bool(self.term and election.all_empty(self.term, self._ballots()))
+
+    @property
+    def disk_takes_writes(self) -> bool:
+        return self._pulse.state == "sound" and not self._pulse.full
+
+    def distrust_disk(self) -> None:
+        self._proven, self._target, self._vote, self._won = False, None, None, ""
+        self.released_in = self.reading = None
+        self._disk.permit.unlink(missing_ok=True)
+
+    async def run(self) -> None:
+        """Once the node's etcd member has been started."""
+        async with asyncio.TaskGroup() as tasks:
+            for job in (
+                self._observe,
+                self._follow_terms,
+                self._qualify,
+                self._admit,
+                self._excuse,
+                self._relay,
+            ):
+                tasks.create_task(job())
+            for job in self._examine, self._pulse.run, self._losses.run, self.verification.watch:
+                tasks.create_task(job())
+
+    async def _observe(self) -> None:
+        with contextlib.closing(self._probe(self._config.index)) as probe:
+            while True:
+                self.reading = await probe.read()
+                if self.reading and self._role() == "standby":
+                    self._disk.followed = self.reading.position
+                self.bad_editions.update(*(peer.bad_editions for peer in self._peers.current().values()))
+                if self.reading.primary if self.reading else self._promotion_failed():
+                    self._promoting_until = 0.0
+                await asyncio.sleep(self._poll_s)
+
+    async def _excuse(self) -> None:
+        """Time in which this node could not listen is not the primary's silence."""
+        while True:
+            due = time.monotonic() + POLL_S
+            await asyncio.sleep(POLL_S)
+            now = time.monotonic()
+            self._primary_seen_at = min(now, self._primary_seen_at + max(0.0, now - due))
+
+    async def _follow_terms(self) -> None:
+        excused_at = time.monotonic()
+        while True:
+            self._note_primary()
+            try:
+                await self._act(await self._etcd.read())
+                excused_at = time.monotonic()
+            except EtcdError as error:
+                if len(self._peers.current()) < NODES - 1:
+                    excused_at = time.monotonic()
+                if time.monotonic() - excused_at > _ESTRANGED_S:
+                    raise Estranged(
+                        f"etcd has no majority although both other nodes answer ({error}); "
+                        "check that all four ports of each node are open to the others"
+                    ) from None
+            self._peers.every_s = self._poll_s
+            await asyncio.sleep(self._poll_s)
+
+    async def _act(self, record: TermRecord) -> None:
+        term = record.term
+        if term and term != self.term:
+            log.info("term", primary="none" if term.primary is None else member_name(term.primary))
+            self.term, self._target = term, None
+            self._primary_seen_at = self._term_began_at = time.monotonic()
+        if not (term and term.primary == self._config.index):
+            self._disk.permit.unlink(missing_ok=True)
+        self._note_primary()
+        winners = election.winners(term, self._ballots()) if term else set()
+        timelines = self._disk.timelines
+        taken = term and term.in_recess and not timelines.promise.allows(term)
+        if term is None or not record.agreed or taken or self._deposed(term):
+            promised = [timelines.promise.number, *(peer.promised for peer in self._peers.current().values())]
+            await self._etcd.call_recess(record, max(promised))
+        elif self._vote and self._config.index in winners and self._may_claim(winners):
+            index, own = self._config.index, self._vote.position.timeline
+            reign = Term(f"{term.id}+{index}", False, index, term.number)
+            self._disk.skip_timelines(own, term.number)
+            self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
+            self._disk.permit.touch()
+            await self._etcd.begin(reign, record)
+
+    async def _qualify(self) -> None:
+        """Casts this node's vote in a recess, and otherwise checks that it has caught up."""
+        with contextlib.closing(self._probe(self._config.index)) as probe:
+            while True:
+                term = self.term
+                if term and term.in_recess:
+                    if await self._pledge(term):
+                        await self._cast(term, probe)
+                elif not self._proven:
+                    await self._prove()
+                else:
+                    await self._cover_torn_record(probe)
+                await asyncio.sleep(POLL_S / 2)
+
+    async def _admit(self) -> None:
+        with contextlib.closing(self._probe(self._config.index)) as probe:
+            await witnesses.admit(probe, lambda: self.reading, self._peers)
+
+    async def _relay(self) -> None:
+        """Takes the log through a relay while the disk is slow. A restart may have left an offer."""
+        while True:
+            try:
+                await self._etcd.withdraw_relay()
+                while not (self._role() == "standby" and self.duty() == "slow standby"):  # noqa: ASYNC110
+                    await asyncio.sleep(POLL_S)
+                await self._relay_for(self.term)
+            except EtcdError:
+                await asyncio.sleep(POLL_S)
+
+    async def _relay_for(self, term: Term | None) -> None:
+        if term is None or term.primary is None:
+            return
+        slow_at = time.monotonic()
+        async with contextlib.AsyncExitStack() as stack:
+            try:
+                await stack.enter_async_context(relay.relaying(self._disk, self._config.nodes[term.primary]))
+            except OSError as error:  # as when a socket's name would be too long
+                log.warning("a slow disk may fall behind, for want of a relay", reason=str(error))
+            else:
+                await self._etcd.offer_relay(term, self._disk)
+                log.info("taking the log through a relay, since the disk is slow")
+            while self.term == term and time.monotonic() < slow_at + _MENDED_S:
+                if self.duty() == "slow standby":
+                    slow_at = time.monotonic()
+                await asyncio.sleep(POLL_S)
+            await self._etcd.withdraw_relay()
+            if self.term == term:
+                await asyncio.sleep(_HURRY_S)  # until Patroni has noticed
+
+    async def _examine(self) -> None:
+        """Logs what ails any node, once it has been seen twice running."""
+        seen: dict[int, str | None] = {}
+        logged = dict(seen)
+        while True:
+            await asyncio.sleep(5 * POLL_S)
+            statuses = self._statuses()
+            for node in range(NODES):
+                kind, cause = fitness.ailment(node, statuses) or (None, "")
+                if kind == seen.get(node) != logged.get(node):
+                    logged[node] = kind
+                    if kind:
+                        log.warning("a store node is unwell", cause=cause)
+                seen[node] = kind
+
+    async def _pledge(self, recess: Term) -> bool:
+        timelines = self._disk.timelines
+        if timelines.promise == (recess.number, recess.id):
+            return True
+        try:
+            return await asyncio.to_thread(timelines.pledge, recess)
+        except OSError as error:
+            log.error("this node cannot vote, since its disk takes no write", reason=str(error))
+            await asyncio.sleep(1)
+            return False
+
+    async def _cast(self, recess: Term, probe: Probe) -> None:
+        if self.empty:
+            surplus = self._disk.surplus
+            damaged = self.damaged and not surplus
+            followed = self._disk.followed if damaged else EMPTY
+            self._vote = Vote(recess.id, EMPTY, False, damaged=damaged, surplus=surplus, followed=followed)
+            if self._vote.damaged and election.too_much_damage(recess, self._ballots()):
+                await self._implore(
+                    "another store node has lost its database too, or has an old one, "
+                    "so the last commits may be only here; "
+                    "bring the other's disk back, repair this one and restart it, "
+                    "or give them up by emptying this one's data_dir"
+                )
+            elif surplus and election.all_lost(recess, self._ballots()):
+                await self._implore(
+                    "both nodes that held the database have lost it; bring one's disk back, "
+                    "or empty every data_dir and restore a backup"
+                )
+        elif not self._fit_to_vote:
+            return
+        elif self._vote is None or self._vote.recess != recess.id:
+            proven = [node for node, peer in self._peers.current().items() if peer.proven]
+            if len(proven) == NODES - 1 and self._yields_to(proven):
+                return  # those two can decide, and this node's log, perhaps the longest, would win
+            if found := await probe.final_position(recess.id, unled=self.released_in == recess):
+                self._vote = Vote(recess.id, found[1], self._proven, found[0])
+                log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=self._proven)
+        elif election.rival_databases(recess, self._ballots()):
+            await self._implore(RIVALS)
+        elif self.verification.lacking and time.monotonic() - self._term_began_at > _COMPARING_S:
+            await self._implore(fitness.unverified(self._config.index))
+
+    async def _implore(self, advice: str) -> None:
+        """Says what only the operator can mend, and waits for 5 s or the next term."""
+        log.error(advice)
+        term, until = self.term, time.monotonic() + 5
+        while self.term == term and time.monotonic() < until:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+
+    @property
+    def _fit_to_vote(self) -> bool:
+        return self.inspected and not (self.damaged or self._disk.surplus)
+
+    async def _cover_torn_record(self, probe: Probe) -> None:
+        """A log may end in part of a record, as when its disk filled, and promotion drops that part.
+
+        A standby that has the part asks for the log from its end, and is refused until the log is that long.
+        A vote leaves the part out if it was cast before PostgreSQL first tried to follow somebody.
+        """
+        reading, vote = self.reading, self._vote
+        if not (reading and reading.primary and vote):
+            return
+        if (lacking := max(vote.position.lsn, reading.received) - reading.lsn) >= 0:
+            await probe.pad_log(lacking)
+
+    async def _prove(self) -> None:
+        """Whatever this node acknowledged before it restarted, the primary has by now.
+
+        A machine that this one has replaced can go on acknowledging until the primary admits this one.
+        """
+        if not self._fit_to_vote:
+            return
+        primary = self.working_primary()
+        if self._target is None and primary is not None and self.streams_from_primary():
+            term, theirs = self.term, await self._read(primary)
+            if theirs and theirs.primary and f'"{self._name}"' in theirs.witnesses and term == self.term:
+                self._target = theirs.position
+        ours, target = self.reading, self._target
+        if ours and ours.primary and self._leads():
+            self._proven = True
+        elif ours and target and ours.timeline == target.timeline and ours.lsn >= target.lsn:
+            self._proven = True
+            log.info("caught up")
+
+    @property
+    def _poll_s(self) -> float:
+        """Each step of an election waits for a poll, so they come faster just after the term changes."""
+        return POLL_S / 4 if time.monotonic() - self._term_began_at < _HURRY_S else POLL_S
+
+    def _note_primary(self) -> None:
+        if self._leads():
+            self._primary_seen_at = time.monotonic()
+        elif self.term and self.term.primary is not None:
+            heard_at = self._peers.led_at(self.term.primary, self.term.id)
+            self._primary_seen_at = max(self._primary_seen_at, heard_at)
+
+    def _promotion_failed(self) -> bool:
+        """Whether PostgreSQL has stopped since the permit was used, as on a full disk. It gets no second."""
+        return not (self._disk.permit.exists() or (self._disk.data / "postmaster.pid").exists())
+
+    def _leads(self) -> bool:
+        working = (self.reading and self.reading.primary) or time.monotonic() < self._promoting_until
+        return bool(self.term and self.term.id == self._won and working)
+
+    def _complaint(self) -> str:
+        """Why this node wants the primary replaced, if it does."""
+        self._note_primary()
+        if not self.term or self.term.in_recess:
+            return ""
+        if time.monotonic() - self._primary_seen_at > self._config.failover_after_s:
+            return "The primary is silent, or its PostgreSQL has stopped."
+        primary, statuses = self.working_primary(), self._statuses()
+        theirs = fitness.ailment(primary, statuses) if primary is not None else None
+        index = self._config.index
+        if primary in statuses and statuses[primary].disk != "damaged" and not self.damaged:
+            # A bad page is shed only under a sound primary, so it must not keep an unsound one in office.
+            statuses[index] = replace(statuses[index], disk=self._pulse.state)
+        ours = fitness.ailment(index, statuses)
+        able = self._proven and self._pulse.prompt and not (ours and ours.stops_commits)
+        return theirs.sentence if able and theirs and theirs.stops_commits else ""
+
+    def _deposed(self, term: Term) -> bool:
+        """It takes two, so that one node's bad link does not end a healthy reign."""
+        seconded = any(peer.suspects == term.id for peer in self._peers.current().values())
+        if complaint := seconded and self._complaint():
+            log.warning("replacing the primary", cause=complaint)
+        return bool(complaint)
+
+    def _may_claim(self, winners: set[int]) -> bool:
+        return not (self.verification.lacking or self._yields_to(winners))
+
+    def _yields_to(self, rivals: Iterable[int]) -> bool:
+        """Whether this node ails and one of the rivals does not. It holds only early in a recess.
+
+        Holding back a vote or a claim looks to the others like a slow network, so it cannot harm safety.
+        """
+        if time.monotonic() - self._term_began_at > 2 * self._config.failover_after_s:
+            return False
+        statuses = self._statuses()
+        fit = {node for node in statuses if not fitness.ailment(node, statuses)}
+        return self._config.index not in fit and not fit.isdisjoint(rivals)
+
+    def _logged(self) -> int:
+        return self.reading.received if self.reading and self.reading.streaming else 0
+
+    def _statuses(self) -> dict[int, Status]:
+        return self._peers.current() | {self._config.index: self._condition()}
+
+    def _ballots(self) -> dict[int, Vote | None]:
+        theirs = {index: peer.vote for index, peer in self._peers.current().items()}
+        return theirs | {self._config.index: self._vote}
+
+    def _role(self) -> Role:
+        if self._leads():
+            return "primary" if self.reading and self.reading.primary else "promoting"
+        if self.term and self.term.in_recess:
+            return "voting"
+        return "standby" if self._proven and self.streams_from_primary() else "catching up"
+
+    async def _read(self, index: int) -> Reading | None:
+        with contextlib.closing(self._probe(index)) as probe:
+            return await probe.read()
+
+    def _probe(self, index: int) -> Probe:
+        return Probe(self._config.nodes[index], self._disk, self._config.failover_after_s)

@@ -1,0 +1,124 @@
+"""Gives each history a timeline number that no other has, and that is higher than every earlier one's.
+
+A recess names the number that its winner will use, and a node votes only once its disk has promised that
+number to that recess alone. Any later electorate includes a disk that remembers the promise.
+"""
+
+import re
+from pathlib import Path
+from typing import NamedTuple
+
+from enbanc.files import sync_folder
+from enbanc.replica.election.rules import Promise, Term
+
+SEGMENT = 1 << 24
+"""Bytes in a file of log."""
+_PREFIX = "promised-"
+
+
+class History(NamedTuple):
+    timeline: int
+    forks: dict[int, int]
+    """Each earlier timeline, and the place at which it was left."""
+
+    def file(self, lsn: int) -> str:
+        """The name of the file of log with this place. One in which a timeline begins is that timeline's."""
+        earlier = (parent for parent, end in self.forks.items() if lsn // SEGMENT < end // SEGMENT)
+        return file_name(next(earlier, self.timeline), lsn)
+
+    def includes(self, timeline: int, lsn: int) -> bool:
+        return timeline == self.timeline or lsn <= self.forks.get(timeline, -1)
+
+
+class Timelines:
+    def __init__(self, folder: Path, data: Path) -> None:
+        self.promise = Promise()
+        self._folder = folder
+        self._log = data / "pg_wal"
+        self._recall()
+
+    def pledge(self, recess: Term) -> bool:
+        """Whether the promise is on the disk. It is all in a file's name, which a full disk still takes."""
+        self._recall()
+        if not self.promise.allows(recess):
+            return False
+        path = self._folder / f"{_PREFIX}{recess.number}-{recess.id}"
+        if earlier := next(self._folder.glob(f"{_PREFIX}*"), None):
+            earlier.rename(path)
+        else:
+            path.touch()
+        sync_folder(self._folder)
+        self.promise = Promise(recess.number, recess.id)
+        return True
+
+    def gaps(self, own: int, number: int) -> list[Path]:
+        """The files that, left empty, make PostgreSQL skip to `number`. It takes the first with no file."""
+        return [path for n in range(own + 1, number) if not (path := self.history_file(n)).exists()]
+
+    def forget_unentered(self, checkpointed: int) -> None:
+        """Removes the histories of timelines on which this log has nothing. A standby fetches them again.
+
+        PostgreSQL aims for the newest, and refuses to start if that branched off before the log's end.
+        """
+        logged = {timeline for timeline, _ in self._files()} & set(self._known())
+        own = max([checkpointed, *(n for n in logged if self.history_file(n).stat().st_size)])
+        for number in self._known():
+            if number > own:
+                self.history_file(number).unlink()
+
+    def unbroken(self, first_file: str, timeline: int) -> bool:
+        """Whether every file of log is here, from this one to the last on the timeline."""
+        ends = [end // SEGMENT for end in forks(self._log, timeline).values()]
+        first = parse_name(first_file)[1]
+        last = max([first, *ends, *(number for on, number in self._files() if on == timeline)])
+        return len(self.leading_to(last * SEGMENT, timeline)) > last - first
+
+    def leading_to(self, lsn: int, timeline: int) -> list[Path]:
+        """The files of log from the one with this place backwards, until one is missing."""
+        history, found = self.history(timeline), []
+        for number in range(lsn // SEGMENT, 0, -1):
+            if not (file := self._log / history.file(number * SEGMENT)).exists():
+                break
+            found.append(file)
+        return found
+
+    def history(self, timeline: int) -> History:
+        return History(timeline, forks(self._log, timeline))
+
+    def history_file(self, number: int) -> Path:
+        return self._log / f"{number:08X}.history"
+
+    def _files(self) -> set[tuple[int, int]]:
+        return {parse_name(path.name) for path in self._log.glob("[0-9A-F]" * 24)}
+
+    def _recall(self) -> None:
+        names = [path.name.split("-") for path in self._folder.glob(f"{_PREFIX}[0-9]*-*")]
+        promises = [Promise(int(name[1]), name[2]) for name in names]
+        self.promise = max([self.promise, *promises, *map(Promise, self._known())])
+
+    def _known(self) -> list[int]:
+        return [int(path.stem, 16) for path in self._log.glob("[0-9A-F]" * 8 + ".history")]
+
+
+def forks(log: Path, timeline: int) -> dict[int, int]:
+    """Where each earlier timeline in this one's history ends."""
+    text = (log / f"{timeline:08X}.history").read_text() if timeline > 1 else ""
+    return {int(parent): parse_lsn(end) for parent, end in re.findall(r"^(\d+)\t(\S+)", text, re.MULTILINE)}
+
+
+def file_name(timeline: int, lsn: int) -> str:
+    return f"{timeline:08X}{lsn >> 32:08X}{lsn >> 24 & 0xFF:08X}"
+
+
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def format_lsn(lsn: int) -> str:
+    return f"{lsn >> 32:X}/{lsn & 0xFFFFFFFF:X}"
+
+
+def parse_name(file: str) -> tuple[int, int]:
+    """The timeline and the number of a file of log."""
+    return int(file[:8], 16), int(file[8:16], 16) << 8 | int(file[16:], 16)

@@ -1,0 +1,1 @@
+"""What each node says of itself, and what is wrong with it."""

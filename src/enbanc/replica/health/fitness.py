@@ -1,0 +1,106 @@
+"""What is wrong with a store node, judged from what those that answer say of themselves.
+
+Nothing here bears on safety. It only decides when to call an election, who had better not win it, and
+what the operator is told.
+"""
+
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+from enbanc.replica.config import NODES, member_name
+from enbanc.replica.health.status import Status
+
+_LOSSY, _CLEAN = 0.07, 0.02
+"""Shares of segments resent. The gap keeps a network that is bad everywhere from causing elections."""
+_SLOW_FLUSH_S = 0.03
+_SLOWER = 4
+"""A disk is slow if a flush takes `_SLOW_FLUSH_S`, and this many times as long as on the best one."""
+
+OTHER_NODES = (
+    "The store nodes were not all started with the same `nodes`: "
+    "stop all three, make that list the same on each, and start them."
+)
+TOO_OLD = (
+    "A store node runs 0.2.0 or earlier, and an election beside it could lose commits: "
+    "upgrade all three. The newer ones wait until then."
+)
+_STRAY_SEAT = (
+    "etcd has a member that is none of the three nodes, so the loss of one would stop the store: "
+    "stop the node that has another list of `nodes`. If this lasts, stop all three and start them."
+)
+
+Statuses = Mapping[int, Status]
+"""The nodes that answer, by index."""
+
+
+class Ailment(NamedTuple):
+    kind: Literal["silent", "disk", "shut out", "lossy", "slow"]
+    sentence: str
+
+    @property
+    def stops_commits(self) -> bool:
+        """Whether a primary is worth replacing for it. A slow disk is not: any disk is slow at times."""
+        return self.kind != "slow"
+
+
+def ailment(node: int, statuses: Statuses) -> Ailment | None:
+    name = member_name(node)
+    if node not in statuses:
+        if any(node in status.hears for status in statuses.values()):
+            return Ailment(
+                "silent", f"The other store nodes hear {name}, but it cannot be reached from here."
+            )
+        return Ailment("silent", f"There is no word from {name}: it is down or cut off.")
+    own, others = statuses[node], [status for index, status in statuses.items() if index != node]
+    if own.disk != "sound":
+        return Ailment("disk", f"The disk of {name} is {own.disk}.")
+    sought = {role for other in others for role in other.seekers}
+    if own.callers is not None and (roles := sorted(sought.difference(own.callers))):
+        return Ailment("shut out", f"No {' or '.join(roles)} can reach {name}.")
+    if len(statuses) == NODES:
+        one, another = statuses.keys() - {node}
+        loss = min(_loss(statuses, node, one), _loss(statuses, node, another))
+        if loss > _LOSSY and _loss(statuses, one, another) < _CLEAN:
+            return Ailment("lossy", f"The network of {name} loses packets: {loss:.0%} are sent again.")
+    if is_slow(node, statuses):
+        return Ailment("slow", f"The disk of {name} is slow: a flush takes {own.flush_s * 1000:,.0f} ms.")
+    return None
+
+
+def is_slow(node: int, statuses: Statuses) -> bool:
+    best_s = min(status.flush_s for status in statuses.values())
+    return statuses[node].flush_s > max(_SLOW_FLUSH_S, _SLOWER * best_s)
+
+
+def unverified(node: int) -> str:
+    return (
+        f"Nothing has verified the record of transactions on {member_name(node)}, so it cannot take office: "
+        "start any store node that is down, and let them compare. If this lasts, run `enbanc store trust` "
+        "on its machine to accept that record, or empty its data_dir to give up what only it holds."
+    )
+
+
+def problems(statuses: Statuses) -> list[str]:
+    """What the operator must know, causes first. Empty if all three nodes are in service and well."""
+    if not statuses:
+        return ["No store node answers."]
+    causes = [OTHER_NODES] * (len({status.nodes for status in statuses.values()} - {()}) > 1)
+    causes += [TOO_OLD] * any(status.too_old for status in statuses.values())
+    causes += [_STRAY_SEAT] * any(status.stray_seats for status in statuses.values())
+    effects = []
+    for node in range(NODES):
+        if found := ailment(node, statuses):
+            causes.append(found.sentence)
+        elif statuses[node].unverified:
+            causes.append(unverified(node))
+        elif statuses[node].role not in ("primary", "standby"):
+            effects.append(f"Not in service yet: {member_name(node)} is {statuses[node].role}.")
+    if not {"primary", "standby"} <= {status.role for status in statuses.values()}:
+        effects.append("Nothing can be saved without a primary and a standby.")
+    for node, status in sorted(statuses.items()):
+        effects += status.archive.problems(member_name(node)) if status.archive else []
+    return causes + effects
+
+
+def _loss(statuses: Statuses, one: int, another: int) -> float:
+    return max(statuses[one].resent.get(another, 0.0), statuses[another].resent.get(one, 0.0))

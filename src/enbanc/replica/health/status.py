@@ -1,0 +1,169 @@
+"""What each store node tells the others, and anyone else with a certificate."""
+
+import asyncio
+import contextlib
+import ssl
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from cryptography import x509
+
+from enbanc.replica.archive.state import ArchiveState
+from enbanc.replica.config import Port, endpoint
+from enbanc.replica.election.rules import EMPTY, Position, Vote
+from enbanc.replica.health.pulse import DiskState
+from enbanc.replica.integrity.outcomes import Seal
+from enbanc.store import StoreError
+from enbanc.store.postgres.servers import tls
+from enbanc.wire.identity.certificates import Identity
+from enbanc.wire.identity.credentials import Credentials, folder_stamp
+
+POLL_S = 0.1
+_IDENTITY_S = 0.5
+
+Role = Literal["starting", "waiting", "copying", "catching up", "standby", "voting", "promoting", "primary"]
+
+
+class Status(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    """Under which it confirms commits. It differs from that of any machine that it has replaced."""
+    role: Role = "starting"
+    position: Position = EMPTY
+    proven: bool = False
+    """Whether it has caught up with a primary since it started."""
+    ticket: str = ""
+    """New each time the node starts to wait for a place in etcd."""
+    founders: tuple[str, ...] = ()
+    """All three tickets, if the node has helped to found an etcd cluster with this one."""
+    nodes: tuple[str, ...] = ()
+    """The list that it was started with."""
+    stray_seats: int = 0
+    """How many members of its etcd cluster are not in that list."""
+    leads: str = ""
+    """The term in which it is a working primary."""
+    unchecked: bool = False
+    """Whether it has taken office and not yet checked its pages. Nobody copies it meanwhile."""
+    seal: Seal | None = None
+    """Of its record of transactions, so that a node that cannot check its own can compare."""
+    unverified: bool = False
+    """Whether nothing has verified that record, so that it does not take office."""
+    suspects: str = ""
+    """The term whose primary it wants replaced."""
+    disk: DiskState = "sound"
+    edition: str = ""
+    """Names its database's files, until a copy or a rewind replaces them."""
+    bad_editions: tuple[str, ...] = ()
+    """Those of any node in which, as far as it has heard, a copy met a bad checksum."""
+    flush_s: float = 0.0
+    """How long its disk has lately taken to flush one byte."""
+    hears: tuple[int, ...] = ()
+    """The other nodes whose status reaches it."""
+    resent: dict[int, float] = {}
+    """For each other node, the share of segments that it has lately had to send again."""
+    callers: tuple[str, ...] | None = None
+    """The roles, such as gateway, of the clients that its PostgreSQL hears from. None if that is not up."""
+    seekers: tuple[str, ...] = ()
+    """As a standby, the roles of callers that stay. A client does so only while it lacks a primary."""
+    vote: Vote | None = None
+    promised: int = 0
+    """The highest timeline that its disk knows of."""
+    expires_at: float = 0.0
+    """When the certificate that it started with runs out."""
+    grant: tuple[str, str] | None = None
+    """That certificate's name, and its grant in hexadecimal."""
+    archive: ArchiveState | None = None
+
+    @property
+    def too_old(self) -> bool:
+        """Whether it runs 0.2.0, which numbers timelines without promises. Later nodes promise at least 1."""
+        return bool(self.expires_at and not self.promised)
+
+
+def https(identity: Path, timeout_s: float) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(ssl=tls(identity))
+    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(timeout_s))
+
+
+async def survey(nodes: Sequence[str], identity: Path) -> list[Status | None]:
+    """Each node's status, or None if it does not answer."""
+    async with https(identity, 2) as client:
+        return await asyncio.gather(*(_ask(client, node) for node in nodes))
+
+
+class Peers:
+    """The latest word from each of some nodes. One whose certificate is revoked is not heard."""
+
+    def __init__(
+        self, client: aiohttp.ClientSession, identity: Path, nodes: dict[int, str], stale_after_s: float
+    ) -> None:
+        self.nodes = nodes
+        self.every_s = POLL_S
+        self._client = client
+        self._identity = identity
+        self._stamp, self._tls = folder_stamp(identity), tls(identity)
+        self._stale_after_s = stale_after_s
+        self._heard: dict[int, tuple[float, Status]] = {}
+
+    def current(self) -> dict[int, Status]:
+        oldest = time.monotonic() - self._stale_after_s
+        return {index: status for index, (at, status) in self._heard.items() if at > oldest}
+
+    def led_at(self, index: int, term: str) -> float:
+        """When the node was last heard, if it then led the term."""
+        at, status = self._heard.get(index, (0.0, None))
+        return at if status and status.leads == term else 0.0
+
+    async def poll(self) -> None:
+        await asyncio.gather(self._follow_identity(), *map(self._poll, self.nodes))
+
+    async def _follow_identity(self) -> None:
+        """A new context means new connections, which show our renewal and check theirs against the list."""
+        while True:
+            await asyncio.sleep(_IDENTITY_S)
+            with contextlib.suppress(OSError, StoreError):  # Its files may be half copied.
+                if (stamp := folder_stamp(self._identity)) != self._stamp:
+                    self._stamp, self._tls = stamp, tls(self._identity)
+
+    async def _poll(self, index: int) -> None:
+        while True:
+            if status := await _ask(self._client, self.nodes[index], self._tls):
+                self._heard[index] = time.monotonic(), status
+            else:
+                self._heard.pop(index, None)
+            await asyncio.sleep(self.every_s)
+
+
+@contextlib.asynccontextmanager
+async def publishing(
+    status: Callable[[], Status], host: str, port: int, credentials: Credentials
+) -> AsyncIterator[None]:
+    async def answer(request: web.BaseRequest) -> web.Response:
+        link = request.get_extra_info("ssl_object")
+        caller = link and Identity.of(x509.load_der_x509_certificate(link.getpeercert(binary_form=True)))
+        if not caller or credentials.objection(caller):
+            return web.Response(status=403)
+        return web.Response(body=msgspec.json.encode(status()), content_type="application/json")
+
+    runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        context = tls(credentials.folder, ssl.Purpose.CLIENT_AUTH)
+        await web.TCPSite(runner, host, port, ssl_context=context).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+async def _ask(
+    client: aiohttp.ClientSession, node: str, context: ssl.SSLContext | bool = True
+) -> Status | None:
+    try:
+        async with client.get(f"https://{endpoint(node, Port.STATUS)}/", ssl=context) as response:
+            return msgspec.json.decode(await response.read(), type=Status)
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+        return None

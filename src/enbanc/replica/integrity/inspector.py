@@ -1,0 +1,98 @@
+"""When a node's pages are checked: before it first votes, as it takes office, and in between at leisure."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import asyncpg
+import structlog
+
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.election.member import Member
+from enbanc.replica.health.status import POLL_S
+from enbanc.replica.integrity import pages
+from enbanc.replica.postgres.disk import Disk
+from enbanc.store.postgres.servers import LOST
+
+_EVERY_S = 60.0
+_REST = 50.0
+"""At leisure, an inspection rests this many times as long as it works."""
+_SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.CannotConnectNowError
+
+log = structlog.get_logger()
+
+
+def _suggests_a_crash(error: Exception) -> bool:
+    """A standby also ends a connection that holds up its replay, but says so first."""
+    ousted = isinstance(error.__cause__, asyncpg.TransactionRollbackError)
+    return isinstance(error, _SIGNS_OF_A_CRASH) and not ousted
+
+
+class Inspector:
+    def __init__(self, config: StoreConfig, disk: Disk, member: Member) -> None:
+        self.cut_short = 0
+        """How many inspections in a row have lost their connection, as when they crash the server.
+        So does one that waits for the end of a replay that crashes it."""
+        self.undecided = False
+        """Whether the last one found something that the rest of replay may yet explain."""
+        self._config = config
+        self._disk = disk
+        self._member = member
+
+    async def run(self, condemn: Callable[[str], None]) -> None:
+        member = self._member
+        try:
+            if self._config.check_pages:
+                await self._inspect(condemn)
+        except pages.NoInspector:
+            member.verification.possible = False
+            log.error("this node cannot check its database, or lead: install PostgreSQL's contrib modules")
+        while True:
+            member.inspected, member.inspected_in = True, member.reign
+            await asyncio.sleep(POLL_S)
+
+    async def _inspect(self, condemn: Callable[[str], None]) -> None:
+        """Files can be ahead of a replay that has begun again, so what is found during that must recur."""
+        member, due, excuse, reading = self._member, 0.0, "", None
+        while True:
+            await asyncio.sleep(POLL_S)
+            before, reading = reading, member.reading
+            self.cut_short += bool(self.undecided and before and not reading)
+            if not reading or member.damaged or (self.undecided and reading.recovering):
+                continue
+            whole = not (self._rest() and (time.monotonic() < due or member.duty() == "slow standby"))
+            if not (whole or member.verification.due):
+                continue
+            reign = member.reign
+            try:
+                found = await pages.damage(self._config.node, self._disk, self._pace) if whole else ""
+                if not (found or reading.recovering):
+                    found = await member.verification.attempt()
+            except LOST as error:
+                self.cut_short += _suggests_a_crash(error)
+                if excuse != (excuse := str(error)):
+                    log.info("the check of the pages was interrupted", reason=excuse)
+                await asyncio.sleep(1)
+                continue
+            if found and not member.disk_takes_writes:  # A lack of room can look like corruption.
+                if excuse != (excuse := found):
+                    log.info("the check will be repeated once the disk takes writes", found=found)
+                await asyncio.sleep(1)
+                continue
+            if not (whole or found):
+                continue
+            self.undecided = bool(found) and reading.recovering
+            if self.undecided:
+                log.info("the check will be repeated once the log has been replayed", found=found)
+            elif found:
+                condemn(found)
+            member.inspected, member.inspected_in = not found, "" if found else reign
+            self.cut_short, due = 0, time.monotonic() + _EVERY_S
+
+    def _pace(self) -> float:
+        """An election may be waiting for the comparison that follows the check."""
+        return 0.0 if self._member.verification.lacking else self._rest()
+
+    def _rest(self) -> float:
+        member = self._member
+        return 0.0 if not member.inspected or member.unchecked or self.cut_short else _REST

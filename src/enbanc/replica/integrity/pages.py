@@ -1,0 +1,238 @@
+"""Looks for damaged pages in a running database, primary or standby.
+
+Reading a page tests its checksum. But a page of zeroes has none, and PostgreSQL takes it, like the missing
+end of a file, for unused space: its rows vanish without an error, and amcheck misses that too. So no link
+in an index, to a row or to another of its pages, may lead to such a page.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import asyncpg
+
+from enbanc.replica.health.status import POLL_S
+from enbanc.replica.integrity import outcomes
+from enbanc.replica.postgres.disk import Disk
+from enbanc.store.postgres.servers import Connection, connect, fetch, tls
+from enbanc.wire import address
+
+_BATCH = 200
+"""Pages in one transaction, which must be too short to hold up a standby's replay."""
+_LONGEST_REST_S = 5.0
+"""A batch that was frozen or stalled did no more work for it."""
+_PATIENCE_S = 30.0
+"""For one answer. Others may be waiting for the check, so it then drops its connection and begins again."""
+_OUTCOMES_S = 60.0
+"""A long check returns to `pg_xact` this often, while the log since its last visit is still there."""
+_BAD_FILES = ("XX", "58P01", "58030", "3D000", "22023", "42P01", "42703", "42704", "42883")
+"""Error codes: corrupt, missing or unreadable files, or a catalogue that lacks what these queries name."""
+NO_ROOM = "could not write init file"
+"""A login must sometimes write that cache, and on a full disk fails with the code for corruption."""
+_OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
+"""It was dropped meanwhile. Or the log ends with it locked, and then only a promotion frees it."""
+_RELATIONS = """
+    SELECT t.oid::regclass::text, ARRAY(
+        SELECT i.oid::regclass::text
+        FROM pg_index x JOIN pg_class i ON i.oid = x.indexrelid JOIN pg_am ON pg_am.oid = i.relam
+        WHERE x.indrelid = t.oid AND x.indisvalid AND amname = 'btree'
+        ORDER BY x.indpred IS NOT NULL, i.relpages)
+    FROM pg_class t WHERE t.relkind IN ('r', 't') AND t.relpersistence = 'p'
+"""
+_SEQUENCES = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S' AND relpersistence = 'p'"
+_SIZE = "(pg_relation_size({}::text::regclass) / current_setting('block_size')::int)"
+_BLANK = r"substring(get_raw_page({}, {}) FROM 15 FOR 2) = '\x0000'"
+_BLOCKS = f"generate_series($2::bigint, least($2 + {_BATCH}, {_SIZE.format('$1')}) - 1) AS block"
+_FILE = """(
+    SELECT pg_relation_filepath($1::text::regclass) AS path, redo_lsn, database_block_size AS size,
+        blocks_per_segment AS most
+    FROM pg_control_checkpoint(), pg_control_init() OFFSET 0) AS file
+"""
+# PostgreSQL's cache hides a page that is blank on the disk until it is evicted, and a copy would take the
+# blank. A page that last changed before the last checkpoint began must have been written.
+_GONE = rf"""CASE
+    WHEN {_BLANK.format("$1", "block")} THEN true
+    WHEN pg_read_binary_file(
+        path || coalesce('.' || nullif(block / most, 0), ''), block % most * size + 14, 2, true) = '\x0000'
+    THEN (page_header(get_raw_page($1, block))).lsn BETWEEN '0/1' AND redo_lsn END
+"""
+_BLANKS = f"SELECT block FROM {_FILE}, {_BLOCKS} WHERE {_GONE}"
+_USED = f"SELECT block FROM {_BLOCKS} WHERE block > 0 AND NOT {_BLANK.format('$1', 'block')} OFFSET 0"
+# A page ends with its right neighbour, its level and four more bytes. Unless it is the last of its level,
+# its first item is a bound, and no link.
+_ITEMS = rf"""
+    SELECT ({{link}}::text::point)[0]::bigint
+    FROM (SELECT page FROM ({_USED}) AS used, get_raw_page($1, block) AS page
+          WHERE (substring(page FROM length(page) - 7 FOR 4) = '\x00000000') = {{leaf}} OFFSET 0) AS pages,
+        bt_page_items(page) AS item
+    WHERE itemoffset > 1 OR substring(page FROM length(page) - 11 FOR 4) = '\x00000000'
+"""
+_TO_ROWS = _ITEMS.format(link="unnest(coalesce(tids, ARRAY[htid]))", leaf=True)
+_TO_OWN_PAGES = f"""
+    SELECT unnest(ARRAY[btpo_prev, btpo_next]) FROM ({_USED}) AS used, bt_page_stats($1, block)
+    UNION SELECT root FROM bt_metap($1)
+    UNION {_ITEMS.format(link="item.ctid", leaf=False)}
+"""
+_DOUBTFUL = "SELECT DISTINCT target FROM ({}) AS links (target) WHERE target >= $3 OR target = ANY($4)"
+_LOST = f"""
+    SELECT CASE WHEN block >= {_SIZE.format("$1")} THEN true ELSE {_GONE} END
+    FROM {_FILE}, (SELECT $2::bigint AS block) AS wanted
+"""
+
+
+class NoInspector(Exception):
+    """PostgreSQL's pageinspect or pg_walinspect is not installed on this machine."""
+
+
+class _Lost(Exception):
+    pass
+
+
+async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> str:
+    """What is damaged, if anything. After each batch it rests for `rest()` times as long as that took.
+
+    A table that is rebuilt meanwhile can look damaged, so it takes the same finding twice running.
+    """
+    last = ""
+    while (found := await _look(node, disk, float if last else rest)) not in ("", last):
+        last = found
+    return found
+
+
+async def wrong_outcomes(source: str, disk: Disk, copy: Path, written: int) -> str:
+    """What is wrong with the `pg_xact` that a copy or a rewind brought. Its source's log can tell."""
+    connection = await _connect(source, disk)
+    try:
+        return await outcomes.damage_in_copy(_Inspection(connection, copy, float)._ask, copy, written)
+    finally:
+        connection.terminate()
+
+
+async def compare_outcomes(node: str, disk: Disk, others: list[outcomes.Seal]) -> str | None:
+    """What other nodes' seals show to be wrong with this one's `pg_xact`. None if it cannot read its log."""
+    connection = await _connect(node, disk)
+    try:
+        ask = _Inspection(connection, disk.data, float)._ask
+        if not await ask("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_walinspect'"):
+            return None
+        return await outcomes.compare(ask, disk.data, others)
+    except outcomes.Unreadable as error:
+        return str(error)
+    finally:
+        connection.terminate()
+
+
+async def _connect(node: str, disk: Disk) -> Connection:
+    host, port = address.split(node)
+    login = {"user": "postgres", "password": "", "database": "enbanc", "direct_tls": False}
+    return await connect(host=host, port=port, ssl=tls(disk.identity), **login)
+
+
+async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
+    connection = None
+    try:
+        connection = await _connect(node, disk)
+        await _Inspection(connection, disk.data, rest).run()
+    except (_Lost, outcomes.Unreadable) as lost:
+        return str(lost)
+    except asyncpg.PostgresError as error:
+        if str(error.sqlstate).startswith(_BAD_FILES) and not str(error).startswith(NO_ROOM):
+            return str(error)
+        raise
+    finally:
+        if connection:
+            connection.terminate()
+    return ""
+
+
+class _Inspection:
+    def __init__(self, connection: Connection, data: Path, rest: Callable[[], float]) -> None:
+        self._connection = connection
+        self._data = data
+        self._outcomes_due = math.inf
+        self._rest = rest
+        self._rested_at = 0.0
+        self._watchdog: asyncio.TimerHandle | None = None
+
+    async def run(self) -> None:
+        await self._connection.execute(
+            "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
+            "SET enable_seqscan = on; SET work_mem = '32MB'"
+        )
+        # Whether an extension is seen depends on `pg_xact`, so nothing is concluded before that is checked.
+        if await self._has("pg_walinspect", must=await outcomes.has_begun(self._ask, self._data)):
+            await self._check_outcomes()
+        if not await self._has("pageinspect"):
+            return
+        for table, indexes in await self._ask(_RELATIONS):
+            with contextlib.suppress(*_OUT_OF_REACH):
+                await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
+                for index in indexes:
+                    await self._check(table, index, index, _TO_OWN_PAGES)
+        for (sequence,) in await self._ask(_SEQUENCES):
+            with contextlib.suppress(*_OUT_OF_REACH):
+                if not await self._batch(sequence, None, f"SELECT 0 FROM {sequence}"):
+                    raise _Lost(f"the page of {sequence} is blank or missing")
+
+    async def _has(self, extension: str, *, must: bool = False) -> bool:
+        """False if an earlier release made the database, and none of this one has led it yet."""
+        if not await self._ask("SELECT FROM pg_available_extensions WHERE name = $1", extension):
+            raise NoInspector
+        if not await self._ask("SELECT FROM pg_extension WHERE extname = $1", extension):
+            if must:
+                raise _Lost(f"pg_xact or the catalogue has lost the extension {extension}")
+            if await self._ask("SELECT WHERE pg_is_in_recovery()"):
+                return False
+            await self._ask(f"CREATE EXTENSION {extension} SCHEMA pg_catalog")
+        return True
+
+    async def _check_outcomes(self) -> None:
+        if wrong := await outcomes.damage(self._ask, self._data):
+            raise _Lost(wrong)
+        self._outcomes_due = time.monotonic() + _OUTCOMES_S
+
+    async def _check(self, table: str, relation: str, index: str | None, links: str) -> None:
+        """Reads the relation, and follows those of the index's links into it that may lead nowhere."""
+        size, blanks = await self._size(relation), []
+        for first in range(0, size or 1, _BATCH):
+            blanks += await self._batch(table, None, _BLANKS, relation, first)
+        for first in range(0, await self._size(index) or 1, _BATCH) if index else ():
+            if lost := await self._batch(
+                table, relation, _DOUBTFUL.format(links), index, first, size, blanks
+            ):
+                raise _Lost(f"page {min(lost)} of {relation} is blank or missing, but {index} leads to it")
+
+    async def _batch(self, table: str, lost_in: str | None, sql: str, *values: object) -> list[int]:
+        """Page numbers, or only those that are lost in a relation. Meanwhile the table cannot shrink."""
+        if time.monotonic() > self._outcomes_due:
+            await self._check_outcomes()
+        while True:
+            while (owed_s := self._rested_at - time.monotonic()) > 0 and self._rest():  # noqa: ASYNC110
+                await asyncio.sleep(min(owed_s, POLL_S))
+            began = time.monotonic()
+            try:  # `transaction()` would roll back when cancelled, and an error in that undoes the cancelling
+                await self._connection.execute(f"BEGIN; SELECT FROM ONLY {table} LIMIT 0")
+                blocks = [block for (block,) in await self._ask(sql, *values)]
+                blocks = [b for b in blocks if not lost_in or (await self._ask(_LOST, lost_in, b))[0][0]]
+                await self._connection.execute("COMMIT")
+                return blocks
+            except asyncpg.PostgresError as error:
+                await self._connection.execute("ROLLBACK")
+                if not isinstance(error, asyncpg.TransactionRollbackError):  # a standby's replay went first
+                    raise
+            finally:
+                now = time.monotonic()
+                self._rested_at = now + min((now - began) * self._rest(), _LONGEST_REST_S)
+
+    async def _size(self, relation: str | None) -> int:
+        return int((await self._ask(f"SELECT {_SIZE.format('$1')}", relation))[0][0] or 0)
+
+    async def _ask(self, sql: str, *values: object) -> Sequence[Any]:
+        if self._watchdog:
+            self._watchdog.cancel()
+        self._watchdog = asyncio.get_running_loop().call_later(_PATIENCE_S, self._connection.terminate)
+        return await fetch(self._connection, sql, *values)

@@ -1,0 +1,1 @@
+"""Runs PostgreSQL and Patroni, and looks after their folder."""

@@ -1,0 +1,382 @@
+"""A store node's folder, and getting the database in it into a state that can be trusted."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shlex
+import shutil
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import structlog
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from enbanc.files import sync_folder, write_private
+from enbanc.replica.election.rules import EMPTY, Position
+from enbanc.replica.election.timelines import Timelines, parse_lsn
+from enbanc.replica.integrity import outcomes
+from enbanc.replica.postgres import savepoints
+from enbanc.replica.postgres.installed import postgres_for
+from enbanc.replica.postgres.programs import Process, ProgramFailed, Programs
+from enbanc.wire import address
+
+_POLL_S = 0.1
+_LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
+"""Left alone, a program that only reads takes two hours to learn that its server has gone."""
+_LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
+_TIMELINES = re.compile(r"(?:checkpoint's TimeLineID|loc's timeline):\s+(\d+)")
+_BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
+_HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
+"""The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
+_FOLLOWED = re.compile(r"followed-(\d+)-(\d+)")
+_REDO = "SELECT redo_lsn FROM pg_control_checkpoint()"
+_Vet = Callable[[str, Path, int], Awaitable[None]]
+"""Takes a source, the folder with its files, and a place in its log before which they hold every commit."""
+
+log = structlog.get_logger()
+
+
+class BadSource(ProgramFailed):
+    """The disk that was being copied has pages whose checksums are wrong."""
+
+    def __init__(self, files: set[str]) -> None:
+        super().__init__(f"verification failed in the source's {', '.join(sorted(files))}")
+        self.harmless = bool(files) and all(map(_HOLDS_NO_DATA.fullmatch, files))
+
+
+class Lineage(NamedTuple):
+    system: str
+    timeline: int
+
+
+class Disk:
+    def __init__(self, folder: Path, scratch: Path) -> None:
+        self.data = folder / "postgres"
+        self.run = folder / "run"
+        self.scratch = scratch
+        self.etcd = scratch / "etcd"
+        self.settings = scratch / "settings"
+        """PostgreSQL's, which Patroni rewrites for each election."""
+        self.config = f"--config-file={self.settings / 'postgresql.conf'}"
+        self.identity = self.run / "identity"
+        self.revoked_pem = self.run / "crl.pem"
+        self.revoked_der = self.run / "crl.der"
+        """The same list for etcd, which since 3.6 reads no PEM."""
+        self.rewind_request = self.run / "pg_rewind"
+        """Patroni's pg_rewind, which only says that the log has diverged."""
+        self.pulse = self.run / "pulse"
+        self.permit = scratch / "permit"
+        """Patroni must remove this file to promote, and only winning an election creates it."""
+        self.set_aside = folder / "postgres.damaged"
+        """The last database that was found damaged. Nothing reads it again."""
+        self._incoming = folder / "postgres.new"
+        self._complete = folder / "postgres.ready"
+        self._rewinding = folder / "rewinding"
+        self._surplus = folder / "surplus"
+        self._held = folder / "held"
+        self._diverged = scratch / "diverged"
+        self._lock = folder / "lock"
+        self.run.mkdir(parents=True, exist_ok=True)
+        folder.chmod(0o700)
+        with self._lock.open("a") as lock:
+            self._origin = os.fstat(lock.fileno())
+        self.surplus = self._surplus.exists()
+        """Whether the database has been given up. It counts again once it is a copy of the primary's."""
+        self.followed = max(self._kept_places().values(), default=EMPTY)
+        """How far it had last replayed as a standby. What it had received may end in part of a record."""
+        self.timelines = Timelines(folder, self.data)
+        self.programs = Programs(self.run, self.data)
+
+    def witness(self, name: str) -> str:
+        """The node's name together with this folder's, which is when it was first used."""
+        return f"{name}-{self._origin.st_mtime_ns:x}"
+
+    @property
+    def edition(self) -> str:
+        """A name for the database's files, which changes when they are replaced."""
+        try:
+            return self.witness(f"{(self.data / 'PG_VERSION').stat().st_mtime_ns:x}")
+        except OSError:
+            return ""
+
+    @property
+    def swapped(self) -> bool:
+        """Whether the folder is no longer the one that the node started with, as after a late mount."""
+        try:
+            return not os.path.samestat(self._origin, self._lock.stat())
+        except FileNotFoundError:
+            return True
+
+    @property
+    def exists(self) -> bool:
+        return (self.data / "global" / "pg_control").exists()
+
+    @property
+    def whole(self) -> bool:
+        """A rewind that was interrupted, or failed, leaves files that are neither old nor new."""
+        return self.exists and not (self.surplus or self._rewinding.exists())
+
+    @property
+    def lost(self) -> bool:
+        """Whether it has had a database, which it did not give up and cannot start."""
+        held = self._held.exists() or self.set_aside.exists() or any(self.data.glob("*"))
+        return held and not (self.whole or self.surplus)
+
+    @property
+    def diverged(self) -> bool:
+        return self._diverged.exists()
+
+    def prepare(self, identity: Path) -> None:
+        shutil.rmtree(self.run, ignore_errors=True)
+        if self._complete.exists() and not self.data.exists():
+            self._install()
+        for unused in self._incoming, self._complete:
+            shutil.rmtree(unused, ignore_errors=True)
+        if self.exists:
+            with contextlib.suppress(OSError):  # a full disk must not keep it from voting
+                self._held.touch()
+        self.identity.mkdir(parents=True)
+        self.settings.mkdir(parents=True, exist_ok=True)
+        self.programs.hand_over(self.scratch)
+        for name in "ca.pem", "cert.pem", "key.pem":
+            Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
+        self.write_revocations((identity / "crl.pem").read_bytes())
+        request = f'[ "$1" = --help ] && exit\ntouch {shlex.quote(str(self._diverged))}; exec sleep 60'
+        self.write(self.rewind_request, f"#!/bin/sh\n{request}\n").chmod(0o700)
+        self.programs.hand_over(self.run.parent)
+
+    def write_revocations(self, pem: bytes) -> None:
+        der = x509.load_pem_x509_crl(pem).public_bytes(Encoding.DER)
+        for path, content in (self.revoked_pem, pem), (self.revoked_der, der):
+            self.write("crl.new", content).replace(path)
+
+    def write(self, name: str | Path, content: str | bytes) -> Path:
+        """A relative name is in `run`."""
+        path = self.run / name
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+        self.programs.hand_over(path)
+        return path
+
+    def login(self, node: str) -> str:
+        """A libpq connection string for a node's PostgreSQL."""
+        host, port = address.split(node)
+        values = {
+            "host": host,
+            "port": port,
+            "user": "postgres",
+            "sslmode": "verify-full",
+            "connect_timeout": 3,
+            **_LIVENESS,
+        }
+        files = {"sslrootcert": "ca.pem", "sslcert": "cert.pem", "sslkey": "key.pem"}
+        values |= {key: self.identity / name for key, name in files.items()}
+        return " ".join(f"{key}={quoted(value)}" for key, value in values.items())
+
+    async def start_as_standby(self, node: str) -> None:
+        """Starts PostgreSQL for Patroni to adopt, so that recovery need not wait for etcd or Patroni.
+
+        A crashed primary must recover in this way, which adds nothing to its log. Patroni would recover it
+        as a primary, and the checkpoint that this appends makes an old disk's log longer than it ever
+        really was, and different from everyone else's at the same position.
+        """
+        self.data.chmod(0o700)
+        (self.data / "postmaster.pid").unlink(missing_ok=True)
+        await self.forget_unentered_timelines()
+        control = await self._control()
+        await self.programs.run("touch", self.data / "standby.signal")
+        if await savepoints.shut_out(self.programs, self.data, control):
+            await self._start_earlier()
+            control = await self._control()
+        was_primary = _LEFT_BY_A_PRIMARY.search(control)
+        start = "start", "-D", self.data, "-t", "3600" if was_primary else "5", "-o", shlex.quote(self.config)
+        try:
+            await self.programs.run(self.programs.postgres / "pg_ctl", "--silent", *start, capture=False)
+        except ProgramFailed:
+            if was_primary or not (self.data / "postmaster.pid").exists():
+                raise
+            await self._stop_postgres()  # it may need log that only a primary has, so Patroni must start it
+        else:
+            if "FATAL" in (refusal := await self.refusal(node)) and "the database system is" not in refusal:
+                raise ProgramFailed(refusal)
+
+    async def _start_earlier(self) -> None:
+        """The control file must first say how far replay has to go. A primary's does so after one replay."""
+        if _LEFT_BY_A_PRIMARY.search(await self._control()):
+            server = self.programs.start(self.programs.postgres / "postgres", "-D", self.data, self.config)
+            while _LEFT_BY_A_PRIMARY.search(await self._control()):
+                if server.poll() is not None:
+                    raise ProgramFailed("postgres failed: see above")
+                await asyncio.sleep(_POLL_S)
+            server.send_signal(signal.SIGQUIT)
+            while server.poll() is None:  # noqa: ASYNC110
+                await asyncio.sleep(_POLL_S)
+        if label := await savepoints.earlier_start(self.programs, self.timelines, await self._control()):
+            log.info("replaying from an earlier checkpoint, since the last met too many savepoints")
+            write_private(self.data / "backup_label", label.encode())
+            self.programs.hand_over(self.data / "backup_label")
+
+    async def _control(self) -> str:
+        return await self._postgres("pg_controldata", self.data)
+
+    async def lineage(self) -> Lineage | None:
+        """What the control file says, if it can be believed."""
+        try:
+            text = await self._control()
+        except ProgramFailed:
+            return None
+        system, timelines = re.search(r"system identifier:\s+(\d+)", text), _TIMELINES.findall(text)
+        return Lineage(system[1], max(map(int, timelines))) if system and "WARNING" not in text else None
+
+    def skip_timelines(self, own: int, number: int) -> None:
+        """So that a promotion begins timeline `number`."""
+        if gaps := self.timelines.gaps(own, number):
+            for gap in gaps:
+                gap.touch()
+            self.programs.hand_over(gaps[0].parent)
+
+    async def forget_unentered_timelines(self) -> None:
+        if lineage := await self.lineage():
+            self.timelines.forget_unentered(lineage.timeline)
+
+    async def refusal(self, node: str) -> str:
+        """Why the node's PostgreSQL lets nobody in, if it does not."""
+        try:
+            await self._postgres("psql", "-Xw", "-c", "SELECT 1", self.login(node))
+        except ProgramFailed as error:
+            return str(error)
+        return ""
+
+    async def shut_down(self, *, sparing: Process | None = None) -> None:
+        """Ends every program. Patroni goes first, or it would start PostgreSQL again."""
+        self.programs.kill_started(sparing=sparing)
+        if not self.swapped:  # another disk's file of process ids may name anybody
+            await self._stop_postgres()
+        await self.programs.kill_all(sparing=sparing)
+        self._diverged.unlink(missing_ok=True)
+
+    async def _stop_postgres(self) -> None:
+        for mode in "fast", "immediate":
+            with contextlib.suppress(ProgramFailed, OSError):
+                await self._postgres("pg_ctl", "stop", "-D", self.data, "-m", mode, "-t", "3")
+
+    async def create(self) -> None:
+        script = self.write("create.sql", "CREATE ROLE enbanc LOGIN\nCREATE DATABASE enbanc OWNER enbanc\n")
+        async with self._replacing() as folder:
+            options = (
+                "--username=postgres",
+                "--encoding=UTF8",
+                "--locale=C",
+                "--data-checksums",
+                "--auth=reject",
+            )
+            await self._postgres("initdb", "--no-sync", *options, folder)
+            single = '"$0" --single -c exit_on_error=on -D "$1" postgres < "$2"'
+            await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
+            outcomes.trust(folder)
+            self.programs.hand_over(folder)
+            await self._postgres("initdb", "--sync-only", folder)
+
+    async def copy(self, source: str, vet: _Vet, *, keep: bool, verify: bool = True) -> None:
+        """`vet` sees the copy before it is used. `keep` sets the old database aside."""
+        options = ["--checkpoint=fast", "--no-manifest", "--no-password"]
+        options += [] if verify else ["--no-verify-checksums"]
+        try:
+            async with self._replacing(keep=keep) as folder:
+                await self._postgres("pg_basebackup", *options, "-d", self.login(source), "-D", folder)
+                label = (folder / "backup_label").read_text().removeprefix("START WAL LOCATION:")
+                await vet(source, folder, parse_lsn(label.split()[0]))
+        except ProgramFailed as error:
+            if "checksum error occurred" in error.output:  # so it got to the end, and has named every file
+                raise BadSource(set(_BAD_CHECKSUM.findall(error.output))) from error
+            raise
+
+    def keep_followed(self) -> None:
+        """Until the database is replaced. It is all in a file's name, which a full disk still takes."""
+        if self.followed != EMPTY:
+            try:
+                self._mark(self.data.with_name("followed-{}-{}".format(*self.followed)), present=True)
+            except OSError as error:
+                log.error("a restart would forget how far the damaged database had got", reason=str(error))
+
+    def _kept_places(self) -> dict[Path, Position]:
+        names = {path: _FOLLOWED.fullmatch(path.name) for path in self.data.parent.iterdir()}
+        return {path: Position(int(name[1]), int(name[2])) for path, name in names.items() if name}
+
+    def give_up(self) -> None:
+        """Only after this may the database be changed in place, or removed."""
+        try:
+            self._mark(self._surplus, present=True)
+        finally:
+            self.surplus = self._surplus.exists()
+
+    async def reclaim(self) -> None:
+        """Once a rewound database has opened, and before it may confirm a commit."""
+        await asyncio.to_thread(self._mark, self._surplus, present=False)
+        self.surplus = False
+
+    async def clear(self, *, set_aside_too: bool = False) -> None:
+        self.give_up()
+        for folder in [self.data, self.set_aside] if set_aside_too else [self.data]:
+            await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+
+    async def rewind(self, primary: str, vet: _Vet) -> None:
+        """`vet` sees what the primary's files brought. If it objects, only a copy can follow."""
+        assert self.surplus
+        source = self.login(primary)
+        # pg_rewind goes by the last checkpoint.
+        answer = await self._postgres(
+            "psql", "-XAtw", "-vON_ERROR_STOP=1", "-c", "CHECKPOINT", "-c", _REDO, source
+        )
+        await asyncio.to_thread(self._mark, self._rewinding, present=True)
+        await self._postgres("pg_rewind", "-D", self.data, "--source-server", source)
+        label = self.data / "backup_label"  # There is none if nothing had to be rewound.
+        start = label.exists() and re.search(r"\(file (\w{24})\)", label.read_text())
+        if start and not ((to := await self.lineage()) and self.timelines.unbroken(start[1], to.timeline)):
+            raise ProgramFailed("the primary no longer has the log that a rewound database needs")
+        if start:
+            await vet(primary, self.data, parse_lsn(answer.splitlines()[-1]))
+        await asyncio.to_thread(self._mark, self._rewinding, present=False)
+
+    def _mark(self, marker: Path, *, present: bool) -> None:
+        marker.touch() if present else marker.unlink(missing_ok=True)
+        sync_folder(marker.parent)
+
+    @contextlib.asynccontextmanager
+    async def _replacing(self, *, keep: bool = False) -> AsyncIterator[Path]:
+        """What was there stays until its replacement is complete, and a crash leaves one or the other."""
+        discarded = self.run / "discarded"
+        for unused in self._incoming, self._complete, discarded:
+            await asyncio.to_thread(shutil.rmtree, unused, ignore_errors=True)
+        try:
+            yield self._incoming
+        except ProgramFailed:
+            await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
+            raise
+        if keep and self.data.exists():
+            await asyncio.to_thread(shutil.rmtree, self.set_aside, ignore_errors=True)
+        self._incoming.rename(self._complete)
+        self._mark(self._held, present=True)
+        if self.data.exists():
+            self.data.rename(self.set_aside if keep else discarded)
+        self._install()
+        await asyncio.to_thread(shutil.rmtree, discarded, ignore_errors=True)
+
+    def _install(self) -> None:
+        self._complete.rename(self.data)
+        sync_folder(self.data.parent)
+        for outdated in self._rewinding, *self._kept_places():
+            outdated.unlink(missing_ok=True)
+        self._mark(self._surplus, present=False)
+        self.surplus = False
+        self.programs.postgres = postgres_for(self.data)  # a copy has the primary's version
+
+    async def _postgres(self, program: str, *arguments: str | Path) -> str:
+        return await self.programs.run(self.programs.postgres / program, *arguments)
+
+
+def quoted(value: object) -> str:
+    return "'" + re.sub(r"['\\]", r"\\\g<0>", str(value)) + "'"

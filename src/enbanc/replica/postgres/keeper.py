@@ -1,0 +1,289 @@
+"""Keeps a database running on this node, and replaces one that is missing or cannot catch up."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Coroutine
+from pathlib import Path
+from typing import Literal
+
+import structlog
+
+from enbanc.replica.config import NODES, StoreConfig
+from enbanc.replica.election.member import RIVALS, Member
+from enbanc.replica.election.rules import Term
+from enbanc.replica.health.status import POLL_S
+from enbanc.replica.integrity import damage, pages
+from enbanc.replica.integrity.inspector import Inspector
+from enbanc.replica.postgres import patroni
+from enbanc.replica.postgres.disk import BadSource, Disk
+from enbanc.replica.postgres.probe import Probe
+from enbanc.replica.postgres.programs import Process, ProgramFailed
+from enbanc.replica.postgres.settings import Settings
+from enbanc.store.postgres.servers import LOST
+
+_STUCK_S = 20.0
+"""How long a running standby may neither receive nor replay, while there is a primary."""
+_STARTING_S = 300.0
+_MUTE_S = 10.0
+"""How long the database may keep an election waiting before it is examined."""
+_NO_ROOM = "No space left on device", "Disk quota exceeded"
+
+_Ending = Literal["restart", "diverged", "useless", "failed", "mute"]
+
+log = structlog.get_logger()
+
+
+async def recover(config: StoreConfig, bind: str, disk: Disk) -> Process:
+    """Starts the database as a standby that follows nobody. Returns a Patroni that waits to be released."""
+    process = patroni.load(config, disk)
+    Settings(config, bind, disk).reset()
+    if not disk.surplus:  # one that has just been rewound cannot open without the primary
+        await disk.start_as_standby(config.node)
+    return process
+
+
+class Keeper:
+    def __init__(self, config: StoreConfig, bind: str, disk: Disk, member: Member, etcd: Process) -> None:
+        self.copying = False
+        self._config = config
+        self._bind = bind
+        self._disk = disk
+        self._member = member
+        self._etcd = etcd
+        self._settings = Settings(config, bind, disk)
+        self._examined_in = ""
+        """The recess for which the database was last examined. A long recovery is interrupted only once."""
+        self._inspector = Inspector(config, disk, member)
+        self._copied = False
+        """Whether the database is a copy that has not started yet."""
+
+    async def run(self, recovery: Awaitable[Process] | None) -> None:
+        """`recovery` is one that has already begun."""
+        rewound = False
+        while True:
+            begun, recovery, usable, rewound = recovery, None, rewound or self._disk.whole, False
+            try:
+                if self._disk.lost and not self._member.damaged:
+                    self._condemn("its files are incomplete")
+                if not usable or self._member.damaged:
+                    await self._obtain()
+                    continue
+                ending = await self._serve(begun or recover(self._config, self._bind, self._disk))
+                if self._disk.surplus:
+                    continue
+                if ending in ("failed", "mute"):
+                    await self._examine(to_the_end=ending == "mute" and self._inspector.undecided)
+                if not self._member.damaged:
+                    rewound = await self._mend(ending)
+            except (ProgramFailed, OSError) as error:
+                log.error("the database is not running", reason=str(error))
+                await self._stop()
+                await asyncio.sleep(1)
+
+    async def inspect(self) -> None:
+        await self._inspector.run(self._condemn)
+
+    async def _mend(self, ending: _Ending) -> bool:
+        """True if the database was rewound. It is changed in place only while both others hold all of it.
+
+        Otherwise it stays as it is, able to vote, until a complete copy is ready beside it.
+        """
+        term = self._member.term
+        if ending == "diverged" and not self._member.flawed and await self._dispensable():
+            self._disk.give_up()
+            if (primary := self._member.working_primary()) is not None and self._member.term == term:
+                log.info("rewinding the database", source=self._config.nodes[primary])
+                return await self._during(term, self._disk.rewind(self._config.nodes[primary], self._vet))
+        elif ending in ("diverged", "useless"):
+            await self._copy()
+        elif ending == "failed":
+            if self._copied or not await self._dispensable():
+                await asyncio.sleep(1)  # no copy frees a port that is in use
+            else:
+                await self._copy()
+        return False
+
+    async def _dispensable(self) -> bool:
+        return await self._sharing() == "behind" and await self._member.others_hold_everything()
+
+    async def _sharing(self) -> Literal["behind", "ahead", "rival"] | None:
+        """How this database stands to the primary's, if there is one. One that cannot say is behind.
+
+        It is ahead only if both other disks were lost or old, and the store went on without it.
+        """
+        ours, theirs = await self._disk.lineage(), await self._member.primarys_lineage()
+        if not theirs:
+            return None
+        if ours and ours.system != theirs.system:
+            return "rival"
+        return "ahead" if ours and ours.timeline > theirs.timeline else "behind"
+
+    async def _examine(self, *, to_the_end: bool) -> None:
+        self._examined_in = self._member.term.id if self._member.term else ""
+        self._settings.reset()
+        found = await damage.examine(self._disk, self._config.node, to_the_end=to_the_end)
+        await self._stop()
+        curable = found and found.lacks_only_log and self._member.working_primary() is not None
+        if found and not curable and self._member.disk_takes_writes:
+            self._condemn(found.cause)
+
+    def _condemn(self, cause: str) -> None:
+        self._disk.keep_followed()
+        log.error("the database is damaged", cause=cause, set_aside_as=str(self._disk.set_aside))
+        self._member.damaged = True
+
+    async def _obtain(self) -> None:
+        """Only when all three nodes say they have never had a database is a new one created."""
+        if self._member.damaged:
+            self._disk.keep_followed()  # it went on replaying until it had stopped
+        self._member.empty = True
+        while self._member.working_primary() is None and not self._may_create():  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        create = self._may_create()
+        self._member.empty = False
+        self._member.distrust_disk()
+        if create:
+            log.info("creating the database")
+            await self._disk.create()
+        else:
+            await self._copy()
+
+    def _may_create(self) -> bool:
+        return self._config.index == 0 and not self._disk.data.exists() and self._member.all_empty()
+
+    async def _copy(self) -> None:
+        """Replaces the database with the primary's. Short of room, it removes the old one if it may."""
+        disk, member, term = self._disk, self._member, self._member.term
+        if disk.surplus:
+            await disk.clear()
+        sharing, primary = await self._sharing(), member.working_primary()
+        if sharing == "rival":
+            log.error(RIVALS)
+        if sharing in (None, "rival") or primary is None or not await member.term_lasts(term):
+            await asyncio.sleep(1)
+            return
+        log.info("copying the database", source=self._config.nodes[primary])
+        self.copying = True
+        try:
+            copy = self._copy_sound_pages(primary, keep=member.damaged or sharing == "ahead")
+            if await self._during(term, copy):
+                member.damaged, self._copied = False, True
+        except ProgramFailed as error:
+            if not (any(words in str(error) for words in _NO_ROOM) and await self._dispensable()):
+                raise
+            log.warning("there is no room for a copy, so what this node kept is removed", reason=str(error))
+            await disk.clear(set_aside_too=True)
+        finally:
+            self.copying = False
+
+    async def _copy_sound_pages(self, primary: int, *, keep: bool) -> None:
+        """A copy reads more than the check of the pages does: every file, and none from a cache.
+
+        So a primary may have a page that fails every copy, and it stays until this node is back.
+        The third node's database may be older than this one's, and so replaces it only as a rewind would.
+        """
+        nodes = self._config.nodes
+        [third] = set(range(NODES)) - {primary, self._config.index}
+        try:
+            await self._copy_verified(primary, keep=keep)
+        except BadSource as bad:
+            log.error("the primary's disk has bad pages", primary=nodes[primary], reason=str(bad))
+            if await self._dispensable():
+                log.info("copying the database", source=nodes[third])
+                with contextlib.suppress(BadSource):
+                    return await self._copy_verified(third, keep=keep)
+            if not bad.harmless:
+                raise
+            await self._disk.copy(nodes[primary], self._vet, keep=keep, verify=False)
+
+    async def _copy_verified(self, source: int, *, keep: bool) -> None:
+        edition = self._member.edition_of(source)
+        try:
+            await self._disk.copy(self._config.nodes[source], self._vet, keep=keep)
+        except BadSource:
+            self._member.bad_editions |= {edition} - {""}
+            raise
+
+    async def _vet(self, source: str, copy: Path, written: int) -> None:
+        try:
+            if self._config.check_pages and await pages.wrong_outcomes(source, self._disk, copy, written):
+                raise BadSource({"pg_xact"})
+        except LOST as error:
+            raise ProgramFailed(f"the copy could not be checked: {error}") from error
+
+    async def _during(self, term: Term | None, work: Coroutine[None, None, None]) -> bool:
+        """Whether it finished. It is given up if the primary's term ends."""
+        task = asyncio.create_task(work)
+        try:
+            while not task.done() and self._member.term == term:
+                await asyncio.wait([task], timeout=POLL_S)
+            if finished := task.done():
+                task.result()
+            return finished
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+    async def _serve(self, recovery: Awaitable[Process]) -> _Ending:
+        """Runs Patroni until it ends, or this copy proves useless or suspect."""
+        self._settings = Settings(self._config, self._bind, self._disk)
+        try:
+            process = await recovery
+        except ProgramFailed as error:
+            log.error("the database does not recover", reason=str(error))
+            await self._stop()
+            return "failed"
+        self._copied, self._inspector.cut_short = False, 0
+        while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        patroni.release(self._config, self._bind, self._disk)
+        self._member.released_in = self._member.term
+        ending = await self._watch(process)
+        await self._stop()
+        return ending
+
+    async def _watch(self, process: Process) -> _Ending:
+        moved_at, lsn, began_in = time.monotonic(), 0, self._member.term
+        excused_at = moved_at
+        while process.poll() is None and self._disk.exists and not self._member.damaged:
+            if self._disk.diverged:
+                return "diverged"
+            if self._member.may_shed_flaw():
+                log.warning("the database has a bad page, and is replaced")
+                return "useless"
+            if self._inspector.cut_short > 2:
+                return "mute"
+            reading, term = self._member.reading, self._member.term
+            if self._disk.surplus and reading:
+                await self._disk.reclaim()
+            elif self._disk.surplus and (term != began_in or not term or term.in_recess):
+                log.warning("the primary was lost before the rewound database had opened")
+                return "useless"
+            if reading or not (term and term.in_recess) or term.id == self._examined_in:
+                excused_at = time.monotonic()
+            # An examination ends this node's proof, and the election would then need the absent one.
+            elif time.monotonic() - excused_at > _MUTE_S and self._member.hears_both:
+                return "mute"
+            following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
+            if following or self._member.working_primary() is None:
+                moved_at, lsn = time.monotonic(), reading.lsn if reading else lsn
+            if time.monotonic() - moved_at > (_STUCK_S if reading else _STARTING_S):
+                log.warning("the database cannot follow the primary")
+                return "useless"
+            await self._tune()
+            await asyncio.sleep(POLL_S)
+        log.warning("restarting Patroni")
+        return "restart"
+
+    async def _tune(self) -> None:
+        if (duty := self._member.duty()) != self._settings.duty:
+            self._settings.assume(duty)
+            probe = Probe(self._config.node, self._disk, self._config.failover_after_s)
+            with contextlib.closing(probe):
+                await probe.reload()
+
+    async def _stop(self) -> None:
+        self._member.distrust_disk()
+        await self._disk.shut_down(sparing=self._etcd)
+        self._member.distrust_disk()  # it may have been read once more as it stopped

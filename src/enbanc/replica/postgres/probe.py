@@ -1,0 +1,135 @@
+"""Looking into a running PostgreSQL."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from enbanc.replica.election.rules import Position
+from enbanc.replica.election.timelines import parse_lsn
+from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.patroni import recess_socket
+from enbanc.replica.postgres.programs import ProgramFailed
+from enbanc.replica.postgres.settings import any_one_of
+from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glance
+
+_REPLAY_RETRY_S = 0.15
+"""Longer than `wal_retrieve_retry_interval`."""
+_SETTING_S = 10.0
+_UNCONFIRMED = "SET synchronous_commit = local"
+_NUDGE = "SELECT pg_logical_emit_message(true, 'enbanc', '') WHERE NOT pg_is_in_recovery()"
+"""Commits that are already waiting go on only at a standby's next reply, which a write brings at once."""
+_CALLERS = """
+    SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
+        backend_start < now() - '1 s'::interval AS stays
+    FROM pg_stat_activity JOIN pg_stat_ssl USING (pid)
+    WHERE usename = 'enbanc' AND (state = 'active' OR state_change > now() - '1 s'::interval)
+"""
+"""Gateways and coordinators each ask the primary something four times a second."""
+_QUESTION = f"""
+    WITH callers AS (SELECT * FROM ({_CALLERS}) AS busy WHERE role IS NOT NULL)
+    SELECT NOT standby,
+        CASE WHEN standby THEN coalesce((SELECT received_tli FROM pg_stat_wal_receiver
+                                         WHERE status = 'streaming'), 0) ELSE {TIMELINE} END,
+        (CASE WHEN standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END
+            - '0/0')::bigint,
+        coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint,
+        current_setting('primary_conninfo'),
+        current_setting('synchronous_standby_names'),
+        EXISTS (SELECT FROM pg_stat_activity
+                WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'),
+        ARRAY(SELECT DISTINCT role FROM callers),
+        ARRAY(SELECT DISTINCT role FROM callers WHERE standby AND stays),
+        EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')
+    FROM pg_is_in_recovery() AS standby
+"""
+
+
+class Reading(NamedTuple):
+    primary: bool
+    timeline: int
+    """That it is writing or receiving, or else 0."""
+    lsn: int
+    """How far it has written or replayed."""
+    received: int
+    source: str
+    witnesses: str
+    idle: bool
+    """Whether replay is waiting for a source to come back."""
+    callers: list[str]
+    seekers: list[str]
+    streaming: bool
+    """Whether it is taking the log from a primary."""
+
+    @property
+    def position(self) -> Position:
+        return Position(self.timeline, self.lsn)
+
+    @property
+    def recovering(self) -> bool:
+        """Whether it may have yet to replay again what it had before it started."""
+        return not (self.primary or self.streaming or self.idle)
+
+    def at_rest_in(self, recess: str, *, unled: bool) -> bool:
+        """`unled` says that nothing is left that could make it follow an earlier primary."""
+        joined = recess_socket(recess) in self.source or (unled and not self.source)
+        return not (self.primary or self.timeline) and self.idle and joined
+
+
+class Probe:
+    def __init__(self, node: str, disk: Disk, timeout_s: float) -> None:
+        self._node = node
+        self._disk = disk
+        self._timeout_s = timeout_s
+        self._connection: Connection = None
+
+    async def read(self) -> Reading | None:
+        try:
+            self._connection = self._connection or await dial(self._node, self._disk.identity, "postgres")
+            return Reading(*await glance(self._connection, _QUESTION, self._timeout_s))
+        except LOST:
+            self.close()
+            return None
+
+    async def final_position(self, recess: str, *, unled: bool) -> tuple[str, Position] | None:
+        """The database's identifier and the end of its log, if that can no longer grow in this recess.
+
+        Replay also pauses once when its source goes, before it turns to what is left on the disk.
+        So it must be seen at the same place on both sides of one such pause.
+        """
+        before = await self.read()
+        if not (before and before.at_rest_in(recess, unled=unled)) or before.witnesses != any_one_of([]):
+            return None  # a winner must begin with no witnesses
+        await asyncio.sleep(_REPLAY_RETRY_S)
+        programs, login = self._disk.programs, f"{self._disk.login(self._node)} replication=true"
+        try:
+            answer = await programs.run(programs.postgres / "psql", "-XAtw", "-c", "IDENTIFY_SYSTEM", login)
+        except ProgramFailed:
+            return None
+        system, timeline, end, _ = answer.splitlines()[-1].split("|")
+        position, after = Position(int(timeline), parse_lsn(end)), await self.read()
+        if not (after and after.at_rest_in(recess, unled=unled)):
+            return None
+        return (system, position) if after.lsn == before.lsn and after.received <= position.lsn else None
+
+    async def accept_witnesses(self, names: Iterable[str]) -> None:
+        """Sets which standbys may confirm commits. A later reading shows whether it worked."""
+        setting = f"ALTER SYSTEM SET synchronous_standby_names = '{any_one_of(names)}'"
+        await self._tell(setting, "SELECT pg_reload_conf(), pg_sleep(0.02)", _UNCONFIRMED, _NUDGE)
+
+    async def pad_log(self, size: int) -> None:
+        await self._tell(_UNCONFIRMED, f"SELECT pg_logical_emit_message(true, 'enbanc', repeat('x', {size}))")
+
+    async def reload(self) -> None:
+        await self._tell("SELECT pg_reload_conf()")
+
+    async def _tell(self, *statements: str) -> None:
+        if await self.read():
+            with contextlib.suppress(*LOST):
+                for statement in statements:
+                    await glance(self._connection, statement, _SETTING_S)
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.terminate()
+            self._connection = None

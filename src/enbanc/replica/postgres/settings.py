@@ -1,0 +1,100 @@
+"""PostgreSQL's settings. Patroni includes them in its own file, which adds whom to follow."""
+
+from collections.abc import Iterable, Mapping
+from typing import Literal
+
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.postgres.disk import Disk, quoted
+from enbanc.wire import address
+
+SHARED = {"max_connections": 400, "max_wal_senders": 10, "wal_keep_size": "1GB"}
+"""Patroni insists on setting these. A standby needs the first two at least as high as its primary."""
+SCOPE = "store"
+"""Patroni's name for the three nodes."""
+
+Duty = Literal["primary", "standby", "slow standby"]
+_Values = Mapping[str, object]
+_OURS = "postgresql.base.conf"
+_ACCESS = """
+hostssl enbanc enbanc all cert clientname=DN map=enbanc
+hostssl all,replication postgres all cert clientname=DN map=enbanc
+"""
+# The role is the last part of a subject, so nothing in a name can pass for it.
+_ROLES = """
+enbanc "/,O=(coordinator|gateway|store)$" enbanc
+enbanc "/,O=store$" postgres
+"""
+_CHECKPOINTS: Mapping[Duty, _Values] = {
+    # After a loss of power a node replays the log since its last checkpoint, so they are frequent. One
+    # counts only once it has ended.
+    "primary": {"checkpoint_timeout": "30s", "checkpoint_completion_target": 0.3},
+    # Brief, so that a disk that turns slow is seldom in the middle of one.
+    "standby": {
+        "checkpoint_timeout": "30s",
+        "checkpoint_completion_target": 0.1,
+        "checkpoint_flush_after": 0,
+    },
+    # Commits may be waiting for this disk to flush the log, so tables wait until `max_wal_size` is reached.
+    "slow standby": {"checkpoint_timeout": "1h", "checkpoint_flush_after": 0, "bgwriter_lru_maxpages": 0},
+}
+
+
+def any_one_of(witnesses: Iterable[str]) -> str:
+    """The standbys that may confirm a commit. It is never empty, which would mean that one disk is enough."""
+    return "ANY 1 ({})".format(", ".join(f'"{name}"' for name in sorted(witnesses) or ["nobody"]))
+
+
+class Settings:
+    def __init__(self, config: StoreConfig, bind: str, disk: Disk) -> None:
+        self.duty: Duty = "standby"
+        self._disk = disk
+        self._fixed = SHARED | {
+            "listen_addresses": bind,
+            "port": address.split(config.node)[1],
+            "cluster_name": SCOPE,
+            "wal_log_hints": "on",
+            "wal_compression": "on",
+            "max_standby_streaming_delay": "500ms",  # a node cannot vote until it has replayed its log
+            "synchronous_standby_names": any_one_of([]),
+            "wal_receiver_status_interval": "1s",
+            "wal_retrieve_retry_interval": "100ms",
+            "wal_sender_timeout": "10s",
+            "wal_receiver_timeout": "5s",
+            "tcp_user_timeout": "3s",
+            "tcp_keepalives_idle": 5,
+            "tcp_keepalives_interval": 1,
+            "deadlock_timeout": "100ms",
+            "shared_buffers": f"{config.cache_mb}MB",
+            "max_wal_size": "1GB",
+            "min_wal_size": "256MB",  # spare files of log: making one stops a slow disk for seconds
+            "autovacuum_naptime": "10s",
+            "unix_socket_directories": "",
+            "dynamic_shared_memory_type": "mmap",
+            "hba_file": disk.settings / "pg_hba.conf",
+            "ident_file": disk.settings / "pg_ident.conf",
+            "ssl": "on",
+            "ssl_min_protocol_version": "TLSv1.3",
+            "ssl_ca_file": disk.identity / "ca.pem",
+            "ssl_cert_file": disk.identity / "cert.pem",
+            "ssl_key_file": disk.identity / "key.pem",
+            "ssl_crl_file": disk.revoked_pem,
+            "log_timezone": "UTC",
+            "log_checkpoints": "off",
+            # The detail of an error and the text of its statement can quote a prompt.
+            "log_error_verbosity": "terse",
+            "log_min_error_statement": "panic",
+        }
+
+    def reset(self) -> None:
+        """For a standby that follows nobody."""
+        files = {"postgresql.conf": f"include '{_OURS}'\n", "pg_hba.conf": _ACCESS, "pg_ident.conf": _ROLES}
+        for name, text in files.items():
+            self._disk.write(self._disk.settings / name, text)
+        self.assume("standby")
+
+    def assume(self, duty: Duty) -> None:
+        """It takes effect when PostgreSQL next reloads."""
+        values = {**self._fixed, **_CHECKPOINTS[duty]}
+        text = "".join(f"{name} = {quoted(value)}\n" for name, value in values.items())
+        self._disk.write(self._disk.settings / "next.conf", text).replace(self._disk.settings / _OURS)
+        self.duty = duty

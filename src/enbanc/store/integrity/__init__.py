@@ -1,0 +1,1 @@
+"""Finds lost rows, and brings them back."""

@@ -1,0 +1,73 @@
+"""The check of a whole store for lost rows. Its statements are short, so it runs while the store serves."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Sequence
+
+from enbanc.store.backup.stamps import DAMAGE
+from enbanc.store.database import Database, Reader
+from enbanc.store.errors import Damaged
+from enbanc.store.integrity import lost_scopes, missed_writes, values
+from enbanc.store.integrity.inventory import Loss, absent, lost_entries, ranges, same
+from enbanc.store.migrations.inventory import LISTED
+from enbanc.store.tables.registry import Registry
+
+_MOST_RECORDED = 100
+_SESSIONS = f"""
+    SELECT kind, id FROM (
+        SELECT i.id, CASE
+            WHEN i.finish_reason IS NULL AND live.id IS NULL THEN 'live'
+            WHEN coalesce(live.sealed, i.count) <> (
+                SELECT coalesce(sum(stop - start), 0) FROM pages
+                WHERE {same("session", "i.number")}) THEN 'pages'
+            WHEN {absent("search_words")} THEN 'search_words' END AS kind
+        FROM sessions AS i LEFT JOIN live ON {same("live.id", "i.id")} WHERE i.id > $1 AND i.id <= $2) AS part
+    WHERE kind IS NOT NULL"""
+
+
+async def losses(database: Reader, *, rest: float = 0) -> list[Loss]:
+    """All that is lost. Between statements it rests `rest` times as long as it worked."""
+    found: list[Loss] = []
+    began = time.monotonic()
+    try:
+        async for some in _parts(database):
+            found += some
+            await asyncio.sleep(rest * min(time.monotonic() - began, 1))
+            began = time.monotonic()
+    except Damaged as error:
+        found.append(Loss("database", str(error).rpartition(": ")[2]))
+    return list(dict.fromkeys(found))
+
+
+def unlisted(table: str) -> str:
+    """SQL for the rows `NEW` of a table that lack their entry."""
+    key, _, where = LISTED[table]
+    entry = f"SELECT 1 FROM inventory AS i WHERE {same('i.id', f'NEW.{key}')} AND i.kind = '{table}'"
+    return f"{table} AS NEW WHERE {where} AND ({entry} LIMIT 1) IS NULL"
+
+
+async def _parts(database: Reader) -> AsyncIterator[list[Loss]]:
+    async for some in missed_writes.losses(database):
+        yield some
+    async for rows in lost_entries(database, "kind, id"):
+        yield [Loss(*row) for row in rows]
+    async for ends in ranges(database, "sessions", "id"):
+        yield [Loss(*row) for row in await database.read(_SESSIONS, *ends)]
+    async for some in lost_scopes.losses(database):
+        yield some
+    for table, (key, _, _) in LISTED.items():
+        sql = f"SELECT {key} FROM {unlisted(table)} AND {key} > $1 AND {key} <= $2"
+        async for ends in ranges(database, table, key):
+            yield [Loss("inventory", f"{table} {name}") for (name,) in await database.read(sql, *ends)]
+    async for some in values.unreadable(database):
+        yield some
+
+
+async def recorded(database: Database) -> list[str]:
+    return (await Registry(database).get(DAMAGE) or b"").decode().splitlines()
+
+
+async def record(database: Database, findings: Sequence[str]) -> None:
+    """For the status of every gateway, and for the replicated store, which then repairs itself."""
+    if await recorded(database) != (lines := list(findings[:_MOST_RECORDED])):
+        await Registry(database).put(DAMAGE, "\n".join(lines).encode())

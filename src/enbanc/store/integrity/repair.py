@@ -1,0 +1,243 @@
+"""Brings lost rows back from an earlier copy, while the store serves.
+
+Only a row that the inventory lists comes back, so nothing does that was deleted. The copy gives the columns
+that never change, and the inventory the rest, so no revocation, ending or retirement is undone.
+"""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from enbanc.store.backup import backups
+from enbanc.store.backup.copying import batch_of
+from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, why_closed
+from enbanc.store.database import Batch, Database, Reader, Statement
+from enbanc.store.errors import Damaged, StoreError
+from enbanc.store.integrity import checking, lost_scopes, missed_writes, values
+from enbanc.store.integrity.inventory import Loss, absent, same, unlisting
+from enbanc.store.layout import layout
+from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.migrations.inventory import LISTED
+from enbanc.store.opening import open_store
+from enbanc.store.tables.sessions import Sessions
+
+_TABLES = layout(MIGRATIONS)
+_LATER_EPOCH = 1 << 16
+"""Added to a session's epoch when its own is lost, so that no former owner can write."""
+_ENTRY = f"inventory AS i WHERE {same('i.id', '$1')} AND i.kind = 'sessions'"
+_HOLD = Statement(f"SELECT 1 FROM {_ENTRY} {{for_share}}", guard=True)
+"""Keeps the session from being ended or deleted meanwhile."""
+_BESIDE = {"live": "pages", "scopes": "terms"}
+"""The other table that a loss of this kind may be in."""
+_SEALED = "(SELECT coalesce(max(stop), 0) FROM pages WHERE session = s.number)"
+
+
+class Merged(NamedTuple):
+    restored: int
+    """How many losses were made good."""
+    missing: list[Loss]
+
+
+async def check(address: str | Path) -> list[Loss]:
+    async with await open_store(address, few=True, upgrading=False) as store:
+        return await check_database(store.database)
+
+
+async def check_database(database: Reader) -> list[Loss]:
+    return await checking.losses(database)
+
+
+async def merge(address: str | Path, copy: str | Path | None) -> Merged:
+    """`copy` is a full backup or another store. With none, it mends what the store itself still knows."""
+    async with await open_store(address, few=True, upgrading=False) as store:
+        if await checking.recorded(store.database):  # No check uses the indexes that her list does.
+            await store.database.reindex("sessions")
+        if copy is None:
+            return await merge_from(store.database, None)
+        async with backups.checked(copy) as source:
+            return await merge_from(store.database, source.database)
+
+
+async def merge_from(database: Database, copy: Reader | None) -> Merged:
+    """As `merge`, for a copy in the present schema."""
+    if copy is not None:
+        if await why_closed(copy) == REMOVALS:
+            raise StoreError("a record of removals holds no texts: name a full backup")
+        if not await same_installation(database, copy):
+            raise StoreError("the copy belongs to another installation; nothing was changed")
+    seen: set[Loss] = set()
+    missing = await checking.losses(database)
+    while fresh := [
+        loss for loss in missing if loss not in seen
+    ]:  # A session's row shows what else it lacks.
+        seen.update(fresh)
+        for table in _tables_of(fresh):
+            await database.reindex(table)
+        order = [
+            *missed_writes.KINDS,
+            "inventory",
+            *LISTED,
+            "live",
+            "pages",
+            "search_words",
+            "search_blocks",
+            "session_scopes",
+            "scopes",
+            "database",
+        ]
+        for loss in sorted(fresh, key=lambda each: order.index(each.kind)):
+            with contextlib.suppress(Damaged):  # in the copy, or in a page that must be written
+                await values.clear(database, copy, loss)
+                await _mend(database, copy, loss)
+        missing = await checking.losses(database)
+    await checking.record(database, [str(loss.error()) for loss in missing])
+    return Merged(len(seen.difference(missing)), missing)
+
+
+async def write_off(address: str | Path) -> list[Loss]:
+    """Gives up what is still lost, and returns it.
+
+    A session that lacks its row or a page is deleted. One that lacks its newest tokens writes them again.
+    """
+    async with await open_store(address, few=True, upgrading=False) as store:
+        database = store.database
+        given_up = (await merge_from(database, None)).missing
+        for kind, name in given_up:
+            if kind == "live":
+                await _reopen(database, name, 0, None, b"", 0.0)
+            elif kind in ("sessions", "pages"):
+                await Sessions(database).delete(name)
+            elif kind == "scopes":
+                await lost_scopes.give_up(database, name)
+            elif kind in LISTED:
+                await database.transact(unlisting(kind, "i.id = $1", (name,)), lock=kind)
+        left = (await merge_from(database, None)).missing
+        return [loss for loss in given_up if loss not in left]
+
+
+def _tables_of(losses: Sequence[Loss]) -> set[str]:
+    kinds = {loss.kind for loss in losses}.difference(missed_writes.KINDS)
+    return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
+
+
+async def same_installation(database: Reader, copy: Reader) -> bool:
+    return await _installation(database) == await _installation(copy)
+
+
+async def _installation(database: Reader) -> bytes | None:
+    rows = await database.read(
+        f"""SELECT content FROM documents WHERE {same("name", "$1")}
+            UNION ALL SELECT content FROM inventory WHERE kind = 'documents' AND {same("id", "$1")}""",
+        INSTALLATION,
+    )
+    return rows[0][0] if rows else None
+
+
+async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
+    kind, name = loss
+    if kind in missed_writes.KINDS:
+        await missed_writes.repeat(database, loss)
+    elif kind == "inventory":
+        await _list_again(database, *name.split(" ", 1))
+    elif kind in LISTED:
+        await _insert(database, copy, kind, name)
+    elif kind == "session_scopes":
+        await lost_scopes.refer_again(database, name)
+    elif kind == "scopes" and copy is not None:
+        await lost_scopes.restore(database, copy, name)
+    elif kind == "search_words":
+        sql = """INSERT INTO search_words (session, user_id) SELECT number, user_id FROM sessions
+                 WHERE id = $1 ON CONFLICT DO NOTHING"""
+        await database.transact(_HOLD._replace(arguments=(name,)), Statement(sql, (name,)))
+    elif kind in ("pages", "live") and copy is not None:
+        await _insert_pages(database, copy, name)
+        sql = f"SELECT epoch, sealed, count, tail, dropped FROM live WHERE {same('id', '$1')}"
+        for epoch, sealed, count, tail, dropped in await copy.read(sql, name):
+            await _reopen(database, name, epoch, (sealed, count), tail, dropped)
+
+
+async def _list_again(database: Database, table: str, name: str) -> None:
+    key, kept, _ = LISTED[table]
+    values = ", ".join((f"'{table}'", key, *kept))
+    sql = f"""INSERT INTO inventory ({", ".join(("kind", "id", *kept))})
+              SELECT {values} FROM {checking.unlisted(table)} AND {same(key, "$1")} {{for_share}}
+              ON CONFLICT DO NOTHING"""
+    await database.transact(Statement(sql, (name,)), lock=table)
+
+
+async def _insert(database: Database, copy: Reader | None, kind: str, name: str) -> None:
+    """Documents and tombstones are whole in the inventory, and need no copy."""
+    table, (key, kept, _) = _TABLES[kind], LISTED[kind]
+    copied = [column for column in table.columns if column not in (key, *kept)]
+    values = {
+        key: "i.id",
+        **{each: f"i.{each}" for each in kept},
+        **{each: f"batch.{each}" for each in copied},
+    }
+    source, batch = "inventory AS i", None
+    if copied:
+        sql = f"SELECT {', '.join(copied)} FROM {kind} WHERE {same(key, '$1')}"
+        if not (rows := await copy.read(sql, name) if copy else ()):
+            return
+        source, batch = "{batch} CROSS JOIN inventory AS i", batch_of(table.declare(copied), rows[:1])
+    where = f"i.kind = '{kind}' AND {same('i.id', '$1')} AND {absent(kind)}"
+    if kind == "keys":
+        where += " AND EXISTS (SELECT 1 FROM users WHERE id = i.user_id)"
+    before, after = [], []
+    if kind == "sessions":  # It goes in as ended, or a trigger would start it again from its first token.
+        values |= {"finish_reason": "'failed'", "owner": "NULL"}
+        before = [
+            _HOLD._replace(
+                sql=f"SELECT 1 FROM inventory AS i WHERE {where} {{for_share}}", arguments=(name,)
+            ),
+            Statement(f"DELETE FROM search_words WHERE session = (SELECT number FROM {_ENTRY})", (name,)),
+        ]
+        ending = f"UPDATE sessions SET finish_reason = (SELECT finish_reason FROM {_ENTRY}) WHERE id = $1"
+        after = [Statement(ending, (name,))]
+    insert = f"""INSERT INTO {kind} ({", ".join(values)}) SELECT {", ".join(values.values())}
+                 FROM {source} WHERE {where} ON CONFLICT DO NOTHING RETURNING 1"""
+    await database.transact(*before, Statement(insert, (name,), batch, guard=True), *after, lock=kind)
+
+
+async def _insert_pages(database: Database, copy: Reader, session: str) -> None:
+    """Those that fit a gap. The copy may number its sessions otherwise."""
+    pages = await copy.read(
+        f"""SELECT start, stop, data FROM sessions AS s CROSS JOIN pages
+            WHERE {same("s.id", "$1")} AND {same("pages.session", "s.number")}""",
+        session,
+    )
+    insert = """
+        INSERT INTO pages SELECT s.number, batch.start, batch.stop, batch.data
+        FROM {batch} CROSS JOIN sessions AS s LEFT JOIN live ON live.id = s.id
+        WHERE s.id = $1 AND batch.stop <= coalesce(
+            live.sealed, CASE WHEN s.finish_reason IS NULL THEN batch.stop ELSE s.count END)
+        AND NOT EXISTS (SELECT 1 FROM pages AS held WHERE held.session = s.number
+                        AND held.stop > batch.start AND held.start < batch.stop)"""
+    await database.transact(
+        _HOLD._replace(arguments=(session,)),
+        Statement(insert, (session,), Batch("start INTEGER, stop INTEGER, data {blob}", pages)),
+        lock="pages",
+    )
+
+
+async def _reopen(
+    database: Database, session: str, epoch: int, span: tuple[int, int] | None, tail: bytes, dropped: float
+) -> None:
+    """Gives an open session its row in `live`, if this tail's `span` starts where its pages end.
+
+    Tokens that came after the tail are written again, and are the same.
+    """
+    start, stop = map(str, span) if span else (_SEALED, _SEALED)
+    insert = f"""INSERT INTO live (id, number, roster, epoch, sealed, count, tail, dropped)
+                 SELECT id, number, roster, $2, {start}, {stop}, $3, $4 FROM sessions AS s
+                 WHERE id = $1 AND finish_reason IS NULL AND {start} = {_SEALED}
+                 ON CONFLICT DO NOTHING RETURNING 1"""
+    retired = """UPDATE live SET finish_reason = 'roster_retired'
+                 WHERE id = $1 AND roster IN (SELECT id FROM rosters WHERE retired_at IS NOT NULL)"""
+    await database.transact(
+        _HOLD._replace(arguments=(session,)),
+        Statement(insert, (session, epoch + _LATER_EPOCH, tail, dropped), guard=True),
+        Statement(retired, (session,)),
+        lock="rosters",
+    )

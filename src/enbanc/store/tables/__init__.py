@@ -1,0 +1,1 @@
+"""Each kind of row, and the statements that read and write it."""

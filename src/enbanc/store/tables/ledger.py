@@ -1,0 +1,182 @@
+"""Sessions as coordinators see them: who may write each, and the fenced append."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import structlog
+from msgspec.structs import astuple
+
+from enbanc.domain.session import FinishReason, Session
+from enbanc.store.database import Batch, Database, same
+from enbanc.store.errors import Unavailable
+from enbanc.store.integrity.inventory import apart
+from enbanc.store.tables import segments
+from enbanc.store.tables.sessions import Sessions
+
+DISPUTE = "standing/dispute/"
+"""A disputed server has a document of this name, followed by its own."""
+_RETRY_S = 0.1
+
+
+class Lease(msgspec.Struct, frozen=True):
+    """Who is writing an open session."""
+
+    session: str
+    owner: str | None
+    epoch: int
+    roster: str
+
+
+class Census(msgspec.Struct, frozen=True):
+    """What one coordinator needs to know of the open sessions, several times a second."""
+
+    epochs: dict[str, int]
+    """Of its own, oldest first."""
+    counts: dict[tuple[str | None, str], int]
+    """Of all, by owner and roster."""
+
+
+class Append(msgspec.Struct, frozen=True):
+    """The next tokens of one session. It may have none, if it only ends the session."""
+
+    session: str
+    epoch: int
+    start: int
+    """How many output tokens come before these."""
+    tokens: list[int]
+    servers: bytes
+    """The tokens x firms matrix of the server numbers that were blended."""
+    dropped: float = 0.0
+    """The weighted dropped mass, summed over these tokens."""
+    finish_reason: FinishReason | None = None
+    failure: str | None = None
+    cached_tokens: int = 0
+    """Saved only with the session's first tokens."""
+
+
+class Committed(Append, frozen=True):
+    """An append that is durable. Only `Ledger.append` makes one."""
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    committed: list[Committed]
+    refused: list[Append]
+    """The session has ended, has another epoch or position, or met an unheeded dispute: stop writing it."""
+
+
+class Ledger:
+    def __init__(self, database: Database, sessions: Sessions) -> None:
+        self._database = database
+        self._sessions = sessions
+
+    async def leases(self) -> list[Lease]:
+        """Every open session, oldest first."""
+        rows = await self._database.read("SELECT id, owner, epoch, roster FROM live ORDER BY number")
+        return [Lease(*row) for row in rows]
+
+    async def census(self, owner: str) -> Census:
+        rows = await self._database.read(
+            """SELECT id, owner, roster, epoch, number FROM live WHERE owner = $1 UNION ALL
+               SELECT NULL, owner, roster, 0, count(*) FROM live GROUP BY owner, roster ORDER BY 5""",
+            owner,
+        )
+        return Census(
+            {session: epoch for session, _, _, epoch, _ in rows if session is not None},
+            {(name, roster): count for session, name, roster, _, count in rows if session is None},
+        )
+
+    async def transfer(self, owner: str | None, leases: Sequence[Lease]) -> list[str]:
+        """Hands over those sessions that are still open at the lease's epoch, and fences off its holder.
+
+        Returns those sessions, unless a failover made it repeat a write that had taken effect.
+        """
+        rows = await self._database.write(
+            f"""UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {{batch}}
+                WHERE {_AT_EPOCH} RETURNING live.id""",
+            owner,
+            batch=Batch("id TEXT, epoch INTEGER", [(lease.session, lease.epoch) for lease in leases]),
+        )
+        return [session for (session,) in rows]
+
+    async def fail(self, session: str, owner: str, failure: str) -> None:
+        """Ends an owner's session where it stands, without reading it."""
+        await self._database.write(
+            f"UPDATE live SET finish_reason = 'failed', failure = $3 WHERE {same('id', '$1')} AND owner = $2",
+            *(session, owner, failure),
+        )
+
+    async def append(self, appends: Sequence[Append], heeded: Iterable[str] = ()) -> Receipt:
+        """Saves at most one append a session, all in one write.
+
+        `heeded` names the disputed servers that had no part in them. If the store has a dispute with any
+        other, all are refused.
+
+        It waits out any outage, so its caller never has to handle an unknown outcome.
+        """
+        if len({append.session for append in appends}) != len(appends):
+            raise ValueError("a batch holds at most one append for each session")
+        batch = Batch(_APPEND_COLUMNS, [_row(append) for append in appends])
+        known = "".join(f"{DISPUTE}{server}|" for server in heeded)
+        try:
+            rows = await self._database.write(_APPEND, known, batch=batch, repeatable=False)
+            saved = {session for (session,) in rows}
+        except Unavailable as error:
+            structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
+            saved = await self._settle(appends, known, batch)
+        return Receipt(
+            [Committed(*astuple(append)) for append in appends if append.session in saved],
+            [append for append in appends if append.session not in saved],
+        )
+
+    async def _settle(self, appends: Sequence[Append], known: str, batch: Batch) -> set[str]:
+        """Repeats a write whose outcome is unknown, then looks at which appends took effect either time."""
+        by_session = {append.session: append for append in appends}
+        while True:
+            try:
+                await self._database.write(_APPEND, known, batch=batch)
+                # If a dispute refused the repeat, the first write may yet land, and must not.
+                await self._database.write(_FENCE, batch=batch)
+                parts, _ = await apart(self._sessions.get_many, list(by_session))
+            except Unavailable:
+                await asyncio.sleep(_RETRY_S)
+                continue
+            return {each.id for part in parts for each in part if _reflects(each, by_session[each.id])}
+
+
+_APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
+                     finish_reason TEXT, failure TEXT, cached INTEGER"""
+_AT_EPOCH = "live.id {is_batch_id} AND (live.id = batch.id) IS TRUE AND live.epoch = batch.epoch"
+_AT_START = f"{_AT_EPOCH} AND live.count = batch.start"
+_APPEND = f"""
+    UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {{blob}}),
+                    dropped = live.dropped + batch.dropped,
+                    finish_reason = batch.finish_reason, failure = batch.failure, cached = batch.cached
+    FROM {{batch}} WHERE {_AT_START} AND NOT EXISTS (
+        SELECT 1 FROM documents WHERE name LIKE '{DISPUTE}%' AND replace($1, name || '|', '') = $1)
+    RETURNING live.id
+"""
+_FENCE = f"UPDATE live SET epoch = live.epoch + 1 FROM {{batch}} WHERE {_AT_START} RETURNING live.id"
+
+
+def _reflects(session: Session, append: Append) -> bool:
+    """An epoch has one writer, so nothing else can have brought the session to this point."""
+    return (
+        session.epoch == append.epoch
+        and session.count == append.start + len(append.tokens)
+        and append.finish_reason in (None, session.finish_reason)
+    )
+
+
+def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None, int]:
+    return (
+        append.session,
+        append.epoch,
+        append.start,
+        append.start + len(append.tokens),
+        segments.pack(append.tokens, append.servers),
+        float(append.dropped),
+        append.finish_reason,
+        append.failure,
+        append.cached_tokens,
+    )

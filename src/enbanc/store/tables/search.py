@@ -1,0 +1,175 @@
+"""The index that narrows a search to the sessions that may match. It can be rebuilt, so no backup holds it.
+
+`search_words` has a row for every session. Once the session has ended, a gateway writes its distinct words
+there. A user's written rows are sealed into blocks, each with a Bloom filter of every run of up to four
+characters in its words. A search reads the user's filters, and then only the blocks that they leave in.
+"""
+
+import asyncio
+import secrets
+import zlib
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from enbanc.store.database import Batch, Database, Value
+from enbanc.store.integrity.inventory import lost, read_whole, same
+from enbanc.store.tables.sessions import number_of
+
+BLOCK = 64
+"""Sessions in a block."""
+_UNREAD, _LOOSE = -1, 0
+"""The `block` of a row that has no words yet, and of one that has words but is in no block."""
+_FILTER_BITS = 1 << 16
+_RUN = 4
+_FILTERS_AT_ONCE = 128
+_ROWS_AT_ONCE = 256
+_NEWEST = 1 << 62
+_IN_BATCH = "session {is_batch_id} AND (session = batch.id) IS TRUE"
+_BLOCK_UNINDEXED = "block + 0"
+"""For a condition that must not tempt the planner away from the primary key."""
+
+
+class Unread(NamedTuple):
+    """An ended session whose words the index lacks."""
+
+    user: str
+    number: int
+    session: str
+
+
+class Scan:
+    """One search's way through a user's sessions, newest first. Each step is one short statement."""
+
+    def __init__(
+        self, database: Database, user: str, words: Sequence[str], before: str | None, matter: str | None
+    ) -> None:
+        self.done = False
+        self._database = database
+        self._user, self._words, self._before, self._matter = user, words, before, matter
+        self._wanted = int.from_bytes(_filter(run for word in words for run in _longest_runs(word)))
+        self._ruled_out: list[tuple[int]] = []
+        self._last_filter: int | None = _LOOSE
+        """None once every filter has been read."""
+        self._below = _NEWEST
+
+    async def step(self) -> list[str]:
+        """The next sessions that hold every word or have not been read yet. There may be none in a step."""
+        if self._last_filter is not None:
+            await self._read_filters(self._last_filter)
+            return []
+        if self._before is not None:
+            [(self._below,)] = await self._database.read(
+                f"SELECT coalesce({number_of('$1')}, 0)", self._before
+            )
+            self._before = None
+        holds = " AND ".join(f"{{position}}(words, ${n}) > 0" for n, _ in enumerate(self._words, 4))
+        arguments: list[Value] = [self._user, self._below, self._matter, *self._words]
+        reached = f"(SELECT CASE WHEN count(*) < {_ROWS_AT_ONCE} THEN 0 ELSE min(session) END FROM found)"
+        passed = f"i.user_id = $1 AND i.number < $2 AND i.number >= {reached}"
+        rows = await read_whole(
+            self._database,
+            f"""SELECT session, CASE WHEN words IS NULL OR {holds} THEN (
+                    SELECT id FROM sessions WHERE {same("number", "session")} AND user_id = $1
+                    AND matter = coalesce($3, matter)) END
+                FROM search_words
+                WHERE user_id = $1 AND session < $2 AND block NOT IN (SELECT block FROM {{batch}})
+                ORDER BY session DESC LIMIT {_ROWS_AT_ONCE}""",
+            [lost("search_words", passed), lost("sessions", passed)],
+            *arguments,
+            batch=Batch("block BIGINT", self._ruled_out),
+            order="1 DESC",
+        )
+        self.done = len(rows) < _ROWS_AT_ONCE
+        self._below = rows[-1][0] if rows else 0
+        return [session for _, session in rows if session]
+
+    async def _read_filters(self, after: int) -> None:
+        rows = await self._database.read(
+            f"""SELECT block, bits FROM search_blocks
+                WHERE user_id = $1 AND block > $2 AND checksum = {{checksum}}(bits)
+                ORDER BY block LIMIT {_FILTERS_AT_ONCE}""",
+            *(self._user, after),
+        )
+        wanted = self._wanted
+        self._ruled_out += [(block,) for block, bits in rows if int.from_bytes(bits) & wanted != wanted]
+        self._last_filter = rows[-1][0] if len(rows) == _FILTERS_AT_ONCE else None
+
+
+class SearchIndex:
+    """Any number of gateways may fill it at once: every write leaves it correct by itself."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    def scan(
+        self, user: str, words: Sequence[str], *, before: str | None = None, matter: str | None = None
+    ) -> Scan:
+        """`words` come from `query_words`, and there is at least one."""
+        return Scan(self._database, user, words, before, matter)
+
+    async def unread(self, after: Unread | None, limit: int) -> list[Unread]:
+        rows = await self._database.read(
+            f"""SELECT w.user_id, w.session, s.id FROM search_words AS w CROSS JOIN sessions AS s
+                WHERE w.block = {_UNREAD} AND (w.user_id, w.session) > ($1, $2)
+                      AND {same("s.number", "w.session")} AND s.finish_reason IS NOT NULL
+                ORDER BY w.user_id, w.session LIMIT $3""",
+            *(after[:2] if after else ("", 0)),
+            limit,
+        )
+        return [Unread(*row) for row in rows]
+
+    async def add(self, read: Sequence[tuple[Unread, str]]) -> None:
+        """Saves each session's `distinct_words`, and seals the blocks that this completes."""
+        await self._database.write(
+            f"""UPDATE search_words SET words = batch.words, block = {_LOOSE} FROM {{batch}}
+                WHERE {_IN_BATCH} AND {_BLOCK_UNINDEXED} = {_UNREAD}""",
+            batch=Batch("id BIGINT, words TEXT", [(each.number, words) for each, words in read]),
+        )
+        for (user,) in await self._database.read(
+            f"""SELECT user_id FROM search_words WHERE block = {_LOOSE}
+                AND user_id IN (SELECT id FROM {{batch}}) GROUP BY user_id HAVING count(*) >= {BLOCK}""",
+            batch=Batch("id TEXT", [(each.user,) for each, _ in read]),
+        ):
+            await self._seal(user)
+
+    async def _seal(self, user: str) -> None:
+        """The filter is saved first, so no row is ever in a block that lacks one."""
+        rows = await self._database.read(
+            f"""SELECT session, words FROM search_words WHERE block = {_LOOSE} AND user_id = $1
+                ORDER BY session LIMIT {BLOCK}""",
+            user,
+        )
+        if len(rows) < BLOCK:  # another gateway has sealed them since they were counted
+            return
+        block = 1 + secrets.randbits(62)
+        bits = await asyncio.to_thread(lambda: _filter(_all_runs(words for _, words in rows)))
+        await self._database.write(
+            "INSERT INTO search_blocks VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", user, block, bits
+        )
+        if not await self._database.write(
+            f"""UPDATE search_words SET block = $1 FROM {{batch}}
+                WHERE {_IN_BATCH} AND {_BLOCK_UNINDEXED} IN ({_LOOSE}, $1) RETURNING 1""",
+            block,
+            batch=Batch("id BIGINT", [(session,) for session, _ in rows]),
+        ):  # another gateway sealed them all first
+            await self._database.write(
+                "DELETE FROM search_blocks WHERE user_id = $1 AND block = $2", user, block
+            )
+
+
+def _longest_runs(word: str) -> list[str]:
+    return [word[at : at + _RUN] for at in range(max(1, len(word) - _RUN + 1))]
+
+
+def _all_runs(texts: Iterable[str]) -> set[str]:
+    words = {word for text in texts for word in text.split()}
+    longest = {word[at : at + _RUN] for word in words for at in range(len(word))}
+    return {run[:length] for run in longest for length in range(1, _RUN + 1)}
+
+
+def _filter(runs: Iterable[str]) -> bytes:
+    bits = bytearray(_FILTER_BITS // 8)
+    for run in runs:
+        byte, bit = divmod(zlib.crc32(run.encode()) % _FILTER_BITS, 8)
+        bits[byte] |= 1 << bit
+    return bytes(bits)

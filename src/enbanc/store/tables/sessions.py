@@ -1,0 +1,383 @@
+"""Sessions as their users see them: create, read, list, cancel and delete."""
+
+import hashlib
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+
+from enbanc.domain.session import FinishReason, NewSession, Session, Span, Transcript
+from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
+from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
+from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same
+from enbanc.store.lookups import Lookups
+from enbanc.store.tables import scopes as terms
+from enbanc.store.tables import segments
+from enbanc.store.tables.rosters import CURRENT
+from enbanc.store.tables.uptime import MINUTES
+
+_COLUMNS = """CASE WHEN s.checksum = {checksum}(s.request) THEN s.request ELSE {no_bytes} END,
+              s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
+              live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached,
+              s.number, live.id"""
+_SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
+_CHOSEN = f"""{{batch}} CROSS JOIN {_SESSIONS} WHERE s.id {{is_batch_id}} AND s.id || '' = batch.id"""
+_NONE_LOST = [in_batch(lost_row("sessions", "batch.id"))]
+_WITH_OUTPUT = f"""
+    SELECT coalesce(live.sealed, s.count), coalesce(live.count, s.count), coalesce(live.tail, {{no_bytes}}),
+           {_COLUMNS} FROM {_CHOSEN}
+    UNION ALL
+    SELECT pages.start, pages.stop, pages.data, NULL, s.id {", NULL" * 10} FROM {{batch}}
+    CROSS JOIN sessions AS s CROSS JOIN pages
+    WHERE {same("s.id", "batch.id")} AND {same("pages.session", "s.number")} AND pages.stop > $1
+"""
+"""Segments, and where they start and stop. A session's last row, even with no tokens, also holds the session.
+It is one statement, since each waits for a standby."""
+
+
+class Conditions(NamedTuple):
+    """What must hold at the moment when a session is written."""
+
+    current: bool = False
+    """Its roster is the current one."""
+    key_id: str | None = None
+    """This key is valid."""
+    deletions: int | None = None
+    """No more sessions with its idempotency key have been deleted than these."""
+    change: terms.Change | None = None
+    """The choices that it was masked by still stand. Its own scope is changed with it."""
+
+
+_ALWAYS = Conditions()
+
+
+class Outdated(StoreError):
+    """Nothing was written, and the session must be drawn up again."""
+
+
+class Sessions:
+    """Nothing here checks who is asking: compare `Session.user` before showing a session."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._keyed = Lookups(self._ids_by_digest)
+        self._whole = Lookups(self._transcripts)
+
+    async def create(
+        self,
+        new: NewSession,
+        *,
+        idempotency_key: str | None = None,
+        owner: str | None = None,
+        session_id: str | None = None,
+        conditions: Conditions = _ALWAYS,
+    ) -> tuple[Session, bool]:
+        """The session, and whether this call made it rather than an earlier one with the same key.
+
+        A coordinator named as `owner` can append at epoch 0, with no further write. Raises `NoSuchSession`
+        if its tombstone came first, and `RosterRetired`, `KeyRevoked` or `Outdated` for the conditions.
+        """
+        session_id, now = session_id or new_id(), time.time()
+        once = None if idempotency_key is None else _digest(new.user, idempotency_key)
+        key = terms.matter_key(new.matter) if new.matter else None
+        scopes = scopes_of(new, conditions.change)
+        checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
+        roster = f"{same('id', '$6')} AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
+        insert = Statement(
+            f"""INSERT INTO sessions
+                (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}) FROM rosters
+                WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
+                ON CONFLICT DO NOTHING RETURNING 1""",
+            (*checked, new.user, msgspec.msgpack.encode(new), new.matter, key, owner, ",".join(scopes)),
+            guard=True,
+        )
+        changes = terms.referring(session_id, new.user, scopes, conditions.change)
+        if await self._database.transact(insert, *changes, lock=_lock(session_id, new.user, scopes, once)):
+            return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
+        earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
+        proofs = lost_row("sessions"), lost_row("sessions", "$2", by="once")
+        for session in await self._find(earlier, proofs, session_id, once):
+            return session, session.id == session_id
+        [(unbarred, valid, usable)] = await read_whole(
+            self._database,
+            f"""SELECT {_UNBARRED} AS unbarred, {_KEY_VALID} AS valid,
+                       EXISTS (SELECT 1 FROM rosters WHERE {roster}) AS usable""",
+            [lost_row("keys", "$4"), lost_row("rosters", "$6")],
+            *checked,
+        )
+        if not unbarred:
+            raise NoSuchSession(f"session {session_id} was deleted")
+        if not valid:
+            raise KeyRevoked("the key was revoked")
+        if not usable:
+            raise RosterRetired(f"roster {new.roster} is retired, replaced or unknown")
+        raise Outdated("what the session was drawn up from has changed")
+
+    async def bar(self, session: str, new: NewSession, change: terms.Change | None) -> None:
+        """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
+        now, lock = time.time(), _lock(session, new.user, scopes_of(new, change), None)
+        sql = f"""INSERT INTO tombstones (id, number, deleted_at)
+                 SELECT $1, 0, $2
+                 WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1)
+                 ON CONFLICT DO NOTHING {EVEN_IF_LATE}"""
+        await self._database.transact(Statement(sql, (session, now)), *_burying([session]), lock=lock)
+
+    async def get(self, session: str) -> Session | None:
+        source = f"{_SESSIONS} WHERE {same('s.id', '$1')}"
+        return next(iter(await self._find(source, [lost_row("sessions")], session)), None)
+
+    async def by_idempotency_key(self, user: str, key: str) -> Session | None:
+        return (await self.under_key(user, key))[0]
+
+    async def under_key(self, user: str, key: str) -> tuple[Session | None, int]:
+        """The session that has this idempotency key, and how many that had it were deleted."""
+        session, deletions = await self._keyed.get(_digest(user, key)) or (None, 0)
+        return None if session is None else await self.get(session), deletions
+
+    async def has_place(self, user: str, session: str) -> bool:
+        """Whether her history can go on from this session, which may have been deleted. 0 is no place."""
+        sql = """SELECT 1 FROM sessions WHERE id = $1 AND user_id = $2
+                 UNION ALL SELECT 1 FROM tombstones WHERE id = $1 AND number > 0"""
+        proofs = [lost_row(table) for table in ("sessions", "tombstones")]
+        return bool(await read_whole(self._database, sql, proofs, session, user))
+
+    async def get_many(self, sessions: Sequence[str]) -> list[Session]:
+        return await self._find(_CHOSEN, _NONE_LOST, batch=_ids(sessions))
+
+    async def progress(self, sessions: Sequence[str]) -> dict[str, tuple[int, FinishReason | None]]:
+        """Each session's count of tokens and finish reason: much lighter than `get_many`."""
+        sql = f"SELECT s.id, coalesce(live.count, s.count), s.finish_reason, live.id FROM {_CHOSEN}"
+        rows = await read_whole(self._database, sql, _NONE_LOST, batch=_ids(sessions))
+        for session, _, finish_reason, live in rows:
+            _require_live(session, finish_reason, live)
+        return {session: (count, finish_reason) for session, count, finish_reason, _ in rows}
+
+    async def require_open_whole(self) -> None:
+        """For an answer that counts the open sessions."""
+        await require(self._database, lost("live", "i.finish_reason IS NULL"))
+
+    async def open_by_user(self) -> dict[str, int]:
+        """How many open sessions each user has."""
+        rows = await self._database.read(
+            """SELECT (SELECT user_id FROM sessions WHERE number = live.number), count(*)
+               FROM live GROUP BY 1"""
+        )
+        return {row[0]: row[1] for row in rows}
+
+    async def read(self, session: str, after: int = 0) -> Transcript | None:
+        """The session and its committed tokens from position `after` on."""
+        if after == 0:
+            return await self._whole.get(session)
+        return next(iter(await self.read_many([session], after)), None)
+
+    async def read_many(self, sessions: Sequence[str], after: int = 0) -> list[Transcript]:
+        transcripts = []
+        for session, first, data in await self._with_output(sessions, after):
+            start = min(after, session.count)
+            tokens = segments.tokens(data)[start - first :]
+            transcripts.append(Transcript(session, start, tokens, segments.last_servers(data)))
+        return transcripts
+
+    async def provenance(self, session: str) -> list[Span]:
+        """Which servers produced each committed token. Raises `NoSuchSession`."""
+        for _, _, data in await self._with_output([session], 0):
+            return segments.spans(data)
+        raise NoSuchSession(f"there is no session {session}")
+
+    async def history(
+        self,
+        user: str,
+        *,
+        limit: int = 50,
+        before: str | None = None,
+        matter: str | None = None,
+    ) -> list[Session]:
+        """A user's sessions, newest first. `before` is the id of the previous page's last one."""
+        arguments: list[Value] = [limit, user, *([] if before is None else [before])]
+        below = "" if before is None else f"AND {{0}}.number < {number_of('$3')}"
+        where = f"{same('s.user_id', '$2')} {below.format('s')}"
+        gone = "i.number NOT IN (SELECT number FROM found)"
+        if matter is not None:
+            arguments.append(matter)
+            gone += f""" AND (SELECT 1 FROM sessions AS r WHERE {same("r.id", "i.id")}
+                              AND r.matter <> ${len(arguments)} LIMIT 1) IS NULL"""
+            where += f" AND {same('s.matter', f'${len(arguments)}')}"
+        reached = "(SELECT CASE WHEN count(*) < $1 THEN 0 ELSE min(number) END FROM found)"
+        return await self._find(
+            f"{_SESSIONS} WHERE {where} ORDER BY s.number DESC LIMIT $1",
+            [lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}", gone=gone)],
+            *arguments,
+        )
+
+    async def matters(self, user: str) -> list[str]:
+        """The last 10,000 labels that a user has used, the latest first."""
+        sql = f"""SELECT matter, max(number) FROM sessions WHERE {same("user_id", "$1")} AND matter <> ''
+                  GROUP BY matter ORDER BY 2 DESC LIMIT 10000"""
+        rows = await read_whole(
+            self._database, sql, [lost("sessions", "i.user_id = $1")], user, order="2 DESC"
+        )
+        return [matter for matter, _ in rows]
+
+    async def cancel(self, session: str) -> Session | None:
+        """Ends the session if it is open, whoever owns it."""
+        sql = f"UPDATE live SET finish_reason = 'cancelled' WHERE {same('id', '$1')} {EVEN_IF_LATE}"
+        await self._database.write(sql, session)
+        return await self.get(session)
+
+    async def delete(self, session: str) -> bool:
+        """Erases the session and leaves a tombstone. False if there never was such a session.
+
+        It is one write, so no reader finds the session merely cancelled.
+        """
+        if await self._erase(same("id", "$1"), session):
+            return True
+        await self._database.write(  # Its row may be lost.
+            f"""INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $2
+                FROM inventory WHERE kind = 'sessions' AND {same("id", "$1")} ON CONFLICT DO NOTHING""",
+            *(session, time.time()),
+        )
+        return await self.deleted_at(session) is not None
+
+    async def delete_older(self, minute: int, *, limit: int = 200) -> int:
+        """Erases up to `limit` ended sessions that began before this minute of uptime, and says how many."""
+        return await self._erase(
+            "minute < $1 AND minute + 0 < $1 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $2",
+            minute,
+            limit,
+        )
+
+    async def _erase(self, where: str, *arguments: Value) -> int:
+        found = await self._database.read(
+            f"SELECT id, user_id, scopes, once FROM sessions WHERE {where}", *arguments
+        )
+        groups: defaultdict[str, list[str]] = defaultdict(list)
+        for row in found:
+            groups[_lock(*row)].append(row[0])
+        erased = 0
+        for lock, sessions in groups.items():
+            erased += len((await self._database.transact(*_burying(sessions), lock=lock) or [()])[-1])
+        return erased
+
+    async def deleted_at(self, session: str) -> float | None:
+        sql = f"SELECT deleted_at FROM tombstones WHERE {same('id', '$1')}"
+        rows = await read_whole(self._database, sql, [lost_row("tombstones")], session)
+        return rows[0][0] if rows else None
+
+    async def deleted_since(self, moment: float, *, limit: int) -> list[str]:
+        """The latest sessions to be deleted after that Unix time."""
+        rows = await self._database.read(
+            "SELECT id FROM tombstones WHERE deleted_at > $1 ORDER BY deleted_at DESC LIMIT $2", moment, limit
+        )
+        return [session for (session,) in rows]
+
+    async def _ids_by_digest(self, digests: list[bytes]) -> dict[bytes, tuple[str | None, int]]:
+        rows = await read_whole(
+            self._database,
+            f"""SELECT digest, (SELECT id FROM sessions WHERE {same("once", "digest")} AND once IS NOT NULL),
+                       (SELECT count(*) FROM tombstones WHERE once = digest AND once IS NOT NULL)
+                FROM {{batch}}""",
+            [in_batch(lost_row("sessions", "digest", by="once"))],
+            batch=Batch("digest {blob}", [(digest,) for digest in digests]),
+        )
+        return {row[0]: (row[1], row[2]) for row in rows}
+
+    async def _transcripts(self, sessions: list[str]) -> dict[str, Transcript]:
+        return {transcript.session.id: transcript for transcript in await self.read_many(sessions)}
+
+    async def _find(
+        self, source: str, proofs: Sequence[str], *arguments: Value, batch: Batch | None = None
+    ) -> list[Session]:
+        """The newest first."""
+        sql = f"SELECT {_COLUMNS} FROM {source}"
+        rows = await read_whole(self._database, sql, proofs, *arguments, batch=batch)
+        return [_session(row) for row in sorted(rows, key=lambda row: -row[-2])]
+
+    async def _with_output(self, sessions: Sequence[str], after: int) -> list[tuple[Session, int, bytes]]:
+        """Each session, a position at or before `after`, and its segments from there."""
+        pages: defaultdict[str, list[Row]] = defaultdict(list)
+        if sessions:
+            for row in await read_whole(
+                self._database, _WITH_OUTPUT, _NONE_LOST, after, batch=_ids(sessions)
+            ):
+                pages[row[4]].append(row)
+        return [_joined(rows, after) for rows in pages.values()]
+
+
+def _joined(rows: list[Row], after: int) -> tuple[Session, int, bytes]:
+    rows.sort(key=lambda row: (row[3] is not None, row[0]))
+    session = _session(rows[-1][3:])
+    if rows[0][0] > after or any(one[1] != following[0] for one, following in pairwise(rows)):
+        raise Loss("pages", session.id).error()
+    return session, rows[0][0], b"".join(row[2] for row in rows)
+
+
+def _require_live(session: str, finish_reason: str | None, live: str | None) -> None:
+    if finish_reason is None and live is None:
+        raise Loss("live", session).error()
+
+
+def number_of(session: str) -> str:
+    """SQL for the place in history of the session, deleted or not, whose id is the SQL `session`."""
+    return f"""(SELECT number FROM sessions WHERE {same("id", session)}
+                UNION ALL SELECT number FROM tombstones WHERE {same("id", session)} LIMIT 1)"""
+
+
+def new_id() -> str:
+    return secrets.token_hex(12)
+
+
+def scopes_of(new: NewSession, change: terms.Change | None) -> list[str]:
+    """A session that is not masked still keeps its matter's."""
+    return list(change.revisions) if change else [terms.matter_key(new.matter)] if new.matter else []
+
+
+def _lock(session: str, user: str, scopes: Sequence[str], once: bytes | None) -> str:
+    """Keeps a session's deletion apart from any write that would make it, or that would keep its scopes."""
+    return terms.lock_of(user) if scopes else once.hex() if once else session
+
+
+def _burying(sessions: Sequence[str]) -> list[Statement]:
+    """A new tombstone erases its session."""
+    sql = """INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $1
+             FROM sessions WHERE id IN (SELECT id FROM {batch}) AND id || '' IN (SELECT id FROM {batch})
+             ON CONFLICT DO NOTHING RETURNING 1"""
+    return [Statement(sql, (time.time(),), _ids(sessions))]
+
+
+_UNBARRED = """(NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1) AND (CAST($3 AS BIGINT) IS NULL
+               OR $3 >= (SELECT count(*) FROM tombstones WHERE once = $2 AND once IS NOT NULL)))"""
+_KEY_VALID = """(CAST($4 AS TEXT) IS NULL OR EXISTS (SELECT 1 FROM keys WHERE id = $4 AND revoked_at IS NULL
+                AND (expires_at IS NULL OR expires_at > $5) {for_share}))"""
+_PROGRESS = (
+    "id",
+    "created_at",
+    "count",
+    "dropped",
+    "owner",
+    "epoch",
+    "finish_reason",
+    "failure",
+    "cached_tokens",
+)
+_decode = msgspec.msgpack.Decoder(NewSession).decode
+
+
+def _session(row: Row) -> Session:
+    request, *progress, _, live = row
+    if not request:
+        raise Loss("sessions", row[1]).error()
+    _require_live(row[1], row[7], live)
+    return Session(**msgspec.structs.asdict(_decode(request)), **dict(zip(_PROGRESS, progress, strict=True)))
+
+
+def _ids(sessions: Sequence[str]) -> Batch:
+    return Batch("id TEXT", [(session,) for session in dict.fromkeys(sessions)])
+
+
+def _digest(user: str, key: str) -> bytes:
+    return hashlib.sha256(f"{user}:{key}".encode(errors="surrogatepass")).digest()[:16]

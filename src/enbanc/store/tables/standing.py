@@ -1,0 +1,97 @@
+"""What is remembered of each server while it is away, so that all coordinators treat it alike."""
+
+import contextlib
+from typing import NamedTuple
+
+import msgspec
+
+from enbanc.store.base import Store
+from enbanc.store.integrity.inventory import lost, proven, proving
+from enbanc.store.tables.ledger import DISPUTE
+
+_CAP, _SETTLED = "standing/cap/", "settled/"
+_STANDING = proving(
+    "SELECT name, content FROM documents WHERE name LIKE 'standing/%' AND name || '' LIKE 'standing/%'",
+    [lost("documents", "i.id LIKE 'standing/%'")],
+)
+
+
+class ServerId(NamedTuple):
+    firm: str
+    number: int
+
+    def __str__(self) -> str:
+        return f"{self.firm}/{self.number}"
+
+
+class Cap(msgspec.Struct, frozen=True):
+    """What a server said when it last connected."""
+
+    max_entries: int
+    audits: bool
+    models: frozenset[str]
+
+
+class Standing(NamedTuple):
+    disputes: dict[ServerId, str]
+    """The servers that must not be used, and why."""
+    caps: dict[ServerId, Cap]
+
+
+class Standings:
+    """Each fact is a document of its own, so no write can undo another."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def read(self, *, urgent: bool = False) -> Standing:
+        standing = Standing({}, {})
+        read = self._store.database.read_urgently if urgent else self._store.database.read
+        for name, content in proven(await read(_STANDING)):
+            firm, _, number = name.split("/", 2)[2].rpartition("/")
+            server = ServerId(firm, int(number))
+            if name.startswith(DISPUTE):
+                standing.disputes[server] = bytes(content).partition(b"\0")[0].decode(errors="replace")
+            else:
+                with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
+                    standing.caps[server] = msgspec.json.decode(content, type=Cap)
+        return standing
+
+    async def dispute(self, server: ServerId, reason: str, number: int, *, overrule: bool = True) -> None:
+        """Nothing happens if the dispute with this `number` has been settled, however late this comes.
+
+        The document holds a reason and a number for each dispute, and the first reason is shown.
+        """
+        both = "$2 || documents.content" if overrule else "documents.content || $2"
+        await self._store.database.write(
+            f"""INSERT INTO documents (name, content) SELECT $1, $2
+                WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = $3)
+                ON CONFLICT (name) DO UPDATE SET content = CAST({both} AS {{blob}})
+                WHERE documents.name = $1""",
+            *(f"{DISPUTE}{server}", f"{reason}\0{number}\0".encode(), f"{_SETTLED}{server}/{number}"),
+        )
+        await self._store.registry.note_change()
+
+    async def settle(self, server: ServerId) -> None:
+        registry = self._store.registry
+        for number in set((await registry.get(f"{DISPUTE}{server}") or b"").split(b"\0")[1::2]):
+            await registry.put(f"{_SETTLED}{server}/{int(number)}", b"")
+        await registry.delete(f"{DISPUTE}{server}")
+        await registry.note_change()
+
+    async def acquit(self, server: ServerId, number: int) -> None:
+        """Settle one dispute. The server is trusted again once all that it has are settled."""
+        registry, name = self._store.registry, f"{DISPUTE}{server}"
+        await registry.put(f"{_SETTLED}{server}/{number}", b"")
+        disputes = await registry.get(name) or b""
+        for other in set(disputes.split(b"\0")[1::2]):
+            if await registry.get(f"{_SETTLED}{server}/{int(other)}") is None:
+                return
+        await registry.delete(name, content=disputes)
+        await registry.note_change()
+
+    async def note_cap(self, server: ServerId, cap: Cap) -> None:
+        await self._store.registry.put(f"{_CAP}{server}", msgspec.json.encode(cap))
+
+    async def forget_cap(self, server: ServerId) -> None:
+        await self._store.registry.delete(f"{_CAP}{server}")

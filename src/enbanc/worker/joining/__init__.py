@@ -1,0 +1,1 @@
+"""How a server gets its identity, and finds the coordinators."""
