@@ -841,7 +841,7 @@ async def test_a_move_that_fails_leaves_the_old_store_in_use(
 _STOP_ITSELF = """
 import asyncio, os, sys
 from enbanc.cli.main import build
-from enbanc.store import copying
+from enbanc.store.backup import copying
 
 real = copying.copy_all
 async def copy_and_stop(*arguments):

@@ -26,7 +26,7 @@ WORDS = {"elk", "kite", "heron", "owl", "$900"}
 def test_her_choices_hold_after_an_upgrade(tmp_path: Path, release: str) -> None:
     (home := tmp_path / "cluster").mkdir()
     old, store = unpack(release), home / "nodes/store/store.db"
-    fetching = "from enbanc.masking.detect.recogniser import load; load()"
+    fetching = "from enbanc.gateway.masking.recogniser import load; load()"
     subprocess.run([sys.executable, "-c", fetching], env=os.environ | old, check=True)
     recogniser.load()
     with Cluster(home, Conditions((Firm(weight=1), Firm(weight=2))), [], old) as cluster:

@@ -26,7 +26,7 @@ def test_old_masked_sessions_and_matters_open_whole(tmp_path: Path) -> None:
     (home := tmp_path / "cluster").mkdir()
     firms = Conditions((Firm(weight=1, pass_ms=25), Firm(weight=2, pass_ms=25)))
     old = unpack(RELEASED)
-    fetching = "from enbanc.masking.detect.recogniser import load; load()"
+    fetching = "from enbanc.gateway.masking.recogniser import load; load()"
     subprocess.run([sys.executable, "-c", fetching], env=os.environ | old, check=True)
     recogniser.load()
     with Cluster(home, firms, [], old) as cluster:

@@ -8,9 +8,9 @@ from enbanc.worker.record import DisclosureLog
 _ON_A_DISK_THAT_FILLS = """
 import pathlib, resource, sys
 from enbanc.worker.passes import Answer
-from enbanc.worker.record import Record
+from enbanc.worker.record import DisclosureLog
 
-record = Record(pathlib.Path(sys.argv[1]))
+record = DisclosureLog(pathlib.Path(sys.argv[1]))
 for room in (resource.RLIM_INFINITY, 200, resource.RLIM_INFINITY):
     resource.setrlimit(resource.RLIMIT_FSIZE, (room, resource.RLIM_INFINITY))
     record.add("east", "model", Answer(0, b"", 5, 50))
@@ -19,10 +19,10 @@ for room in (resource.RLIM_INFINITY, 200, resource.RLIM_INFINITY):
 _WITHOUT_PRIVILEGE = """
 import os, pathlib, sys
 from enbanc.worker.passes import Answer
-from enbanc.worker.record import Record
+from enbanc.worker.record import DisclosureLog
 
 os.seteuid(os.geteuid() or 65534)
-record = Record(pathlib.Path(sys.argv[1]))
+record = DisclosureLog(pathlib.Path(sys.argv[1]))
 record.add("east", "model", Answer(0, b"", 5, 50))
 record._flush()
 """
