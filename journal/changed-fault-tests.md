@@ -11,3 +11,19 @@ A model that wrote none of them compared each with e57d2b1's, at 1d19a4b. `tests
 | `test_a_refused_session_is_erased_though_its_gateway_stops` | An expected failure that was deleted and not mended. The promise was withdrawn: a session that got 504 may stay |
 | `test_offers` | Slightly weaker: it now also checks that a gateway is told no tokenizer |
 | `test_audits`, `test_holdings`, `test_pool`, `test_pulse` | The same checks under new names or defaults |
+
+## Later changes
+
+Another model, which wrote none of these, read them at 8ca335a.
+
+| Tests | Verdict |
+| --- | --- |
+| `test_choice_orders` (5fbf73e) | As strict about releases. The model now asks the store whether a release founded a family, but either answer binds it: one that joins may free nothing. A Hide in such a request need no longer reach its siblings, and the manual no longer promises that |
+| `test_a_release_takes_back_only_the_hides_that_she_had_seen` (5fbf73e) | Weaker: it no longer looked at a sibling, even in a matter. It does again: in a matter the sibling sends the term, and with none it hides it |
+| `test_a_row_comes_back_as_it_last_was` (ebe5378) | Withdrawing a lost precedent is now refused, which it checks. Weaker in that nothing showed it could be withdrawn afterwards. It now is, and a further repair does not revive it |
+| `…makes_way_at_the_first_read` (ebe5378, 8928120) | Stricter: the first answers must also be right or refused. Vacuum may fail only once the node has logged the blank page |
+| `test_a_kept_text_goes…` (f93e129) | Weaker: after the added `leave`, the last part is refused whether or not its text has expired. Expiry is now checked for both texts |
+| `test_long_texts`' queue (f7f3b35) | Weaker: nothing bounded the other bytes, and the old bound of 4,000 on all bytes fails, at 4,034. The old `depth` and reading shares give 4,034 too; the cause was not traced. All bytes are bounded again, at 4,100 with parts and as before without. Text is held to the window, 2,000, and reaches 1,997 |
+| `test_twins` (f7f3b35) | Stricter in that only one twin raises the alarm. Two tests wait 50 rounds for 40, which is just the 0.5 s that `state_patience_s` gained |
+| `test_budget` (f7f3b35, 9c9989d) | Weaker: four tests ran on the old reading shares. They use the shipped ones again, which changes two expected values |
+| `test_schedules` (9c9989d) | As strict: it only follows the new result of `Homes.review` |

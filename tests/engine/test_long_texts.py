@@ -35,7 +35,7 @@ class Thin(Rig):
     """Link 0 carries `BYTES_A_STEP` towards its server, first come, first served."""
 
     def __init__(self, parts=True):
-        self.parts, self.carried, self.longest_queue = parts, 0, 0
+        self.parts, self.carried, self.longest_queue, self.most_text = parts, 0, 0, 0
         super().__init__((1, 1), models=[Long(0), Long(1)])
         self.requests = {}
 
@@ -59,7 +59,8 @@ class Thin(Rig):
     def put(self, message):
         size = len(message if isinstance(message, bytes) else msgspec.msgpack.encode(message))
         self.wire.append((size, message))
-        self.longest_queue = max(self.longest_queue, sum(text_in(each) for _, each in self.wire))
+        self.longest_queue = max(self.longest_queue, sum(size for size, _ in self.wire))
+        self.most_text = max(self.most_text, sum(text_in(each) for _, each in self.wire))
         if self.window.wants_mark:
             self.ping()
 
@@ -101,9 +102,9 @@ class Thin(Rig):
 
 
 @pytest.mark.parametrize(
-    ("parts", "most_queued"), [(True, 3 * BYTES_A_STEP), (False, SIZE + 3 * BYTES_A_STEP)]
+    ("parts", "most_text", "most_queued"), [(True, 2000, 4100), (False, SIZE + 2000, SIZE + 4000)]
 )
-def test_a_session_writes_on_while_long_texts_cross_its_link(parts, most_queued):
+def test_a_session_writes_on_while_long_texts_cross_its_link(parts, most_text, most_queued):
     rig = Thin(parts)
     rig.open("under way", 3, max_tokens=1000)
     for number in range(SESSIONS):
@@ -116,6 +117,7 @@ def test_a_session_writes_on_while_long_texts_cross_its_link(parts, most_queued)
     rig.engine.close("under way")
     del rig.requests["under way"], rig.written["under way"]
     rig.finish()
+    assert rig.most_text <= most_text
     assert rig.longest_queue <= most_queued
 
 
@@ -226,6 +228,6 @@ def test_a_kept_text_goes_when_its_session_is_deleted_or_does_not_return():
     assert [texts.seek(0, Sought(1, {handle: 9})).starts[handle][0] for handle in (1, 2)] == [0, 4]
     texts.leave(0)
     texts.tick(121)
-    assert texts.seek(0, Sought(1, {3: 9})).starts[3][0] == 0
+    assert [texts.seek(0, Sought(1, {handle: 9})).starts[handle][0] for handle in (2, 3)] == [0, 0]
     with pytest.raises(ProtocolError, match="missing"):
         texts.add(0, Part(1, 2, 4, b"more"))

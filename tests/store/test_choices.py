@@ -45,6 +45,8 @@ async def test_a_release_takes_back_only_the_hides_that_she_had_seen(rig: Rig, m
     session = await rig.user.get(f"/v1/sessions/{await rig.user.create(PROMPT, mask=chosen, **place)}")
     assert session["masking"]["prompt"] == "The [Name 2] met the elk and the [Name 3]"
     assert await sent(rig, matter=matter, parent=session["id"]) == session["masking"]["prompt"]
+    elk = "elk" if matter else "[Name 1]"
+    assert await sent(rig, **place) == f"The [Name 2] met the {elk} and the [Name 3]"
 
 
 async def test_a_release_with_no_matter_holds_only_down_its_own_line(

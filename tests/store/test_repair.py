@@ -90,7 +90,9 @@ async def test_a_row_comes_back_as_it_last_was(
     assert [bool(each.retired_at) for each in await store.rosters.all()] == [True, False]
     assert await store.registry.get("retention") == b"new"
     assert await store.precedents.ids() == [precedent.id] * lost_first
-    assert await store.ledger.leases() == []
+    await store.precedents.withdraw(precedent.id)
+    assert (await repair.merge(address, tmp_path / "backup")).missing == []
+    assert await store.precedents.ids() == await store.ledger.leases() == []
 
 
 @pytest.mark.parametrize("table", ["keys", "rosters"])

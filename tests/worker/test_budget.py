@@ -17,7 +17,7 @@ def fit(budget, sessions, reading=100):
 
 
 def used_to(nodes):
-    budget = Budget(Tuning(catch_up=2, read_share=0.5, least_reading=1))
+    budget = Budget(Tuning(catch_up=2))
     for _ in range(5):
         assert fit(budget, [(nodes, 0, 1)]) == ([0], [True])
     return budget
@@ -28,7 +28,7 @@ def test_a_backlog_is_served_in_order_of_urgency_up_to_twice_the_usual():
 
 
 def test_a_long_prompt_is_read_in_parts_and_drafts_go_with_each():
-    for unread, read in (150, 100), (300, 150), (1000, 200):
+    for unread, read in (150, 67), (300, 135), (1000, 200):
         assert fit(used_to(100), [(5, unread, 99), (20, 0, 1)]) == ([read, 0], [True, True])
 
 
