@@ -8,6 +8,7 @@ Reads of lost rows held, but for two cases. **Writes** were the gap: the design 
 | --- | --- | --- |
 | Once a blank page was used again, a write by key reached another's row, in 12 of 16 tables. A sign-in returned **another user** | Reading, then `test_stale_indexes.py` | Writes recheck the row as reads do. The test tries each table |
 | `DELETE FROM session_scopes` fired the trigger that erases Hides, and no copy was then accepted | SQLite's last round | Only a tombstone erases a scope |
+| If one session's reference was lost when the last other session of its scope was deleted, its **Hides were erased for good** | Reading, then `test_lost_references.py` | Each reference has an entry in the inventory, and a scope goes only when neither is left. A restore first rebuilds references from the sessions' rows |
 | A write that finds no row on a blank page changes only the inventory. The standby then takes over *with* the page: a **revoked key worked again**, and an ended session stayed at 503 for good | Two rounds that never recovered | `store/missed_writes.py`. A key's entry is read with it. Withdrawals and the admin's deletions refuse a lost row |
 | An upsert likewise left two rows with one key, and every repair then failed in `REINDEX` | Reasoning from the last | A new primary keeps the newer row, and checks its indexes |
 | The primary had dropped an index's entry for the blank page, so the successor's list lacked a session that the proof found by id | One answer | The proof compares the inventory with the list itself |
@@ -16,6 +17,8 @@ Reads of lost rows held, but for two cases. **Writes** were the gap: the design 
 
 Two other designs for missed writes were not built. Logging the blank page, so that every node loses it and the archive alone repairs, would spare the usual failover but not one after a crash.
 Refusing every such write would stop a whole batch of commits for one session's ending, and would delay a revocation.
+
+Nor were two for lost references. Searching each session's `scopes` column at a deletion would read all of her sessions every time. A count in the scope's row would have to be made anew by each restore.
 
 With a file in place of all three archives, 2.2 GB of log went by under load with no commit lost, each node's folder stayed under 1.9 GB, and `store status` exited with 1. The archives were back 15 s after the files went.
 A standby that returned with no seal and a wrong outcome, just as the primary died, did not lead, and copied again.
@@ -38,6 +41,5 @@ Schema 7 took 0.8 to 1.8 s on SQLite and 2.7 to 4.8 s on the replicated store, f
 ## Left
 
 - Pages of text that a deletion missed stay on the successor's disk. No read or backup reaches them.
-- If a session's reference to its Hides is on a blank page when the last other session that shares them is deleted, they are lost, and its continuations get 503.
 - A search, or the list of matters, can miss a session between such a failover and the check of the indexes.
 - While a user's row is lost, a backup fails on a foreign key. Repair first.

@@ -43,6 +43,7 @@ from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity import checking
 from enbanc.store.integrity.inventory import Loss
+from enbanc.store.integrity.lost_scopes import refer_all_again
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect, snapshot
@@ -191,6 +192,7 @@ async def restore(
         target = await stack.enter_async_context(filling(address))
         await target.claim(MIGRATIONS)
         await copying.copy_all(backup.database, target, tables, progress)
+        await refer_all_again(target)
         if removals:
             await copying.repeat_removals(later.database, target, tables)
         else:
@@ -205,6 +207,7 @@ async def restore(
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
         in_doubt = await periods.keep_longer(backup.database, later.database, target)
+        await refer_all_again(target)
         await Scopes(target).erase_orphans()
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
@@ -254,6 +257,7 @@ async def move(origin: str, address: str, *, progress: Progress = _unwatched) ->
         await fence.close(path, move_id)
         async with checked(origin) as closed:
             await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
+        await refer_all_again(target)
         await Scopes(target).erase_orphans()
         lineage = [*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)]
         await target.complete(lineage, path.resolve())

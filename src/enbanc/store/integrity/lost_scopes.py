@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 
 from enbanc.store.database import Batch, Database, Reader, Statement
 from enbanc.store.integrity.inventory import Loss, ranges, same
+from enbanc.store.migrations.inventory import LIST_REFERENCES, REFERENCE
 from enbanc.store.tables.scopes import lock_of
 
 _SCOPE = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
@@ -24,10 +25,12 @@ _LOST_SCOPES = f"""
            AND s.names <= (SELECT count(*) FROM terms
                            WHERE {same("user_id", "s.user_id")} AND {same("matter", "s.scope")})
            LIMIT 1) IS NULL"""
+_COMMAS = "length(scopes) - length(replace(scopes, ',', ''))"
 _LOST_REFERENCES = f"""
     SELECT id FROM sessions WHERE id > $1 AND id <= $2 AND scopes <> ''
-    AND length(scopes) - length(replace(scopes, ',', ''))
-        >= (SELECT count(*) FROM session_scopes WHERE {same("session_id", "sessions.id")})"""
+    AND ({_COMMAS} >= (SELECT count(*) FROM session_scopes WHERE {same("session_id", "sessions.id")})
+         OR {_COMMAS} >= (SELECT count(*) FROM inventory AS i
+                          WHERE {same("i.id", "sessions.id")} AND {REFERENCE}))"""
 
 
 async def losses(database: Reader) -> AsyncIterator[list[Loss]]:
@@ -37,6 +40,13 @@ async def losses(database: Reader) -> AsyncIterator[list[Loss]]:
     ):
         async for ends in ranges(database, table, key):
             yield [Loss(kind, name) for (name,) in await database.read(sql, *ends)]
+
+
+async def refer_all_again(copy: Database) -> None:
+    """Before anything is erased from a copy, which has neither a lost reference nor its entry."""
+    async for ends in ranges(copy, "sessions", "id"):
+        for (session,) in await copy.read(_LOST_REFERENCES, *ends):
+            await refer_again(copy, session)
 
 
 async def refer_again(database: Database, session: str) -> None:
@@ -50,7 +60,11 @@ async def refer_again(database: Database, session: str) -> None:
         insert = f"""INSERT INTO session_scopes SELECT $1, batch.id, $2, coalesce({last}, 0) FROM {{batch}}
                      WHERE EXISTS (SELECT 1 FROM sessions WHERE id = $1) ON CONFLICT DO NOTHING"""
         batch = Batch("id TEXT", [(each,) for each in scopes.split(",")])
-        await database.transact(Statement(insert, (session, user), batch), lock=lock_of(user))
+        entries = f"""{LIST_REFERENCES} FROM session_scopes AS NEW WHERE {same("session_id", "$1")}
+                      ON CONFLICT DO NOTHING"""
+        await database.transact(
+            Statement(insert, (session, user), batch), Statement(entries, (session,)), lock=lock_of(user)
+        )
 
 
 async def restore(database: Database, copy: Reader, name: str) -> None:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from enbanc.store.database import Database, Reader, Statement
 from enbanc.store.integrity.inventory import Loss, ranges, same
+from enbanc.store.migrations.inventory import REFERENCE
 
 
 class _Write(NamedTuple):
@@ -24,7 +25,9 @@ _WRITES = {
 _PART = "r.id > $1 AND r.id <= $2"
 _LEFT = f"""SELECT id FROM tombstones AS r WHERE {_PART} AND coalesce(
             (SELECT 1 FROM sessions WHERE {same("id", "r.id")} LIMIT 1),
-            (SELECT 1 FROM inventory WHERE {same("id", "r.id")} AND kind = 'sessions' LIMIT 1)) IS NOT NULL"""
+            (SELECT 1 FROM session_scopes WHERE {same("session_id", "r.id")} LIMIT 1),
+            (SELECT 1 FROM inventory WHERE {same("id", "r.id")} AND (kind = 'sessions' OR {REFERENCE})
+             LIMIT 1)) IS NOT NULL"""
 KINDS = "deletion", *_WRITES
 
 

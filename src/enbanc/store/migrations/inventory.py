@@ -1,13 +1,12 @@
 """Part of version 7: the inventory, which `store/integrity/inventory.py` explains.
 
-No trigger follows a DELETE, so that a row which a stray statement removes counts as lost.
+No DELETE unlists a row, so that a row which a stray statement removes counts as lost.
 """
 
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from enbanc.store.database import Definition, DropTrigger, Migration, Trigger, same
-from enbanc.store.migrations.scopes import UNUSED
 
 
 class Listing(NamedTuple):
@@ -50,6 +49,25 @@ def _listing(table: str, listing: Listing) -> Iterator[Definition]:
     yield Trigger(f"list_{table}", f"INSERT ON {table}", where, body)
 
 
+def _erasing_scope(session: str, scope: str) -> str:
+    """Once a deleted session was its last. A reference counts while it or its entry is left."""
+    hers = same("user_id", "OLD.user_id")
+    unused = f"""EXISTS (SELECT 1 FROM tombstones WHERE id = {session})
+        AND NOT EXISTS (SELECT 1 FROM session_scopes WHERE user_id = OLD.user_id AND scope = {scope})
+        AND NOT EXISTS (SELECT 1 FROM inventory AS i
+                        WHERE i.kind || '' = 'refers to ' || {scope} AND i.user_id = OLD.user_id)
+        AND NOT EXISTS (SELECT 1 FROM sessions WHERE user_id = OLD.user_id AND matter_key = {scope}
+                        AND matter <> '' AND id <> {session})"""
+    return f"""DELETE FROM scopes WHERE {hers} AND {same("scope", scope)} AND {unused};
+               DELETE FROM terms WHERE {hers} AND {same("matter", scope)} AND {unused};
+               DELETE FROM inventory
+               WHERE kind = 'scopes' AND {same("id", f"OLD.user_id || ' ' || {scope}")} AND {unused};"""
+
+
+REFERENCE = "substr(kind, 1, 10) = 'refers to '"
+"""Whether an entry is that of a session's reference. Its kind names the scope, so both indexes lead to it."""
+LIST_REFERENCES = """INSERT INTO inventory (kind, id, user_id, name)
+                     SELECT 'refers to ' || NEW.scope, NEW.session_id, NEW.user_id, NEW.scope"""
 _SCOPE = "INSERT INTO inventory (kind, id, number, count)"
 _LIST_SCOPE = f"""{_SCOPE} VALUES ('scopes', NEW.user_id || ' ' || NEW.scope, NEW.revision, NEW.names)
                   ON CONFLICT (id, kind) DO UPDATE SET number = excluded.number, count = excluded.count
@@ -71,12 +89,26 @@ STEPS: Migration = (
     f"{_SCOPE} SELECT 'scopes', user_id || ' ' || scope, revision, names FROM scopes",
     Trigger("list_scopes", "INSERT ON scopes", "TRUE", _LIST_SCOPE),
     Trigger("relist_scopes", "UPDATE ON scopes", "TRUE", _LIST_SCOPE),
+    f"{LIST_REFERENCES} FROM session_scopes AS NEW",
     Trigger(
-        "unlist_scopes",
-        after="DELETE ON session_scopes",
+        "list_references",
+        after="INSERT ON session_scopes",
         when="TRUE",
-        body=f"""DELETE FROM inventory
-                 WHERE kind = 'scopes' AND {same("id", "OLD.user_id || ' ' || OLD.scope")} AND {UNUSED};""",
+        body=f"{LIST_REFERENCES} WHERE TRUE ON CONFLICT DO NOTHING;",
+    ),
+    Trigger(
+        "leave_scopes",
+        after="INSERT ON tombstones",
+        when="TRUE",
+        body=f"""DELETE FROM session_scopes WHERE {same("session_id", "NEW.id")};
+                 DELETE FROM inventory WHERE {_THIS} AND {REFERENCE};""",
+    ),
+    Trigger("erase_scope", "DELETE ON session_scopes", "TRUE", _erasing_scope("OLD.session_id", "OLD.scope")),
+    Trigger(
+        "erase_listed_scope",
+        after="DELETE ON inventory",
+        when="OLD.kind = 'refers to ' || OLD.name",
+        body=_erasing_scope("OLD.id", "OLD.name"),
     ),
     "CREATE INDEX inventory_by_user ON inventory ((kind || ''), user_id, number)",
     "CREATE INDEX inventory_once ON inventory (once) WHERE once IS NOT NULL",

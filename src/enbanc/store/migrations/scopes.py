@@ -10,27 +10,11 @@ from collections.abc import AsyncIterator, Iterable, Iterator, Sequence, Set
 import msgspec
 
 from enbanc.domain.spelling import term_key
-from enbanc.store.database import (
-    Batch,
-    Conversion,
-    DropTrigger,
-    Migration,
-    Reader,
-    Row,
-    Statement,
-    Trigger,
-    same,
-)
+from enbanc.store.database import Batch, Conversion, DropTrigger, Migration, Reader, Row, Statement
 from enbanc.store.tables.scopes import Choice, digest, is_matter, matter_key
 
 _HIDE, _RELEASE = "hide", "release"
 _AT_ONCE = 200
-UNUSED = """EXISTS (SELECT 1 FROM tombstones WHERE id = OLD.session_id)
-            AND NOT EXISTS (SELECT 1 FROM session_scopes WHERE user_id = OLD.user_id AND scope = OLD.scope)
-            AND NOT EXISTS (SELECT 1 FROM sessions WHERE user_id = OLD.user_id AND matter_key = OLD.scope
-                            AND matter <> '' AND id <> OLD.session_id)"""
-"""Whether the reference that has gone was a scope's last. One that a stray statement removes is only lost."""
-_HERS = same("user_id", "OLD.user_id")
 
 
 class _Old(msgspec.Struct, array_like=True):
@@ -201,17 +185,4 @@ STEPS: Migration = (
        UNION ALL SELECT id, id, sessions.user_id, 1
        FROM scopes JOIN sessions ON id = scope AND sessions.user_id = scopes.user_id""",
     "INSERT INTO choice_versions SELECT DISTINCT user_id, 1 FROM scopes",
-    Trigger(
-        "leave_scopes",
-        after="INSERT ON tombstones",
-        when="TRUE",
-        body=f"DELETE FROM session_scopes WHERE {same('session_id', 'NEW.id')};",
-    ),
-    Trigger(
-        "erase_scope",
-        after="DELETE ON session_scopes",
-        when="TRUE",
-        body=f"""DELETE FROM scopes WHERE {_HERS} AND {same("scope", "OLD.scope")} AND {UNUSED};
-                 DELETE FROM terms WHERE {_HERS} AND {same("matter", "OLD.scope")} AND {UNUSED};""",
-    ),
 )

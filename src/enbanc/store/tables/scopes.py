@@ -153,6 +153,8 @@ class Scopes:
         """Erases what belongs to no session, as a restore can leave it."""
         for sql in (
             "session_scopes WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = session_id)",
+            """inventory WHERE kind = 'refers to ' || name
+               AND NOT EXISTS (SELECT 1 FROM sessions WHERE sessions.id = inventory.id)""",
             f"scopes WHERE {unused('scopes.user_id', 'scopes.scope')}",
             """inventory WHERE kind || '' = 'scopes'
                AND id NOT IN (SELECT user_id || ' ' || scope FROM scopes)""",
