@@ -51,6 +51,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
 | [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
+| [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
+| [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 
 ## The first scheduler
 
@@ -135,5 +137,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [checking](checking.md) | How faults are injected, and how a lost token is made to show | Yes |
 | [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs | Yes |
 | [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before | A record |
+| [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 | A record |
+| [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive | A record |
+| [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins | A record |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
 | [deployment](deployment.md) | What went wrong in following the deployment guide | A record |

@@ -88,7 +88,7 @@ def test_neither_an_accepted_draft_nor_a_shared_prefix_is_run_again(tmp_path, to
     list(model.rows(Batch(TEXT, asks)))
     model.restore(1, TEXT[:70], [model.save(0, TEXT[:33], 0), model.save(0, TEXT[:70], 33)])
     np.testing.assert_array_equal(model.probabilities(0, TEXT[:104]), model.probabilities(1, TEXT[:104]))
-    assert tokens_run == [100, 5, 1, 34]
+    assert tokens_run == [100, 5, 1, 34 + 1]  # and the one that tests the states
 
 
 def test_no_cache_is_dropped_within_the_declared_space(tmp_path, monkeypatch, tokens_run):
@@ -237,3 +237,22 @@ def test_evaluating_holds_one_passage_at_a_time(tmp_path, monkeypatch):
     monkeypatch.setattr(evaluate, "load_model", lambda _: model)
     evaluate._own(tmp_path, ["The Licensee shall pay."] * 3, lambda *_: held.append(len(model._caches)))
     assert held == [0, 0, 0]
+
+
+@pytest.mark.parametrize("fault", [None, "another model's", "in another order", "one early value"])
+def test_given_states_are_used_if_they_are_right_and_read_again_if_not(tmp_path, monkeypatch, fault):
+    for seed in (0, 1):
+        save_tiny(tmp_path / str(seed), "llama", seed)
+    model, text = load_model(tmp_path / "0"), TEXT[:100]
+    right = model.probabilities(1, text)
+    states = (load_model(tmp_path / "1") if fault == "another model's" else model).save(1, text[:-1], 0)
+    if fault == "in another order":
+        states[:-1] = np.roll(states[:-1], 1, axis=1)
+    elif fault == "one early value":
+        states[3, 0] += 1
+    model.extend(2, text[:50], 0, states[:50])
+    model.extend(2, text[:-1], 50, states[50:])
+    rows, run = [], Machine.run
+    monkeypatch.setattr(Machine, "run", lambda self, some, own: rows.extend(some) or run(self, some, own))
+    np.testing.assert_array_equal(model.probabilities(2, text), right)
+    assert len(rows) == (102 if fault else 2)

@@ -43,6 +43,8 @@ class Cache:
     def __init__(self, shape: Shape) -> None:
         self.computed = 0
         """The leading slots whose keys and values are known."""
+        self.given = 0
+        """Up to here, some of those were computed elsewhere, and no pass has tested them yet."""
         self._shape = shape
         self._trunk = np.zeros(0, np.int32)
         self._drafts: list[_Draft] = []

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import structlog
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
 from enbanc.models.base import Model, States, Stretches
@@ -86,12 +87,13 @@ class TransformersModel(Model):
         for part in states:
             cache.write(cache.computed + np.arange(len(part)), part)
             cache.computed += len(part)
+        cache.given = cache.computed
 
     def extend(self, handle: int, prefix: I32, start: int, states: States) -> None:
         cache = self._rooted(handle, prefix)
         if start <= cache.computed < len(prefix):  # With a gap, the text is read when it is needed.
             cache.write(np.arange(cache.computed, len(prefix)), states[cache.computed - start :])
-            cache.computed = len(prefix)
+            cache.computed = cache.given = len(prefix)
 
     def rows(self, batch: Batch) -> Iterator[F32]:
         """Sessions share a forward pass while they fit in it."""
@@ -140,10 +142,29 @@ class TransformersModel(Model):
             excess -= len(self._caches.pop(next(iter(self._caches))))
 
     def _answer(self, sessions: Sequence[_Asked]) -> list[F32]:
-        """Run every slot that is new or asked about. Running one again gives the same keys and values."""
+        """States that were given are tested at their first use, and their text is read if they fail.
+
+        The last is computed again, which rests on the model's weights and on every earlier one, but for
+        their top layer. It must come out the same.
+        """
+        tests = {}
+        for cache, _ in sessions:
+            cache.given = min(cache.given, cache.computed)
+            if cache.given:
+                tests[cache] = (last := np.array([cache.given - 1])), cache.states(last).tobytes()
+        answers = self._run(sessions)
+        wrong = [cache for cache, (last, given) in tests.items() if cache.states(last).tobytes() != given]
+        for cache in tests:
+            cache.computed, cache.given = 0 if cache in wrong else cache.computed, 0
+        if wrong:
+            structlog.get_logger().error("states that were given are wrong", sessions=len(wrong))
+        return self._run(sessions) if wrong else answers
+
+    def _run(self, sessions: Sequence[_Asked]) -> list[F32]:
+        """Run every slot that is new, asked about or tested. One that is run again gives the same states."""
         parts, asked, first = [], [], 0
         for cache, slots in sessions:
-            due = sorted({*slots, *range(cache.computed, len(cache))})
+            due = sorted({*slots, *range(cache.computed, len(cache)), *[cache.given - 1] * (cache.given > 0)})
             if due and due[0] < 0:
                 raise ValueError("a prefix needs at least one token")
             if due:
