@@ -65,6 +65,13 @@ I did not separate these on the cluster. The simulator, which charges nothing fo
 
 About 1% of alarms were false: 7, 6 and 9 of about 600 in each of the second candidate's windows.
 
+The shipped constants (9c9989d) are `read_share` 0.45, `least_reading` 0.25 and `depth` 0.3. I chose the first two between two simulated settings, for an earlier first token, and did not simulate them. On a quiet host, in turn with e57d2b1:
+
+| Case | e57d2b1 | Slowest 1% | Median | First token p99, s | Tokens read for each one written |
+| --- | --- | --- | --- | --- | --- |
+| `peak`, `two-servers` | 8.6, 8.4, 8.3 | 14.3, 14.1, 14.0 | 16.1, 16.0, 16.0 | 3.09, 2.15, 1.78 | 1.2, from 2.5 |
+| `workday`, `large-models` | 5.9, 5.6, 5.7 | 12.7, 12.7, 12.6 | 19.0, 19.2, 19.1 | 2.01, 1.81, 2.45 | 2.2, from 4.5 |
+
 ## Wrong values
 
 [The fault check](twins-fault-check.md) showed that a real model believes any finite values. Digests prove only whose text they claim to be. Checking each piece as it comes would cost a token in four.
