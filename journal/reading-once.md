@@ -69,6 +69,7 @@ The shipped constants (9c9989d) are `read_share` 0.45, `least_reading` 0.25 and 
 
 | Case | e57d2b1 | Slowest 1% | Median | First token p99, s | Tokens read for each one written |
 | --- | --- | --- | --- | --- | --- |
+| `peak`, `large-models`, at dc94486 | 15.2, 15.4, 15.6 | 19.6, 19.7, 20.0 | 22.3, 22.3, 22.5 | Not recorded | 1.3, from 2.6 |
 | `peak`, `two-servers` | 8.6, 8.4, 8.3 | 14.3, 14.1, 14.0 | 16.1, 16.0, 16.0 | 3.09, 2.15, 1.78 | 1.2, from 2.5 |
 | `workday`, `large-models` | 5.9, 5.6, 5.7 | 12.7, 12.7, 12.6 | 19.0, 19.2, 19.1 | 2.01, 1.81, 2.45 | 2.2, from 4.5 |
 
