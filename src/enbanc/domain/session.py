@@ -39,6 +39,8 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """Identifies the body that came with its idempotency key, if it had one."""
     servers_registered: bool = False
     """Whether every server that could answer for it is in the store's register. Release 0.1 kept none."""
+    bulk: bool = False
+    """Whether it was asked for as bulk work, which gives way to all other sessions."""
 
 
 class Session(NewSession, frozen=True, kw_only=True):

@@ -139,4 +139,5 @@ class Drafts:
                 request.instructions_length if isinstance(request, ResponseSessionRequest) else None
             ),
             servers_registered=True,
+            bulk=request.service_tier == "flex",
         )
