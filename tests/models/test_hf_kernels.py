@@ -3,7 +3,8 @@ import pytest
 import scipy.special
 
 from enbanc.models.hf import maths
-from enbanc.models.hf.matmul import multiply, panels
+from enbanc.models.hf.matmul import project
+from enbanc.models.hf.packing import Packer
 
 
 @pytest.mark.parametrize(
@@ -23,13 +24,17 @@ def test_functions_are_as_good_as_float32_allows(function, exact, reach):
     np.testing.assert_allclose(out, exact(values.astype(np.float64)), rtol=0, atol=1.2e-7)
 
 
+def panels(matrix):
+    return Packer().floats(matrix.shape, matrix.__getitem__)
+
+
 def product(left, right):
     packed, left = panels(right), np.ascontiguousarray(left)
     out = np.empty((len(left), 64), np.float32)
     lefts, outs = (np.array([row.ctypes.data for row in array]) for array in (left, out))
-    for index, lines in enumerate(packed.lines):
-        tables = (lefts.ctypes.data, 0, outs.ctypes.data, index * 128)
-        multiply(*tables, len(left), lines.ctypes.data, 0, len(right), packed.narrow, False)
+    for index in range(len(packed.lines)):
+        tables = (lefts.ctypes.data, outs.ctypes.data, index * 128)
+        project(packed.lines.ctypes.data, packed.bits, len(right), index, *tables, len(left))
     return out[:, : packed.columns]
 
 

@@ -10,7 +10,8 @@ import numpy as np
 from enbanc.decoding.arrays import F32
 from enbanc.models.hf.matmul import Panels
 
-# `apply` in maths.py knows the codes below COPY.
+# `apply` in maths.py knows the codes below ROUND.
+ROUND = 7
 COPY, FILL, ADD, SUBTRACT, MULTIPLY, DIVIDE, MAXIMUM, MINIMUM, MEAN, LOOK_UP, STORE, OUTPUT = range(8, 20)
 LINEAR, ATTEND = 20, 21
 """These two are shared out in other ways than by token, and so have stages of their own."""
@@ -67,7 +68,7 @@ class Graph:
         """Of all that a pass computes: every step, with its constants and weights."""
         matrices = {id(step.weights): step.weights for step in self.steps if step.weights}
         weights = {
-            key: (hashlib.sha256(each.lines.data).digest(), each.lines.shape, each.narrow, each.columns)
+            key: (hashlib.sha256(each.lines.data).digest(), each.lines.shape, each.bits == 16, each.columns)
             for key, each in matrices.items()
         }
         steps = [(*step._replace(weights=None), weights.get(id(step.weights))) for step in self.steps]

@@ -12,10 +12,11 @@ import transformers
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.errors import ModelError
 from enbanc.models.hf import contents
+from enbanc.models.hf.lazy import tensors_of
 
 
 def pretrained(folder: Path, *, attention: str | None, tables: Any = None) -> Any:
-    """The network with its adapter, in float32. With no `attention` named, it has Transformers' own.
+    """The network with its adapter, in lazy float32. With no `attention` named, it has Transformers' own.
 
     The base is loaded within the context `tables`.
     """
@@ -38,21 +39,33 @@ def _without_adapter(folder: Path) -> Iterator[Path]:
         yield Path(view)
 
 
+def _from_files(folder: Path, files: list[Path], **options: Any) -> Any:
+    """Transformers is given lazy tensors, unless one of its own quantizers must read the files."""
+    config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False, local_files_only=True)
+    if any(getattr(each, "quantization_config", None) for each in (config, config.get_text_config())):
+        with _without_adapter(folder) as view:
+            return transformers.AutoModelForCausalLM.from_pretrained(view, **options)
+    with torch.device("meta"):  # Only the architecture's own class takes tensors.
+        outline = transformers.AutoModelForCausalLM.from_config(config, trust_remote_code=False)
+    tensors = {name: tensor for file in files for name, tensor in tensors_of(file).items()}
+    return type(outline).from_pretrained(None, config=outline.config, state_dict=tensors, **options)
+
+
 def _whole(folder: Path, attention: str | None) -> Any:
     files = contents.weight_files(folder)
     transformers.logging.disable_progress_bar()
     try:
-        with _without_adapter(folder) as weights:
-            network, report = transformers.AutoModelForCausalLM.from_pretrained(
-                weights,
-                use_safetensors=True,
-                trust_remote_code=False,
-                local_files_only=True,
-                dtype=torch.float32,
-                attn_implementation=attention,
-                output_loading_info=True,
-                ignore_mismatched_sizes=True,  # so that the report names them
-            )
+        network, report = _from_files(
+            folder,
+            files,
+            use_safetensors=True,
+            trust_remote_code=False,
+            local_files_only=True,
+            dtype=torch.float32,
+            attn_implementation=attention,
+            output_loading_info=True,
+            ignore_mismatched_sizes=True,  # so that the report names them
+        )
     except Exception as error:  # Transformers and its parsers raise many kinds
         raise ModelError(f"Transformers cannot load {folder}: {error}") from error
     contents.require_own_class(folder, type(network).__name__)

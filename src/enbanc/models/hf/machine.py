@@ -13,7 +13,7 @@ from enbanc.decoding.arrays import F32, I64, Records
 from enbanc.jit import lean_kernel
 from enbanc.models.hf.attention import QUERIES, attend
 from enbanc.models.hf.graph import LINEAR, Graph
-from enbanc.models.hf.matmul import PANEL, multiply
+from enbanc.models.hf.matmul import PANEL, project
 from enbanc.models.hf.native import (
     CACHE_LINE,
     FLOAT,
@@ -33,7 +33,6 @@ ROWS = 256
 _TASK_ROWS = 96  # of a matrix product
 _CLAIM_ROWS = 192
 """A claim takes up to 0.5 µs between distant cores, so it is for about this many rows of panels."""
-_AHEAD = 4096  # bytes of weights that are prefetched
 _SPINS = 2000  # before a waiting thread offers its core to others
 _COUNTERS = 16  # words for each stage: tasks claimed and tasks done, a cache line apart
 
@@ -62,20 +61,8 @@ def _linear(instruction: np.void, task: int, rows: I64, scratch: int) -> None:
     for at, row in enumerate(own):
         table[at] = instruction["first"][0] + row * instruction["first"][1]
         table[len(own) + at] = instruction["out"][0] + row * instruction["out"][1]
-    depth, narrow = instruction["size"], instruction["narrow"] != 0
-    lines = instruction["weights"] + panel * depth * PANEL * (FLOAT // 2 if narrow else FLOAT)
-    multiply(
-        scratch,
-        0,
-        scratch + 8 * len(own),
-        panel * PANEL * FLOAT,
-        len(own),
-        lines,
-        _AHEAD,
-        depth,
-        narrow,
-        False,
-    )
+    weights, bits, depth = instruction["weights"], instruction["bits"], instruction["size"]
+    project(weights, bits, depth, panel, scratch, scratch + 8 * len(own), panel * PANEL * FLOAT, len(own))
 
 
 @lean_kernel

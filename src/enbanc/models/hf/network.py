@@ -1,6 +1,5 @@
 """Traces the network of a Transformers folder. Nothing of PyTorch's is kept afterwards."""
 
-import hashlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,6 +12,7 @@ from enbanc.models.adapters import base_of
 from enbanc.models.card import ModelError
 from enbanc.models.hf.graph import OUTPUT, POSITION, TOKEN, Graph, Place, Step, Unsupported
 from enbanc.models.hf.loading import pretrained
+from enbanc.models.hf.matrices import Matrices, digest_of
 from enbanc.models.hf.operations import Recorder, attention
 from enbanc.models.hf.ordering import ordered_sets
 from enbanc.models.hf.trace import TOKENS, Trace
@@ -27,6 +27,7 @@ class Network(NamedTuple):
     """Of every weight, and of the tables that loading computed."""
     reversed_graph: bytes | None
     """The digest of its graph with sets in the other order, which 0.3.0 took under half of all hash seeds."""
+    matrices: Matrices
 
 
 class _RoundedPowers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -55,12 +56,13 @@ def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
             f"the tokenizer in {folder} has {size} tokens, but the model only {config.vocab_size}: "
             "resize its embeddings, merge any adapter, and save it again"
         )
+    matrices = Matrices()
     try:
         with ordered_sets(network) as looped:
-            graph = _graph(network, size, trace := Trace())
+            graph = _graph(network, size, Trace(matrices))
         with ordered_sets(network, reverse=True):
-            other = _graph(network, size, Trace(sharing=trace)).digest() if looped else None
-        return Network(graph, _context(config, folder), _digest(network), other)
+            other = _graph(network, size, Trace(matrices)).digest() if looped else None
+        return Network(graph, _context(config, folder), digest_of(network), other, matrices)
     except Unsupported as error:
         raise ModelError(f"the model in {folder} uses {error}, which has no repeatable form here") from None
     except (AttributeError, RuntimeError, TypeError) as error:
@@ -81,14 +83,6 @@ def _graph(network: Any, size: int, trace: Trace) -> Graph:
         raise Unsupported("state other than keys and values")
     trace.graph.steps.append(Step(OUTPUT, size, Place(trace.graph.value(1)), (place,)))
     return trace.graph
-
-
-def _digest(network: Any) -> bytes:
-    digest = hashlib.sha256()
-    tensors = dict([*network.named_parameters(), *network.named_buffers()])
-    for name in sorted(tensors):
-        digest.update(tensors[name].contiguous().numpy())
-    return digest.digest()
 
 
 def _context(config: transformers.PreTrainedConfig, folder: Path) -> int:

@@ -5,13 +5,15 @@ hold matrix products and attention. A stage begins when the one before has ended
 """
 
 from collections import defaultdict
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from enbanc.decoding.arrays import I64, Records
-from enbanc.models.hf.graph import LINEAR, POSITION, STORE, TOKEN, Graph, Place
-from enbanc.models.hf.matmul import PANEL, Panels
+from enbanc.models.hf.graph import LINEAR, POSITION, ROUND, STORE, TOKEN, Graph, Place, Step
+from enbanc.models.hf.integer import BLOCK, ROUNDED
+from enbanc.models.hf.matmul import PANEL
 from enbanc.models.hf.native import CACHE_LINE, FLOAT, aligned
 
 OPERAND = (np.int64, 3)
@@ -25,7 +27,7 @@ INSTRUCTION = np.dtype(
         ("second", OPERAND),
         ("weights", np.int64),  # an address
         ("columns", np.int64),
-        ("narrow", np.int64),
+        ("bits", np.int64),
         ("layer", np.int64),
     ]
 )
@@ -44,6 +46,7 @@ class Program(NamedTuple):
 
 def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object]]:
     """The program for passes of up to `rows` tokens, and the memory that must live as long as it does."""
+    graph = _with_rounding(graph)
     stages = _stages(graph)
     operands, memory = _allocate(graph, stages, rows, threads)
 
@@ -51,8 +54,6 @@ def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object
         address, by_row, by_thread = operands[place.value]
         return address + place.offset * FLOAT, by_row, by_thread
 
-    arena, addresses = _side_by_side([step.weights for step in graph.steps if step.weights])
-    memory.append(arena)
     instructions, order = np.zeros(len(stages), INSTRUCTION), np.argsort(stages, kind="stable")
     for instruction, index in zip(instructions, order, strict=True):
         step = graph.steps[index]
@@ -64,8 +65,9 @@ def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object
         for name, place in zip(("out", "first", "second"), (step.out, *step.inputs), strict=False):
             instruction[name] = operand(place)
         if step.weights:
-            instruction["weights"] = addresses[id(step.weights)]
-            instruction["columns"], instruction["narrow"] = step.weights.columns, step.weights.narrow
+            instruction["weights"] = step.weights.lines.ctypes.data
+            memory.append(step.weights)
+            instruction["columns"], instruction["bits"] = step.weights.columns, step.weights.bits
     program = Program(
         instructions,
         np.searchsorted(np.sort(stages), np.arange(max(stages) + 2)),
@@ -76,13 +78,18 @@ def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object
     return program, memory
 
 
-def _side_by_side(weights: list[Panels]) -> tuple[object, dict[int, int]]:
-    """One block for all weights, which NumPy gives huge pages, and the address of each by `id`."""
-    distinct = {id(each): each.lines.ravel() for each in weights}
-    arena = aligned(sum(map(len, distinct.values())), np.uint32)
-    np.concatenate(list(distinct.values()), out=arena)
-    starts = np.cumsum([0, *(lines.nbytes for lines in distinct.values())])
-    return arena, dict(zip(distinct, (arena.ctypes.data + starts).tolist(), strict=False))
+def _with_rounding(traced: Graph) -> Graph:
+    """Products with integer weights read their input in 8 bits. Those with one input share its rounding."""
+    graph = replace(traced, sizes=list(traced.sizes), steps=[])
+    rounded: dict[tuple[Place, int], Place] = {}
+    for step in traced.steps:
+        if step.operation >= LINEAR and step.weights and step.weights.integer:
+            if (vector := (step.inputs[0], step.size)) not in rounded:
+                rounded[vector] = Place(graph.value(step.size // BLOCK * ROUNDED // FLOAT))
+                graph.steps.append(Step(ROUND, step.size, rounded[vector], step.inputs[:1]))
+            step = step._replace(inputs=(rounded[vector], *step.inputs[1:]))
+        graph.steps.append(step)
+    return graph
 
 
 def _stages(graph: Graph) -> list[int]:

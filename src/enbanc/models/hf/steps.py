@@ -6,6 +6,7 @@ from enbanc.decoding.arrays import I64, Records
 from enbanc.jit import lean_kernel
 from enbanc.models.hf import graph
 from enbanc.models.hf.attention import exchange
+from enbanc.models.hf.integer import round_input
 from enbanc.models.hf.maths import apply, mean, softmax
 from enbanc.models.hf.matmul import column
 from enbanc.models.hf.native import copy, floats
@@ -59,8 +60,10 @@ def run_token(instructions: Records, layers: I64, row: np.void, index: int, thre
         )
         if graph.ADD <= operation <= graph.MINIMUM:
             _combine(operation, first, second, out, size)
-        elif operation < graph.COPY:
+        elif operation < graph.ROUND:
             apply(operation, floats(first, size), floats(out, size))
+        elif operation == graph.ROUND:
+            round_input(first, out, size)
         elif operation == graph.COPY:
             copy(first, out, size)
         elif operation == graph.FILL:
@@ -71,7 +74,7 @@ def run_token(instructions: Records, layers: I64, row: np.void, index: int, thre
             floats(out, 1)[0] = mean(floats(first, size))
         elif operation == graph.LOOK_UP:
             entry = min(max(int(floats(first, 1)[0]), 0), instruction["columns"] - 1)
-            column(instruction["weights"], size, instruction["narrow"] != 0, entry, out)
+            column(instruction["weights"], size, instruction["bits"], entry, out)
         elif operation == graph.STORE:
             exchange(row["pages"], row["slot"], layers[instruction["layer"]], first, second, True)
         else:

@@ -15,7 +15,8 @@ from torch import Tensor
 
 from enbanc.decoding.arrays import I64
 from enbanc.models.hf.graph import COPY, FILL, Graph, Place, Step, Unsupported
-from enbanc.models.hf.matmul import Panels, panels
+from enbanc.models.hf.matmul import Panels
+from enbanc.models.hf.matrices import Matrices
 
 TOKENS = 2
 _SECOND = 1 << 32
@@ -23,12 +24,11 @@ _SECOND = 1 << 32
 
 
 class Trace:
-    def __init__(self, sharing: "Trace | None" = None) -> None:
-        """`sharing` is an earlier trace of the same network, whose weights need not be packed again."""
+    def __init__(self, matrices: Matrices) -> None:
         self.graph = Graph()
         self._twins: dict[int, tuple[Tensor, Tensor]] = {}  # by id, which the dummy keeps in use
         self._constants: dict[bytes, int] = {}
-        self._panels: dict[tuple[object, ...], tuple[Tensor, Panels]] = sharing._panels if sharing else {}
+        self._matrices = matrices
 
     def twin(self, item: object) -> Tensor | None:
         """None unless `item` is a tensor that depends on the tokens."""
@@ -80,13 +80,10 @@ class Trace:
         return [_place(each[0]) for each in whole], second
 
     def weights(self, matrix: Tensor) -> Panels:
-        """A right-hand matrix. One that is tied to an embedding shares its memory."""
+        """A right-hand matrix, or a stack of them."""
         if self.twin(matrix) is not None or matrix.dtype != torch.float32:
             raise Unsupported("a matrix product outside linear layers and attention")
-        key = (matrix.data_ptr(), matrix.shape, matrix.stride())
-        if key not in self._panels:
-            self._panels[key] = matrix, panels(matrix.detach().numpy())
-        return self._panels[key][1]
+        return self._matrices.panels(matrix)
 
     def _constant(self, tensor: Tensor, second: Any) -> I64:
         content = tensor.detach().numpy()

@@ -1,0 +1,75 @@
+"""Turns a network's matrices into panels, each once."""
+
+import functools
+import hashlib
+from typing import Any
+
+from torch import Tensor
+
+from enbanc.models.hf.blocks import CODES, SCALES, Form
+from enbanc.models.hf.lazy import REORDERINGS, Entry, Lazy, pieces, reader
+from enbanc.models.hf.matmul import Panels
+from enbanc.models.hf.packing import Packer
+
+INNER = -2
+"""The axis of a right-hand matrix that a product sums over."""
+
+
+class Matrices:
+    def __init__(self) -> None:
+        self._packer = Packer()
+        self._packed: dict[object, tuple[Tensor, Panels]] = {}  # the tensor keeps its address in use
+
+    def panels(self, matrix: Tensor) -> Panels:
+        """Of a right-hand matrix, or a stack of them. One that is tied to an embedding shares its memory."""
+        key = (
+            matrix.recipe if isinstance(matrix, Lazy) else (matrix.data_ptr(), matrix.shape, matrix.stride())
+        )
+        if key not in self._packed:
+            self._packed[key] = matrix, self._pack(matrix)
+        return self._packed[key][1]
+
+    def in_files(self) -> list[Lazy]:
+        """Those that have been packed, and that would be packed as integers if their entries were."""
+        return [matrix for matrix, _ in self._packed.values() if _entries(matrix)]
+
+    def _pack(self, matrix: Tensor) -> Panels:
+        if not (form := _form(matrix)):
+            read = reader(matrix)
+            return self._packer.floats(matrix.shape, lambda piece: read(piece).numpy())
+        codes, scales = (
+            matrix.recipe.reader(functools.partial(Entry.mapped, suffix=each)) for each in (CODES, SCALES)
+        )
+        return self._packer.integers(
+            matrix.shape,
+            form.bits,
+            lambda piece: (form.unpacked(codes(piece)).numpy(), scales(piece).float().numpy()),
+        )
+
+
+def _entries(matrix: Tensor) -> list[Entry]:
+    """Those that it is made of, if it is made of whole ones."""
+    whole = isinstance(matrix, Lazy) and matrix.recipe.operations() <= REORDERINGS
+    return matrix.recipe.entries() if whole else []
+
+
+def _form(matrix: Tensor) -> Form | None:
+    """None unless all of it is quantized alike, in blocks along its inner index."""
+    forms = {entry.form for entry in _entries(matrix)}
+    if len(forms) != 1 or None in forms:
+        return None
+    form = Form.of(
+        matrix.recipe.made(lambda entry: entry.mapped(CODES).to("meta")),
+        matrix.recipe.made(lambda entry: entry.mapped(SCALES).to("meta")),
+    )
+    return form if form and form.axis == INNER else None
+
+
+def digest_of(network: Any) -> bytes:
+    """Of every weight and table but the quantized ones, which only the graph's digest covers."""
+    digest = hashlib.sha256()
+    for _, tensor in sorted(dict([*network.named_parameters(), *network.named_buffers()]).items()):
+        if not any(entry.form for entry in _entries(tensor)):
+            for piece in pieces(tensor):
+                digest.update(piece.contiguous().numpy())
+    return digest.digest()
