@@ -81,11 +81,11 @@ class Lawyers:
 
 @contextlib.contextmanager
 def _outage() -> Iterator[None]:
-    """A gateway that stops ends its streams, and refuses connections."""
+    """A gateway that stops ends its streams, refuses connections, and says `draining` on open ones."""
     try:
         yield
     except aiohttp.ClientError:
         pass
     except AssertionError as error:
-        if "the stream ended without done" not in str(error):
+        if not any(words in str(error) for words in ("the stream ended without done", '"code":"draining"')):
             raise
