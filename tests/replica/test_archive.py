@@ -1,6 +1,8 @@
 """Each node's archive stays complete and within its bounds, and costs no commit when it fails."""
 
 import asyncio
+import contextlib
+import fcntl
 import os
 import subprocess
 import sys
@@ -14,7 +16,7 @@ from enbanc.replica.election.timelines import SEGMENT, History
 from enbanc.replica.health.status import survey
 from tests.replica.load import loaded
 from tests.replica.test_rejoining import superuser
-from tests.replica.trio import Trio
+from tests.replica.trio import Trio, until
 
 HISTORY = History(7, {2: 5 * SEGMENT + 100})
 
@@ -95,3 +97,28 @@ async def test_an_archive_keeps_to_its_size_and_its_failure_stops_no_commit(tmp_
                 while "is failing" in (shown := await command("status", "--store", trio.address))[1]:
                     await load.advance()
             assert shown[1].count("; archive of ") == 3
+
+
+@pytest.mark.heavy
+async def test_two_full_standbys_that_ask_each_other_first_still_get_the_newer_backup(tmp_path: Path) -> None:
+    def locked() -> bool:
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        return False
+
+    with Trio(tmp_path, archive_gb=0.1) as trio:
+        trio.kill(0)  # It creates the database and leads, and the others hear of it last.
+        await trio.shows(lambda statuses: all(statuses[1:]))
+        trio.start(0)
+        await trio.archived()
+        first = (await survey(trio.nodes, trio.identity))[0].archive.since
+        etcd = next(each for each in trio.program(0, "--data-dir=").cmdline() if "--data-dir=" in each)
+        file = Path(etcd.partition("=")[2]).parent / "locks/enbanc-backup.lock"
+        with file.open("a") as lock:
+            await until(locked)  # So the next backup is late.
+            for _ in range(10):
+                await fill_log(trio, 10)
+            await trio.shows(lambda statuses: all(each and each.archive.failure for each in statuses))
+            file.unlink()
+        await trio.archived(after=first)

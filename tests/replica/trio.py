@@ -15,7 +15,7 @@ import psutil
 from enbanc.lab import processes
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import NODES, PORTS, StoreConfig, member_name
-from enbanc.replica.health.status import survey
+from enbanc.replica.health.status import Status, survey
 from enbanc.replica.postgres.installed import require_programs
 from enbanc.store import Store
 from enbanc.store.opening import connect
@@ -164,6 +164,11 @@ class Trio:
             while not condition(roles := await self.roles()):  # noqa: ASYNC110
                 await asyncio.sleep(0.1)
         return roles
+
+    async def shows(self, condition: Callable[[list[Status | None]], bool]) -> None:
+        async with asyncio.timeout(120):
+            while not condition(await survey(self.nodes, self.identity)):  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
 
     async def logged(self, index: int, words: str, since: int = 0) -> None:
         await until(lambda: words in self.log(index)[since:])

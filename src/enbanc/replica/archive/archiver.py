@@ -136,7 +136,7 @@ class Archiver:
                 await self._expire(self._held)
                 with contextlib.suppress(NoRoom):  # Another node's newer backup may make room.
                     await self._push(place)
-                for node in [self._config.nodes[index] for index in self._peers.current()] if survey else ():
+                for node in self._sources() if survey else ():
                     async with mirror.source(node, self.repository, self._disk) as other:
                         if other:
                             await self._fetch(other, place)
@@ -170,6 +170,11 @@ class Archiver:
         await self.update(survey=False)
         if not self._usable:
             raise StoreError("the backup cannot be restored, for want of its log")
+
+    def _sources(self) -> list[str]:
+        """The node with the newest backup first. A full archive gets no further until it has that."""
+        newest = {index: peer.archive.newest for index, peer in self._peers.current().items() if peer.archive}
+        return [self._config.nodes[index] for index in sorted(newest, key=newest.__getitem__, reverse=True)]
 
     def _in_service(self) -> Place:
         if not (place := self.place):
