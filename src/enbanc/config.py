@@ -62,12 +62,13 @@ class GatewayConfig(Config, frozen=True, kw_only=True):
     store_wait_s: Annotated[float, _help("Seconds that a request waits for the store.", ge=0)] = 30.0
     heartbeat_s: Annotated[float, _help("Seconds between a quiet stream's heartbeats.", gt=0)] = 5.0
     slow_reader_s: Annotated[float, _help("Seconds before a stream that nobody reads is cut.", gt=0)] = 180.0
-    max_sessions: Annotated[int, _help("The most open sessions, over all gateways.", ge=1)] = 4000
+    speed_floor: Annotated[float, _help("Tokens/s that sessions keep, while new ones wait.", ge=0)] = 10.0
+    max_sessions: Annotated[int, _help("The most running sessions, over all gateways.", ge=1)] = 4000
     busy_sessions: Annotated[int, _help("The open sessions from which user_share applies.", ge=1)] = 450
-    user_share: Annotated[float, _help("One user's share of a busy cluster, up to 1.", gt=0, le=1)] = 0.16
-    queue_wait_s: Annotated[float, _help("Seconds that a new session waits for its turn.", ge=0)] = 30.0
-    queue_per_user: Annotated[int, _help("The most requests of one user that may wait.", ge=0)] = 256
-    max_queued: Annotated[int, _help("The most requests that may wait at this gateway.", ge=0)] = 2000
+    user_share: Annotated[float, _help("The least share of them that is a flood.", gt=0, le=1)] = 0.16
+    queue_wait_s: Annotated[float, _help("The longest expected wait that is not refused.", ge=0)] = 300.0
+    queue_per_user: Annotated[int, _help("The most sessions of one user that may wait.", ge=0)] = 60_000
+    max_queued: Annotated[int, _help("The most that may wait, and as many in bulk.", ge=0)] = 100_000
     drain_s: Annotated[float, _help("Seconds that OpenAI requests get after SIGTERM.", ge=0)] = 120.0
     tls_cert: Annotated[str | None, _help("A PEM certificate chain, for HTTPS.", extra=_PATH)] = None
     tls_key: Annotated[str | None, _help("Its PEM private key, with no passphrase.", extra=_PATH)] = None

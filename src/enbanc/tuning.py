@@ -115,6 +115,14 @@ class Tuning:
     session_tokens: float = 50
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
 
+    # How many sessions run: gateway/queue/, journal/overload.md
+    headroom: float = 1.35
+    """The mean speed that admission keeps, as a multiple of the floor, which is for the slowest."""
+    bulk_share: float = 0.03
+    """The share of the cluster that bulk work keeps while any lawyer is writing."""
+    bulk_speed: float = 0.6
+    """With no lawyer, the share of that mean which it keeps. Slower sessions waste fewer drafts."""
+
     # How users share the firms: policy/fairness.py, journal/fair-shares.md
     round_share: float = 0.13
     """The share of a round that one user's work may take for good, while others want the firms."""

@@ -2,11 +2,11 @@ import asyncio
 import random
 
 import pytest
+from enbanc.gateway.limits.admission import Admission
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.cluster.coordinators import Coordinators
-from enbanc.gateway.limits.admission import Admission
 from enbanc.lab.bench.workloads import USERS
 from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 

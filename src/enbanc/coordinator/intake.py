@@ -157,6 +157,11 @@ class Intake:
 
 
 def _started(session: Session) -> float:
-    """When a session began, on our clock. It only sets priority, and a wrong clock sways it little."""
+    """When a session began, on our clock. It only sets priority, and a wrong clock sways it little.
+
+    Speed could never make up for a wait in the queue, so that does not count.
+    """
+    if session.epoch and not session.count:
+        return time.monotonic()
     age = time.time() - session.created_at
     return time.monotonic() - min(max(age, 0.0), 2.0 + session.count / 4)

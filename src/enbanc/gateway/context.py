@@ -17,8 +17,8 @@ from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.cluster.damage import DamageWatch
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.http.revocation import KeyWatch, refusal_of_key
-from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares, visit
+from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.history import History
 from enbanc.gateway.reading.hub import Hub
 from enbanc.gateway.reading.sessions import SessionService
@@ -59,7 +59,7 @@ class Gateway:
         self.key_watch = KeyWatch(store)
         self.coordinators = Coordinators(store, self.catalog, self.hub, config)
         self.shares = Shares()
-        self.admission = Admission(config, store)
+        self.admission = Admission(config, store, self.coordinators.feeds)
         self.sessions = SessionService(config, store, self.catalog, self.hub, self.coordinators)
         self.history = History(store, self.sessions)
         self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission, self.shares)

@@ -67,7 +67,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.coordinators.affinities.follow,
         gateway.hub.sweep,
         gateway.hub.repair,
-        gateway.admission.count,
+        gateway.admission.run,
         gateway.key_watch.poll,
         gateway.history.index,
         gateway.damage.watch,
@@ -150,7 +150,6 @@ async def _drain(gateway: Gateway, runner: web.AppRunner) -> None:
     hub = gateway.hub
     for site in runner.sites:
         await site.stop()
-    gateway.admission.close()
     hub.draining = True
     hub.wake_all()
     deadline = time.monotonic() + gateway.config.drain_s

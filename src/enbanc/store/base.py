@@ -10,6 +10,7 @@ from enbanc.store.lanes import HistoryLane
 from enbanc.store.tables.accounts import Accounts
 from enbanc.store.tables.ledger import Ledger
 from enbanc.store.tables.precedents import Precedents
+from enbanc.store.tables.queue import Queue
 from enbanc.store.tables.registry import Registry
 from enbanc.store.tables.rosters import Rosters
 from enbanc.store.tables.scopes import Scopes
@@ -32,6 +33,7 @@ class Store:
         """For reads that go through many sessions. Key checks, submits and commits never wait for these."""
         self.search = SearchIndex(self._history)
         self.ledger = Ledger(database, self.sessions)
+        self.queue = Queue(database)
         self.precedents = Precedents(database)
         self.registry = Registry(database)
         self.scopes = Scopes(database)

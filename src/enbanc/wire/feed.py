@@ -85,6 +85,8 @@ class ServerStatus(msgspec.Struct):
     release: str = ""
     lacks: list[str] = []
     """The coordinator's capabilities that it does not have, or has turned off."""
+    token_s: float = 0.0
+    """How much longer one more token makes its pass, or 0 if it has not measured that."""
 
 
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):
@@ -142,7 +144,7 @@ class Nudge(msgspec.Struct, tag=3):
 
 
 class Cancel(msgspec.Struct, tag=4):
-    """This session was closed in the store, so stop working on it."""
+    """This session was closed in the store, or sent back to the queue, so stop working on it."""
 
     session: str
     deleted: bool = False

@@ -148,8 +148,14 @@ class Feeds:
         )
         if len(frames) > MAX_REQUEST:
             frames = encode(Nudge(session.id))
+        self._write(session.owner, frames)
+
+    def tell(self, owner: str | None, message: Nudge | Cancel) -> None:
+        self._write(owner, encode(message))
+
+    def _write(self, owner: str | None, frames: bytes) -> None:
         for feed, status in self.live.items():
-            if status.coordinator == session.owner:
+            if status.coordinator == owner:
                 feed.write(frames)
 
     def cancel(self, session: str, *, deleted: bool = False) -> None:

@@ -371,6 +371,7 @@ class Downlink(Channel[FromWorker]):
             passes=report.passes,
             scored=report.scored,
             read=report.read,
+            token_s=report.load.token_s,
             answers=sum(wait.count for wait in waits),
             waited_s=sum(wait.total_s for wait in waits),
             stalls=sum(wait.stalls for wait in waits),

@@ -124,7 +124,7 @@ class Pulse:
         self._check_name(listed)
         claimed, reasons = [], Counter[str]()
         moving = succession.moving(census.counts)
-        leases = [x for x in await store.ledger.leases() if (x.owner, x.roster) in moving] if moving else []
+        leases = await store.ledger.leases(owned=True) if moving else []
         if claims := succession.claims(leases):
             claimed = await store.ledger.transfer(self._name, [claim.lease for claim in claims])
             if claimed:

@@ -31,7 +31,7 @@ class Coordinators:
         credentials = Credentials(config.identity, Role.GATEWAY) if config.identity else None
         self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all, credentials)
         self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
-        self.affinities = Affinities(store, catalog, self.feeds)
+        self.affinities = Affinities(store, catalog)
         self._store = store
         self._catalog = catalog
         self._hub = hub

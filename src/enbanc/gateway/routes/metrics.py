@@ -6,8 +6,8 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, Pro
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from enbanc.gateway.limits.admission import Admission
 from enbanc.gateway.limits.shares import Shares
+from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.hub import Hub
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
@@ -64,7 +64,7 @@ class Metrics(Collector):
             self._hub.store_reads,
         )
         yield GaugeMetricFamily(
-            "enbanc_queued", "Requests waiting for a place here.", self._admission.waiting
+            "enbanc_queued", "Sessions in the queue, over all gateways.", self._admission.gate.waiting
         )
         yield CounterMetricFamily(
             "enbanc_held_back_seconds",

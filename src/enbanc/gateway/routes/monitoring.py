@@ -56,8 +56,8 @@ async def ready(request: web.Request) -> web.Response:
         raise ApiError(503, "not_ready", "no coordinator hears from every firm")
     if not any(status.fit for status in gateway.coordinators.feeds.statuses):
         raise ApiError(503, "not_ready", "every coordinator lacks the store or processor time")
-    if not gateway.admission.has_room(""):
-        raise ApiError(503, "not_ready", "the cluster has as many open sessions as it takes")
+    if gateway.admission.is_full:
+        raise ApiError(503, "not_ready", "the queue is so long that a new session would be refused")
     return reply(Health(True, able))
 
 

@@ -127,7 +127,10 @@ async def me(request: web.Request) -> web.Response:
 async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:
     waiting_for = gateway.coordinators.waiting_for(transcript.session)
     text = await gateway.sessions.text(transcript)
-    place = gateway.coordinators.place(transcript.session)
+    position = (
+        gateway.admission.position(transcript.session.id) if transcript.session.state == "queued" else None
+    )
+    place = position.place if position else gateway.coordinators.place(transcript.session)
     return views.session_view(transcript.session, waiting_for, place, transcript.tokens, text)
 
 

@@ -24,19 +24,24 @@ from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.http.replies import ApiError, StoreAway, invalid_key
-from enbanc.gateway.limits.admission import Admission
+from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Context
+from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.sessions import SessionService
 from enbanc.gateway.routes.metrics import Metrics
 from enbanc.gateway.starting import idempotency
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.store import RosterRetired, Store, StoreError, User
 from enbanc.store.errors import KeyRevoked
+from enbanc.store.tables.queue import Open, Tier
 from enbanc.store.tables.scopes import Change
 from enbanc.store.tables.sessions import Conditions, Outdated, new_id, scopes_of
+from enbanc.tuning import Tuning
+from enbanc.wire.spans import Affinity
 
 _LAST_WRITES_S = 2.0
+_TUNING = Tuning()
 _TURN_S = 5.0
 """Bounded, or in an outage each request would wait out the patience of all those before it."""
 _Result = TypeVar("_Result")
@@ -132,7 +137,7 @@ class Intake:
         if asker.user.admin:
             raise ApiError(403, "user_key_required", "the admin key writes no text; use a user's key")
         entry = self._catalog.latest
-        if entry is None or not self._is_clear(asker.user, entry):
+        if entry is None or self._coordinators.feeds.absent(entry.id) != []:
             entry = await self._catalog.current()
         while True:
             try:
@@ -146,12 +151,9 @@ class Intake:
                 if entry.id == tried.id:
                     raise
 
-    def _is_clear(self, user: User, entry: Entry) -> bool:
-        return self._admission.has_room(user.id) and self._coordinators.feeds.absent(entry.id) == []
-
     async def _start_on(self, entry: Entry, asker: Asker, asked: list[SessionRequest]) -> list[_Started]:
         user, date, began = asker.user, today(), time.monotonic()
-        self._admission.refuse_if_full(user.id)  # before paying to tokenize
+        self._admission.refuse_if_full(user, bulk=asked[0].service_tier == "flex")  # before any work
         digest = idempotency.digest(asked[0]) if asker.idempotency_key else b""
         writes: dict[str, _Write] = {}
         started = []
@@ -161,9 +163,9 @@ class Intake:
             for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
                 draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
                 drafts += [draft.seeded(seed_of(each)) for each in choices]
+            visit().step_aside()
             for draft in drafts:
-                async with self._admission.place(user.id):
-                    started.append(await self._save(asker, draft, context, digest, writes))
+                started.append(await self._save(asker, draft, context, digest, writes))
                 if context:
                     context.saved = True
                 self._metrics.start_seconds.observe(time.monotonic() - began)
@@ -187,11 +189,15 @@ class Intake:
             and (await self._catalog.current()).id != new.roster
         ):
             raise RosterRetired("it was replaced while the request waited")
-        affinity = self._coordinators.affinities.of(new)
-        owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
+        unread, tag = self._coordinators.affinities.of(new)
+        owner, affinity = None, None if tag is None else Affinity.of(tag, len(new.prompt), _TUNING)
+        if not new.bulk or self._coordinators.feeds.absent(new.roster) == []:  # Bulk work outwaits a firm.
+            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
-        session_id = draft.request.id_prefix + new_id()
-        async with self._turn(new, change):
+        session_id, tier = draft.request.id_prefix + new_id(), Tier.BULK if new.bulk else Tier.ORDINARY
+        arrival = Open(session_id, new.roster, new.user, asker.user.firm, tier, unread, tag, owner=owner)
+        async with self._admission.admit(arrival) as admitted, self._turn(new, change):
+            self._coordinators.affinities.note_saved(new)
             while True:
                 new, change = await draft.finish()
                 conditions = Conditions(True, asker.key_id, asker.deletions, change)
@@ -200,7 +206,7 @@ class Intake:
                 )
                 try:
                     return await asyncio.shield(
-                        self._errand(self._create(write, asker.idempotency_key, owner))
+                        self._errand(self._create(write, asker.idempotency_key, admitted))
                     )
                 except KeyRevoked:
                     raise invalid_key() from None
@@ -218,10 +224,15 @@ class Intake:
                         await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))
             yield
 
-    async def _create(self, write: _Write, key: str | None, owner: str) -> _Started:
+    async def _create(self, write: _Write, key: str | None, admitted: Open) -> _Started:
         session, created = await outwait(
             lambda: self._store.sessions.create(
-                write.new, idempotency_key=key, owner=owner, session_id=write.id, conditions=write.conditions
+                write.new,
+                idempotency_key=key,
+                owner=admitted.owner,
+                session_id=write.id,
+                conditions=write.conditions,
+                ticket=admitted.ticket,
             ),
             self._config.store_wait_s,
         )

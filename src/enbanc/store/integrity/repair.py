@@ -229,8 +229,8 @@ async def _reopen(
     Tokens that came after the tail are written again, and are the same.
     """
     start, stop = map(str, span) if span else (_SEALED, _SEALED)
-    insert = f"""INSERT INTO live (id, number, roster, epoch, sealed, count, tail, dropped)
-                 SELECT id, number, roster, $2, {start}, {stop}, $3, $4 FROM sessions AS s
+    insert = f"""INSERT INTO live (id, number, roster, user_id, tier, epoch, sealed, count, tail, dropped)
+                 SELECT id, number, roster, user_id, tier, $2, {start}, {stop}, $3, $4 FROM sessions AS s
                  WHERE id = $1 AND finish_reason IS NULL AND {start} = {_SEALED}
                  ON CONFLICT DO NOTHING RETURNING 1"""
     retired = """UPDATE live SET finish_reason = 'roster_retired'

@@ -14,6 +14,7 @@ from enbanc.store.migrations import (
     installation,
     inventory,
     prefix_cache,
+    queue,
     scopes,
     search,
     sign_in,
@@ -28,6 +29,6 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
-    (*scopes.STEPS, *inventory.STEPS, *checksums.STEPS),
+    (*scopes.STEPS, *inventory.STEPS, *checksums.STEPS, *queue.STEPS),
     # The next one goes above this line.
 )

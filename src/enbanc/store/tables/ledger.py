@@ -34,7 +34,7 @@ class Census(msgspec.Struct, frozen=True):
     epochs: dict[str, int]
     """Of its own, oldest first."""
     counts: dict[tuple[str | None, str], int]
-    """Of all, by owner and roster."""
+    """Of all but the queue's, by owner and roster."""
 
 
 class Append(msgspec.Struct, frozen=True):
@@ -70,15 +70,17 @@ class Ledger:
         self._database = database
         self._sessions = sessions
 
-    async def leases(self) -> list[Lease]:
-        """Every open session, oldest first."""
-        rows = await self._database.read("SELECT id, owner, epoch, roster FROM live ORDER BY number")
+    async def leases(self, *, owned: bool = False) -> list[Lease]:
+        """Every open session, oldest first, or only those that have an owner."""
+        where = "WHERE owner IS NOT NULL" * owned
+        rows = await self._database.read(f"SELECT id, owner, epoch, roster FROM live {where} ORDER BY number")
         return [Lease(*row) for row in rows]
 
     async def census(self, owner: str) -> Census:
         rows = await self._database.read(
             """SELECT id, owner, roster, epoch, number FROM live WHERE owner = $1 UNION ALL
-               SELECT NULL, owner, roster, 0, count(*) FROM live GROUP BY owner, roster ORDER BY 5""",
+               SELECT NULL, owner, roster, 0, count(*) FROM live WHERE owner IS NOT NULL
+               GROUP BY owner, roster ORDER BY 5""",
             owner,
         )
         return Census(

@@ -17,6 +17,7 @@ from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, rea
 from enbanc.store.lookups import Lookups
 from enbanc.store.tables import scopes as terms
 from enbanc.store.tables import segments
+from enbanc.store.tables.queue import Ticket
 from enbanc.store.tables.rosters import CURRENT
 from enbanc.store.tables.uptime import MINUTES
 
@@ -52,7 +53,7 @@ class Conditions(NamedTuple):
     """The choices that it was masked by still stand. Its own scope is changed with it."""
 
 
-_ALWAYS = Conditions()
+_ALWAYS, _PLAIN = Conditions(), Ticket()
 
 
 class Outdated(StoreError):
@@ -75,11 +76,13 @@ class Sessions:
         owner: str | None = None,
         session_id: str | None = None,
         conditions: Conditions = _ALWAYS,
+        ticket: Ticket = _PLAIN,
     ) -> tuple[Session, bool]:
         """The session, and whether this call made it rather than an earlier one with the same key.
 
-        A coordinator named as `owner` can append at epoch 0, with no further write. Raises `NoSuchSession`
-        if its tombstone came first, and `RosterRetired`, `KeyRevoked` or `Outdated` for the conditions.
+        A coordinator named as `owner` can append at epoch 0, with no further write. With none, it waits in
+        the queue. Raises `NoSuchSession` if its tombstone came first, and `RosterRetired`, `KeyRevoked` or
+        `Outdated` for the conditions.
         """
         session_id, now = session_id or new_id(), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
@@ -89,11 +92,21 @@ class Sessions:
         roster = f"{same('id', '$6')} AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
         insert = Statement(
             f"""INSERT INTO sessions
-                (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute)
-                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}) FROM rosters
+                (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
+                 tier, unread, tag)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15 FROM rosters
                 WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
-            (*checked, new.user, msgspec.msgpack.encode(new), new.matter, key, owner, ",".join(scopes)),
+            (
+                *checked,
+                new.user,
+                msgspec.msgpack.encode(new),
+                new.matter,
+                key,
+                owner,
+                ",".join(scopes),
+                *ticket,
+            ),
             guard=True,
         )
         changes = terms.referring(session_id, new.user, scopes, conditions.change)
@@ -160,14 +173,6 @@ class Sessions:
     async def require_open_whole(self) -> None:
         """For an answer that counts the open sessions."""
         await require(self._database, lost("live", "i.finish_reason IS NULL"))
-
-    async def open_by_user(self) -> dict[str, int]:
-        """How many open sessions each user has."""
-        rows = await self._database.read(
-            """SELECT (SELECT user_id FROM sessions WHERE number = live.number), count(*)
-               FROM live GROUP BY 1"""
-        )
-        return {row[0]: row[1] for row in rows}
 
     async def read(self, session: str, after: int = 0) -> Transcript | None:
         """The session and its committed tokens from position `after` on."""

@@ -1,0 +1,1 @@
+"""Admission by work, and the durable queue. journal/overload.md has the reasons and the figures."""

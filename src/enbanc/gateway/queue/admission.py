@@ -1,0 +1,183 @@
+"""Keeps the gate up to date from the store, and carries out what it decides.
+
+Every gateway does this for the whole cluster. They see the same sessions and find the same order, and a
+session changes hands only at the epoch that was read, so two that act at once start it once.
+"""
+
+import asyncio
+import contextlib
+import math
+import random
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from enbanc.config import GatewayConfig
+from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.queue.forecast import Reader
+from enbanc.gateway.queue.gate import Gate, Moves, Outlook, Position
+from enbanc.store import Lease, Store, StoreError, User
+from enbanc.store.tables.queue import Open, Tier
+from enbanc.tuning import Tuning
+from enbanc.wire.feed import Cancel, Nudge
+from enbanc.wire.feeds import Feeds
+from enbanc.wire.spans import Affinity
+
+_REVIEW_S, _SOONEST_S = 0.25, 0.1
+_RESTS = 20
+"""A review is followed by at least this multiple of the time for which it held the event loop."""
+_PAGE, _NEWEST = 500, 2000
+_FIRST_REVIEW_S = 2.0
+_SPREAD_S = 5
+"""Added to Retry-After at random, so that those refused together do not return together."""
+
+
+@dataclass
+class _Newcomer:
+    session: Open
+    position: Position | None
+    saved: bool = False
+
+
+class Admission:
+    def __init__(self, config: GatewayConfig, store: Store, feeds: Feeds) -> None:
+        self._config, self._store, self._feeds, self._tuning = config, store, feeds, Tuning()
+        self.gate = Gate(config, self._tuning)
+        self._newcomers: dict[str, _Newcomer] = {}
+        """Those admitted here that a reading of the store may have missed."""
+        self._swept = 0
+        self._reviewed, self._hurry = asyncio.Event(), asyncio.Event()
+
+    def outlook(self) -> Outlook:
+        return self.gate.outlook()
+
+    def position(self, session: str) -> Position | None:
+        """None if it does not wait, or this gateway has yet to learn that it does."""
+        newcomer = self._newcomers.get(session)
+        return self.gate.position(session) or (newcomer.position if newcomer else None)
+
+    def bulk_waiting(self, user: str) -> int:
+        return self.gate.company(_asking(user, "", Tier.BULK))[0]
+
+    @property
+    def is_full(self) -> bool:
+        """Whether even a lawyer with the first turn would be refused."""
+        return self._refusal(_asking("", "", Tier.ORDINARY)) is not None
+
+    def refuse_if_full(self, user: User, *, bulk: bool) -> None:
+        if refusal := self._refusal(_asking(user.id, user.firm, Tier.BULK if bulk else Tier.ORDINARY)):
+            raise refusal
+
+    @contextlib.asynccontextmanager
+    async def admit(self, session: Open) -> AsyncIterator[Open]:
+        """Gives the session as it is to be saved inside the block: without its owner, if it must wait."""
+        await _await(self._reviewed, _FIRST_REVIEW_S)
+        session = self.gate.classed(session)
+        if refusal := self._refusal(session):
+            raise refusal
+        if position := self.gate.prospect(session):
+            session = replace(session, owner=None)
+        self._newcomers[session.id] = newcomer = _Newcomer(session, position)
+        self.gate.add(session)
+        if position or self.gate.crowded:
+            self._hurry.set()
+        try:
+            yield session
+        finally:
+            newcomer.saved = True
+
+    async def run(self) -> NoReturn:
+        while True:
+            self._hurry.clear()
+            held_s = 0.0
+            with contextlib.suppress(StoreError):
+                held_s = await self._review()
+            self._reviewed.set()
+            await asyncio.sleep(max(_SOONEST_S, min(_RESTS * held_s, 2 * _REVIEW_S)))
+            if not self.gate.waiting:
+                await _await(self._hurry, _REVIEW_S - _SOONEST_S)
+
+    def _refusal(self, session: Open) -> ApiError | None:
+        if (position := self.gate.prospect(session)) is None and session.tier != Tier.BULK:
+            return None
+        config, (own, everybody) = self._config, self.gate.company(session)
+        place, wait_s, _ = position or (1, 0.0, False)
+        excess_s = 0 if session.tier == Tier.BULK else wait_s - config.queue_wait_s
+        if position and (own >= config.queue_per_user or everybody >= config.max_queued):
+            excess_s = max(excess_s, wait_s / place, 1)
+        if excess_s <= 0:
+            return None
+        if own >= config.queue_per_user or 2 * own > place:
+            code, message = "over_fair_share", f"{own:,} of your sessions are waiting already"
+        else:
+            code, message = "over_capacity", f"the service is full, and the wait would be {wait_s:,.0f} s"
+        return ApiError(429, code, message, retry_after=math.ceil(excess_s + random.uniform(0, _SPREAD_S)))
+
+    async def _review(self) -> float:
+        """The queue is read first, so a session that another gateway starts meanwhile is seen to run."""
+        saved = [name for name, each in self._newcomers.items() if each.saved]
+        seen = await self._read_queue()
+        running = await self._store.queue.running()
+        began = time.monotonic()
+        for name in (*saved, *seen, *(each.id for each in running)) if self._newcomers else ():
+            self._newcomers.pop(name, None)
+        statuses = self._feeds.statuses
+        servers = {(x.firm, x.server): x for s in statuses for x in s.servers if x.state == "serving"}
+        resting = {name for s in statuses for name, each in s.queue.items() if each.held_back}
+        moves = self.gate.review(
+            began,
+            running + [each.session for each in self._newcomers.values()],
+            (Reader(x.firm, x.server, x.read, x.token_s) for x in servers.values()),
+            resting.union(*(status.paused for status in statuses)),
+            lambda roster: self._feeds.absent(roster) == [],
+        )
+        held_s = time.monotonic() - began
+        await self._carry_out(moves)
+        return held_s
+
+    async def _read_queue(self) -> list[str]:
+        """One page in turn, which finds what others have changed, and then the newest."""
+        waiters, after = self.gate.waiters, self._swept
+        page = await self._store.queue.waiting(after, _PAGE)
+        waiters.renew(after, page, to_the_end=len(page) < _PAGE)
+        self._swept = page[-1].number if len(page) == _PAGE else 0
+        if self._swept:
+            newest = await self._store.queue.waiting(after := waiters.last, _NEWEST)
+            waiters.renew(after, newest, to_the_end=True)
+            page += newest
+        return [each.id for each in page]
+
+    async def _carry_out(self, moves: Moves) -> None:
+        """A coordinator that misses a message finds the change in the store."""
+        stopped = await self._transfer(None, moves.stop)
+        for session in moves.stop:
+            if session.id in stopped:
+                self._feeds.tell(session.owner, Cancel(session.id))
+        shares = defaultdict[str | None, list[Open]](list)
+        for session in moves.start:
+            warm = round(self._tuning.loyal_tokens)
+            affinity = None if session.tag is None else Affinity.of(session.tag, warm, self._tuning)
+            shares[self._feeds.choose(session.roster, affinity)].append(session)
+        await asyncio.gather(*(self._start(owner, each) for owner, each in shares.items() if owner))
+
+    async def _start(self, owner: str, sessions: list[Open]) -> None:
+        for name in await self._transfer(owner, sessions):
+            self._feeds.tell(owner, Nudge(name))
+
+    async def _transfer(self, owner: str | None, sessions: Iterable[Open]) -> set[str]:
+        leases = [Lease(each.id, each.owner, each.epoch, each.roster) for each in sessions]
+        return set(await self._store.ledger.transfer(owner, leases)) if leases else set()
+
+
+async def _await(event: asyncio.Event, at_most_s: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(at_most_s):
+            await event.wait()
+
+
+def _asking(user: str, firm: str, tier: Tier) -> Open:
+    return Open("", "", user, firm, tier, 0, None)

@@ -1,0 +1,139 @@
+"""What the cluster can do, learnt from what it has done. No clock, socket or await.
+
+A firm's time goes to reading or to writing. Reading costs what its servers have measured. Writing is known by
+its *output*: the tokens that all sessions together would get in a second with no reading. Output grows with
+the number of sessions, so taking it for fixed overrates what more of them cost, and never underrates it.
+
+    speed of a session = output * (1 - share of the time that the slowest firm reads) / sessions
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+LEAST_SESSIONS = 4
+"""So many may always run."""
+_PAST_S, _AHEAD_S = 1.5, 1.0
+"""Reading is a share of the time from that long ago until that far ahead."""
+_OUTPUT_S, _LENGTH_S = 4.0, 60.0
+"""About how long the output, and the lengths of sessions, are remembered."""
+_PRESSED, _UNPRESSED = 1.15, 2.0
+"""Multiples of the aim. Above the first, output may be low for want of sessions, and can only raise what is
+believed. Above the second, whatever held it down is over."""
+_FIRST_SESSIONS, _FIRST_COST, _PROOF_S = 512, 5, 10.0
+"""The most sessions that a cluster is taken to bear, and what a written token is taken to cost in tokens
+read, until it has been pressed for so long."""
+_OF_IDLE = 2 / 3
+"""The aim is never more than this share of an idle cluster's speed."""
+_DOUBLING_S = 600.0
+"""What is known of that speed doubles in this time, so that it is measured again."""
+_USUAL_LENGTH, _USUAL_SESSIONS = 400, 10
+"""What is assumed of sessions' lengths, and how many measured ones that is worth."""
+
+
+class Reader(NamedTuple):
+    """One server of a firm."""
+
+    firm: str
+    server: int
+    read: int
+    """Tokens, since it started."""
+    token_s: float
+    """0 if it has not measured that yet."""
+
+
+class Forecast:
+    def __init__(self, aim: float) -> None:
+        """`aim` is the mean speed that sessions should keep."""
+        self._wanted, self._idle_speed = aim, math.inf
+        self._output: float | None = None
+        """As measured since the cluster was last unpressed."""
+        self._best_output = self._pressed_s = 0.0
+        self._tokens = self._writing_s = self._sessions_s = 0.0
+        """These sums fade with time, as do the next three."""
+        self._written = self._ended = 0.0
+        self._read_s: dict[str, float] = {}
+        self._token_s: dict[str, float] = {}
+        """By firm: the time of all its servers together."""
+        self._counts: dict[tuple[str, int], int] = {}
+
+    @property
+    def aim(self) -> float:
+        return min(self._wanted, _OF_IDLE * self._idle_speed)
+
+    @property
+    def speed(self) -> float | None:
+        """What a session has lately got."""
+        return self._tokens / self._sessions_s if self._tokens else None
+
+    @property
+    def token_s(self) -> float:
+        """The time in which the slowest firm reads a token."""
+        return max(self._token_s.values(), default=0.0)
+
+    @property
+    def output(self) -> float:
+        if self._output is not None:
+            return self._output
+        if self._pressed_s >= _PROOF_S:
+            return self._best_output
+        guess = 1 / max(_FIRST_COST * self.token_s, 1 / (_FIRST_SESSIONS * max(self._wanted, 1)))
+        return max(guess, self._best_output)
+
+    @property
+    def length(self) -> float:
+        """The tokens that a session writes before it ends or is cancelled. Its `max_tokens` says little."""
+        return (self._written + _USUAL_SESSIONS * _USUAL_LENGTH) / (self._ended + _USUAL_SESSIONS)
+
+    def reading(self, unread: float) -> float:
+        """The share of its time that the slowest firm gives to reading, with so many tokens still to read."""
+        spent_s = (self._read_s[firm] + unread * token_s for firm, token_s in self._token_s.items())
+        return max(spent_s, default=0.0) / (_PAST_S + _AHEAD_S)
+
+    def tokens_in(self, share: float) -> float:
+        """The unread tokens that would add this much to `reading`."""
+        return share * (_PAST_S + _AHEAD_S) / self.token_s if self.token_s else math.inf
+
+    def note_readers(self, readers: Iterable[Reader], passed_s: float) -> None:
+        """Take in every server that is at work."""
+        before, self._counts = self._counts, {}
+        read, times_s = defaultdict[str, int](int), defaultdict[str, list[float]](list)
+        for firm, server, count, token_s in readers:
+            read[firm] += max(count - before.get((firm, server), count), 0)
+            times_s[firm].append(token_s)
+            self._counts[firm, server] = count
+        self._token_s = {firm: _together(each) for firm, each in times_s.items() if any(each)}
+        fading = math.exp(-passed_s / _PAST_S)
+        self._read_s = {
+            firm: min(self._read_s.get(firm, 0) * fading + read[firm] * token_s, _PAST_S)
+            for firm, token_s in self._token_s.items()
+        }
+
+    def note_writing(self, sessions: int, tokens: int, unread: int, passed_s: float, *, idle: bool) -> None:
+        """So many sessions were under way for `passed_s`. `idle` says that they were held to the fewest."""
+        fading = math.exp(-passed_s / _OUTPUT_S)
+        self._tokens = self._tokens * fading + tokens
+        self._sessions_s = self._sessions_s * fading + sessions * passed_s
+        self._writing_s = self._writing_s * fading + max(1 - self.reading(unread), 0.1) * passed_s
+        if (speed := self.speed) is None:
+            return
+        output = self._tokens / self._writing_s
+        self._idle_speed = speed if idle else max(self._idle_speed * 2 ** (passed_s / _DOUBLING_S), speed)
+        if speed < _PRESSED * self.aim:
+            self._output, self._pressed_s = output, self._pressed_s + passed_s * (sessions > LEAST_SESSIONS)
+        elif speed > _UNPRESSED * self.aim:
+            self._output, self._pressed_s = None, self._pressed_s * (self._pressed_s >= _PROOF_S)
+        elif self._output is not None:
+            self._output = max(self._output, output)
+        self._best_output = max(self._best_output, output)
+
+    def note_ends(self, ended: int, tokens: int, passed_s: float) -> None:
+        fading = math.exp(-passed_s / _LENGTH_S)
+        self._written, self._ended = self._written * fading + tokens, self._ended * fading + ended
+
+
+def _together(times_s: list[float]) -> float:
+    """A server that has not been timed counts as the others do."""
+    rates = [1 / each for each in times_s if each]
+    return len(rates) / sum(rates) / len(times_s)

@@ -1,0 +1,263 @@
+"""Who starts now, who waits, and for how long. No clock, socket or await.
+
+There are two bands. A lawyer's session starts if the forecast keeps the lawyers at their speed. Bulk work has
+the whole cluster while no lawyer writes, a sliver while any does, and nothing while any waits.
+"""
+
+import math
+from collections import Counter, deque
+from collections.abc import Callable, Container, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from enbanc.config import GatewayConfig
+from enbanc.gateway.queue.forecast import LEAST_SESSIONS, Forecast, Reader
+from enbanc.gateway.queue.line import Line, Waiters
+from enbanc.store.tables.queue import Open, Tier
+from enbanc.tuning import Tuning
+
+_MOST_OWN = 0.1
+"""A prompt waits for at most this share of the firms' time to be free, so that a long one ever starts."""
+_MOST_STARTS = 64
+"""In one review. Opening a session holds up its coordinator's others."""
+_QUIET_S = 3.0
+"""How long the lawyers must have been gone before bulk work spreads. Stopping it again has a cost."""
+_ARRIVALS = 192
+"""A flood begins when one user has sent more than half of the last so many requests."""
+_LONGEST_STEP_S = 2.0
+"""Between two reviews. After a longer one the store was away, and the speed says nothing."""
+
+
+class Position(NamedTuple):
+    place: int
+    """Counted from 1."""
+    wait_s: float
+    """If nobody with an earlier turn comes."""
+    bulk: bool
+
+
+class Outlook(NamedTuple):
+    running: int
+    waiting: int
+    bulk_running: int
+    bulk_waiting: int
+    wait_s: float
+    """For a lawyer at the end of the queue."""
+    speed: float | None
+    """The tokens a second that a session has lately got."""
+
+
+class Moves(NamedTuple):
+    start: list[Open]
+    stop: list[Open]
+
+
+@dataclass
+class _Band:
+    line: Line
+    running: list[Open] = field(default_factory=list)
+    """Those that take the firms' time."""
+    unread: int = 0
+    """What the firms have yet to read of them."""
+    started: int = 0
+    """How many of the line have been told to start."""
+    newcomers: Counter[str] = field(default_factory=Counter)
+    """By user, those that wait and are too new to be in the line."""
+
+    @property
+    def waiting(self) -> int:
+        return len(self.line) - self.started + self.newcomers.total()
+
+    def add(self, session: Open) -> None:
+        self.running.append(session)
+        self.unread += session.unread * (not session.count)
+
+
+class Gate:
+    def __init__(self, config: GatewayConfig, tuning: Tuning) -> None:
+        self.waiters = Waiters()
+        self._config, self._tuning = config, tuning
+        self._forecast = Forecast(tuning.headroom * config.speed_floor)
+        self._lawyers, self._bulk = (_Band(self.waiters.line((), (), (), bulk=x)) for x in (False, True))
+        self._owned = 0
+        self._before: dict[str, Open] = {}
+        self._flooders: set[str] = set()
+        self._arrivals = deque[str](maxlen=_ARRIVALS)
+        self._now = self._lawyer_at = -math.inf
+
+    @property
+    def waiting(self) -> int:
+        return len(self.waiters.sessions) + self._lawyers.newcomers.total() + self._bulk.newcomers.total()
+
+    def outlook(self) -> Outlook:
+        lawyers, bulk = self._lawyers, self._bulk
+        wait_s = self._position(lawyers, len(lawyers.line)).wait_s if lawyers.waiting else 0.0
+        counts = len(lawyers.running), lawyers.waiting, len(bulk.running), bulk.waiting
+        return Outlook(*counts, wait_s, self._forecast.speed if self._owned else None)
+
+    def position(self, session: str) -> Position | None:
+        for band in self._lawyers, self._bulk:
+            if (ahead := band.line.ahead_of(session)) is not None:
+                return self._position(band, ahead)
+        return None
+
+    def prospect(self, session: Open) -> Position | None:
+        """Where a new session would wait, or None if it could start."""
+        band = self._band(session)
+        if not (band.waiting or self._lawyers.waiting) and self._fits(band, session):
+            return None
+        ahead = band.line.ahead_of_new(session.user, session.firm)[0]
+        fresh = band.newcomers.total() if ahead == len(band.line) else band.newcomers[session.user]
+        return self._position(band, ahead, fresh)
+
+    def company(self, session: Open) -> tuple[int, int]:
+        """How many wait in a new session's band: its user's own, and all."""
+        band = self._band(session)
+        own = band.line.ahead_of_new(session.user, session.firm)[1]
+        return own + band.newcomers[session.user], band.waiting
+
+    def classed(self, session: Open) -> Open:
+        """A new session, marked if it is part of a flood."""
+        if session.tier != Tier.ORDINARY:
+            return session
+        user, config, bands = session.user, self._config, (self._lawyers, self._bulk)
+        self._arrivals.append(user)
+        if user not in self._flooders and 2 * self._arrivals.count(user) <= _ARRIVALS:
+            return session
+        everybody = self._owned + self.waiting
+        if everybody < config.busy_sessions and not self.waiting:
+            return session
+        own = self.company(session)[0] + sum(x.user == user for band in bands for x in band.running)
+        if own < config.user_share * max(self._owned, config.busy_sessions):
+            return session
+        self._flooders.add(user)
+        return replace(session, tier=Tier.FLOOD)
+
+    def add(self, session: Open) -> None:
+        """Count a new session until the next review."""
+        if session.owner is None:
+            self._band(session).newcomers[session.user] += 1
+        else:
+            self._band(session).add(session)
+            self._owned += 1
+
+    @property
+    def crowded(self) -> bool:
+        """Whether bulk work must give way."""
+        return len(self._bulk.running) > self._bulk_places()
+
+    def review(
+        self,
+        now: float,
+        sessions: Sequence[Open],
+        readers: Iterable[Reader],
+        resting: Container[str],
+        is_served: Callable[[str], bool],
+    ) -> Moves:
+        """`sessions` are all that have an owner, and any that wait and may be missing from `waiters`.
+
+        Those that are `resting`, or whose rosters are not served, take none of the firms' time.
+        """
+        self._flooders = self.waiters.flooders() | {x.user for x in sessions if x.tier == Tier.FLOOD}
+        served = set(filter(is_served, self.waiters.rosters() | {x.roster for x in sessions}))
+        owned = [x for x in sessions if x.owner is not None]
+        self.waiters.discard(owned)
+        self._lawyers, self._bulk = _Band(self._lawyers.line), _Band(self._bulk.line)
+        for session in sessions:
+            if session.roster in served and session.id not in resting:
+                self.add(session)
+        for band in self._lawyers, self._bulk:
+            band.line = self.waiters.line(band.running, self._flooders, served, bulk=band is self._bulk)
+        self._owned = len(owned)
+        self._learn(now, owned, readers)
+        if self._lawyers.running or self._lawyers.waiting:
+            self._lawyer_at = now
+        stop = self._make_way()
+        start = self._call(self._lawyers)
+        return Moves(start + ([] if self._lawyers.waiting else self._call(self._bulk)), stop)
+
+    def _learn(self, now: float, owned: Sequence[Open], readers: Iterable[Reader]) -> None:
+        passed_s, self._now = now - self._now, now
+        before, self._before = self._before, {x.id: x for x in owned}
+        forecast, bands = self._forecast, (self._lawyers, self._bulk)
+        forecast.note_readers(readers, passed_s)
+        if not 0 < passed_s < _LONGEST_STEP_S:
+            return
+        going = ((x, before.get(x.id)) for band in bands for x in band.running)
+        if gains := [max(x.count - then.count, 0) for x, then in going if then and then.count]:
+            fewest = sum(len(band.running) for band in bands) <= LEAST_SESSIONS < self._config.max_sessions
+            idle = fewest and bool(self._lawyers.waiting or (self._bulk.waiting and self._is_quiet))
+            unread = sum(band.unread for band in bands)
+            forecast.note_writing(len(gains), sum(gains), unread, passed_s, idle=idle)
+        gone = (before[name] for name in before.keys() - self._before.keys())
+        ended = sum(
+            self._is_quiet or self._band(x) is self._lawyers for x in gone
+        )  # not those that gave way
+        forecast.note_ends(ended, sum(gains), passed_s)
+
+    @property
+    def _is_quiet(self) -> bool:
+        lawyers = self._lawyers
+        return not (lawyers.running or lawyers.waiting or self._now < self._lawyer_at + _QUIET_S)
+
+    def _band(self, session: Open) -> _Band:
+        yields = session.tier != Tier.ORDINARY or session.user in self._flooders
+        return self._bulk if yields else self._lawyers
+
+    def _bulk_places(self) -> float:
+        if self._is_quiet:
+            return math.inf
+        forecast, most = self._forecast, self._config.max_sessions
+        places = min(forecast.output / forecast.aim, most) if forecast.aim else most
+        return math.ceil(self._tuning.bulk_share * places)
+
+    def _make_way(self) -> list[Open]:
+        """Those that have written least go first. A few over the limit are left to end."""
+        places, running = 0 if self._lawyers.waiting else self._bulk_places(), self._bulk.running
+        if len(running) <= 1.5 * places:
+            return []
+        running.sort(key=lambda session: -session.count)
+        stop, running[int(places) :] = running[int(places) :], []
+        self._bulk.unread -= sum(each.unread for each in stop if not each.count)
+        self._owned -= len(stop)
+        return stop
+
+    def _call(self, band: _Band) -> list[Open]:
+        start: list[Open] = []
+        for number in band.line:
+            if len(start) == _MOST_STARTS or not self._fits(band, session := self.waiters.sessions[number]):
+                break
+            start.append(session)
+            band.add(session)
+            self._owned += 1
+        band.started = len(start)
+        self.waiters.discard(start)
+        return start
+
+    def _fits(self, band: _Band, session: Open) -> bool:
+        forecast, sessions = self._forecast, len(band.running)
+        if self._owned >= self._config.max_sessions:
+            return False
+        if band is self._bulk and not self._is_quiet:
+            return sessions < self._bulk_places() and band.unread < forecast.tokens_in(
+                self._tuning.bulk_share
+            )
+        if sessions < LEAST_SESSIONS or not self._config.speed_floor:
+            return True
+        aim = forecast.aim * (self._tuning.bulk_speed if band is self._bulk else 1)
+        unread = band.unread + min(session.unread, forecast.tokens_in(_MOST_OWN))
+        return (sessions + 1) * aim <= forecast.output * (1 - forecast.reading(unread))
+
+    def _position(self, band: _Band, ahead: int, fresh: int = 0) -> Position:
+        """Behind so many of the band's line, and so many newcomers."""
+        forecast, lawyers = self._forecast, self._lawyers
+        place = max(ahead - band.started, 0) + fresh + 1
+        places = min(self._config.max_sessions, self._bulk_places() if band is self._bulk else math.inf)
+        output = min(forecast.output, places * (forecast.speed or math.inf))
+        wait_s = place * forecast.length / output + band.line.unread(ahead) * forecast.token_s
+        if band is lawyers or not lawyers.waiting:
+            return Position(place, wait_s, band is self._bulk)
+        first = self._position(lawyers, len(lawyers.line), lawyers.newcomers.total())
+        return Position(place + first.place - 1, wait_s + first.wait_s, True)

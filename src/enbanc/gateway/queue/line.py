@@ -1,0 +1,125 @@
+"""The order of the queue.
+
+A free place goes to the firm that has the fewest sessions running, within it to the user who has the fewest,
+and among equals to the earliest. That needs no memory of past turns, so every gateway finds the same order
+from the store alone. A prompt's length plays no part, so a long one cannot starve.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Sequence
+
+import numpy as np
+
+from enbanc.decoding.arrays import I64
+from enbanc.store.tables.queue import Open, Tier
+
+_NUMBER, _ID, _USER, _FIRM, _ROSTER, _TIER, _UNREAD = _COLUMNS = range(7)
+
+
+def _table(sessions: Iterable[Open]) -> I64:
+    rows = [(x.number, *map(hash, (x.id, x.user, x.firm, x.roster)), x.tier, x.unread) for x in sessions]
+    return np.array(rows, np.int64).reshape(-1, len(_COLUMNS))
+
+
+def _hashes(names: Iterable[str]) -> I64:
+    return np.fromiter(map(hash, names), np.int64)
+
+
+def _turns(groups: I64, running: I64) -> I64:
+    """For each waiter, how many of its group run or are before it."""
+    everybody = np.concatenate((running, groups))
+    order = np.argsort(everybody, kind="stable")
+    turns, ordered = np.empty_like(order), everybody[order]
+    turns[order] = np.arange(len(order)) - np.searchsorted(ordered, ordered)
+    return turns[len(running) :]
+
+
+class Line:
+    """Those who wait in one band, in the order in which they would start if nobody else came."""
+
+    def __init__(self, table: I64, running: Sequence[Open]) -> None:
+        """`table` is in order of arrival."""
+        running = running if len(table) else ()
+        self._users, self._firms = _hashes(x.user for x in running), _hashes(x.firm for x in running)
+        user_turns = _turns(table[:, _USER], self._users)
+        by_user, firm_turns = np.argsort(user_turns, kind="stable"), np.empty_like(user_turns)
+        firm_turns[by_user] = _turns(table[by_user, _FIRM], self._firms)
+        order = np.argsort(firm_turns, kind="stable")
+        self._columns = np.ascontiguousarray(table[order].T)
+        self._user_turns, self._firm_turns = user_turns[order], firm_turns[order]
+        self._unread = np.concatenate(([0], self._columns[_UNREAD].cumsum()))
+        self._by_id = np.argsort(self._columns[_ID])
+        self._ids = self._columns[_ID, self._by_id]
+        self._lookups: dict[tuple[str, str], tuple[int, int]] = {}
+
+    def __len__(self) -> int:
+        return len(self._ids)
+
+    def __iter__(self) -> Iterator[int]:
+        """The sessions' numbers."""
+        return map(int, self._columns[_NUMBER])
+
+    def unread(self, count: int) -> int:
+        """Of the first so many together."""
+        return int(self._unread[count])
+
+    def ahead_of(self, session: str) -> int | None:
+        at = np.searchsorted(self._ids, key := hash(session))
+        return int(self._by_id[at]) if at < len(self) and self._ids[at] == key else None
+
+    def ahead_of_new(self, user: str, firm: str) -> tuple[int, int]:
+        """How many a user's next session would wait behind, and how many are her own."""
+        if not len(self):
+            return 0, 0
+        if (user, firm) not in self._lookups:
+            own = int(np.count_nonzero(self._columns[_USER] == hash(user)))
+            turn = own + np.count_nonzero(self._users == hash(user))
+            colleagues = np.count_nonzero((self._columns[_FIRM] == hash(firm)) & (self._user_turns <= turn))
+            turn = colleagues + np.count_nonzero(self._firms == hash(firm))
+            self._lookups[user, firm] = int(np.searchsorted(self._firm_turns, turn, "right")), own
+        return self._lookups[user, firm]
+
+
+class Waiters:
+    """A copy of the store's queue, renewed a page at a time. It holds no text."""
+
+    def __init__(self) -> None:
+        self.sessions: dict[int, Open] = {}
+        """By number."""
+        self._table = _table(())
+
+    @property
+    def last(self) -> int:
+        return int(self._table[-1, _NUMBER]) if self.sessions else 0
+
+    def renew(self, after: int, page: Sequence[Open], *, to_the_end: bool) -> None:
+        """`page` has all that wait from after that number until its own last, or until the end."""
+        table, numbers = self._table, self._table[:, _NUMBER]
+        start = np.searchsorted(numbers, after, "right")
+        stop = len(table) if to_the_end else np.searchsorted(numbers, page[-1].number, "right")
+        for number in numbers[start:stop].tolist():
+            del self.sessions[number]
+        self.sessions.update((each.number, each) for each in page)
+        self._table = np.concatenate((table[:start], _table(page), table[stop:]))
+
+    def discard(self, sessions: Iterable[Open]) -> None:
+        if gone := [each.number for each in sessions if self.sessions.pop(each.number, None)]:
+            self._table = np.delete(self._table, np.searchsorted(self._table[:, _NUMBER], gone), axis=0)
+
+    def rosters(self) -> set[str]:
+        return {each.roster for each in self._one_of_each(self._table, _ROSTER)}
+
+    def flooders(self) -> set[str]:
+        flood = self._table[self._table[:, _TIER] == Tier.FLOOD]
+        return {each.user for each in self._one_of_each(flood, _USER)}
+
+    def line(
+        self, running: Sequence[Open], flooders: Collection[str], rosters: Iterable[str], *, bulk: bool
+    ) -> Line:
+        """One band of those whose rosters are among these."""
+        table = self._table
+        yielding = (table[:, _TIER] != Tier.ORDINARY) | np.isin(table[:, _USER], _hashes(flooders))
+        return Line(table[(yielding == bulk) & np.isin(table[:, _ROSTER], _hashes(rosters))], running)
+
+    def _one_of_each(self, table: I64, column: int) -> list[Open]:
+        firsts = np.unique(table[:, column], return_index=True)[1]
+        return [self.sessions[number] for number in table[firsts, _NUMBER].tolist()]

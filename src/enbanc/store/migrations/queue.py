@@ -1,0 +1,24 @@
+"""Part of version 7: an open session with no owner waits in the queue."""
+
+from enbanc.store.database import DropTrigger, Migration, Trigger
+
+STEPS: Migration = (
+    *(
+        f"ALTER TABLE {table} ADD COLUMN {column}"
+        for table in ("sessions", "live")
+        for column in ("tier INTEGER NOT NULL DEFAULT 0", "unread INTEGER NOT NULL DEFAULT 0", "tag BIGINT")
+    ),
+    "ALTER TABLE live ADD COLUMN user_id TEXT NOT NULL DEFAULT ''",
+    "UPDATE live SET user_id = coalesce((SELECT user_id FROM sessions WHERE number = live.number), '')",
+    "CREATE INDEX live_running ON live (number) WHERE owner IS NOT NULL",
+    "CREATE INDEX live_waiting ON live (number) WHERE owner IS NULL",
+    "CREATE INDEX live_by_roster ON live (roster)",
+    DropTrigger("open_session"),
+    Trigger(
+        "open_session",
+        after="INSERT ON sessions",
+        when="NEW.finish_reason IS NULL",
+        body="""INSERT INTO live (id, number, roster, owner, user_id, tier, unread, tag) VALUES
+                (NEW.id, NEW.number, NEW.roster, NEW.owner, NEW.user_id, NEW.tier, NEW.unread, NEW.tag);""",
+    ),
+)

@@ -1,0 +1,60 @@
+"""Open sessions as admission sees them. One with no owner waits, and `Ledger.transfer` starts or stops it."""
+
+import enum
+from typing import NamedTuple
+
+import msgspec
+
+from enbanc.store.database import Database
+
+_SELECT = """SELECT id, roster, user_id, coalesce((SELECT firm FROM users WHERE id = live.user_id), ''),
+                    tier, unread, tag, number, owner, epoch, count FROM live"""
+
+
+class Tier(enum.IntEnum):
+    ORDINARY = 0
+    FLOOD = 1
+    """It was asked for as ordinary, in a flood of one user's requests."""
+    BULK = 2
+
+
+class Ticket(NamedTuple):
+    """What is saved with a session for its admission."""
+
+    tier: int = 0
+    unread: int = 0
+    """The tokens of its prompt that the firms are expected to have to read."""
+    tag: int | None = None
+    """Its first prefix-cache tag, which says where its text may be warm."""
+
+
+class Open(msgspec.Struct, frozen=True, gc=False):
+    id: str
+    roster: str
+    user: str
+    firm: str
+    tier: int
+    unread: int
+    tag: int | None
+    number: int = 0
+    """Its place in the order of arrival."""
+    owner: str | None = None
+    epoch: int = 0
+    count: int = 0
+
+    @property
+    def ticket(self) -> Ticket:
+        return Ticket(int(self.tier), self.unread, self.tag)
+
+
+class Queue:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def running(self) -> list[Open]:
+        return [Open(*row) for row in await self._database.read(f"{_SELECT} WHERE owner IS NOT NULL")]
+
+    async def waiting(self, after: int, limit: int) -> list[Open]:
+        """In order of arrival, from after that number."""
+        sql = f"{_SELECT} WHERE owner IS NULL AND number > $1 ORDER BY number LIMIT $2"
+        return [Open(*row) for row in await self._database.read(sql, after, limit)]
