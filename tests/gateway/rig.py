@@ -228,11 +228,20 @@ class Rig:
     url: str = ""
     user: Client = field(init=False)
     admin: Client = field(init=False)
+    _gateways: list[AsyncExitStack] = field(default_factory=list)
+
+    async def only_gateway(self, **settings: Any) -> str:
+        """Stop the others first, since any gateway starts those who wait by its own settings."""
+        for gateway in self._gateways:
+            await gateway.aclose()
+        self.url = self.user.url = self.admin.url = await self.gateway(**settings)
+        return self.url
 
     async def gateway(self, **settings: Any) -> str:
         """Start one more gateway, and wait until it is ready."""
         config = GatewayConfig(store="given", listen="127.0.0.1:0", **settings)
-        url = await self.stack.enter_async_context(serving(config, self.store))
+        self._gateways.append(await self.stack.enter_async_context(AsyncExitStack()))
+        url = await self._gateways[-1].enter_async_context(serving(config, self.store))
 
         async def ready() -> bool:
             async with self.http.get(f"{url}/health") as response:

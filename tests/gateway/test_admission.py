@@ -1,13 +1,14 @@
 import asyncio
-import random
+import contextlib
+from collections.abc import AsyncIterator, Awaitable
+from typing import Any
 
 import pytest
-from enbanc.gateway.limits.admission import Admission
 from msgspec.structs import replace
 
-from enbanc.config import GatewayConfig
 from enbanc.gateway.cluster.coordinators import Coordinators
-from enbanc.lab.bench.workloads import USERS
+from enbanc.gateway.starting.proposals import Draft, Drafts
+from enbanc.wire.feed import Cancel
 from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
 
@@ -18,75 +19,93 @@ async def queued(rig: Rig, client: Client, count: int) -> None:
     await until(reached)
 
 
+async def shows(client: Client, session: str, **fields: object) -> None:
+    async def reached() -> bool:
+        return fields.items() <= (await client.get(f"/v1/sessions/{session}")).items()
+
+    await until(reached)
+
+
+@contextlib.asynccontextmanager
+async def held_up(request: Awaitable[Any]) -> AsyncIterator[asyncio.Future[Any]]:
+    """The block runs after the request's session has been drawn up, and before it is saved."""
+    reached, released, draw_up = asyncio.Event(), asyncio.Event(), Drafts.draw_up
+
+    async def slowly(*arguments: Any) -> Draft:
+        draft = await draw_up(*arguments)
+        reached.set()
+        await released.wait()
+        return draft
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Drafts, "draw_up", slowly)
+        waiting = asyncio.ensure_future(request)
+        await until(reached.is_set)
+        yield waiting
+        released.set()
+
+
 async def test_a_free_place_goes_to_the_user_who_holds_the_fewest(rig: Rig) -> None:
-    url = await rig.gateway(max_sessions=3)
+    url = await rig.only_gateway(max_sessions=3)
     bulk, other = await rig.client("Bulk", url), await rig.client("Grace", url)
     running = [await bulk.create(max_tokens=1) for _ in range(3)]
-    backlog = [asyncio.create_task(bulk.create()) for _ in range(2)]
-    await queued(rig, bulk, 2)
-    late = asyncio.create_task(other.create())
-    await queued(rig, bulk, 3)
+    backlog, late = [await bulk.create() for _ in range(2)], await other.create()
+    await shows(other, late, state="queued", place=1)
+    await shows(bulk, backlog[1], state="queued", place=3)
     await rig.puppet.commit(running[0], [500])
-    await late
-    assert not any(task.done() for task in backlog)
+    await shows(other, late, state="running")
+    await queued(rig, bulk, 2)
     for session in running[1:]:
         await rig.puppet.commit(session, [500])
-    await asyncio.gather(*backlog)
+    for session in backlog:
+        await shows(bulk, session, state="running")
     assert len(await rig.store.ledger.leases()) == 3
 
 
-async def test_a_bulk_job_on_a_busy_cluster_waits_while_others_start_at_once(rig: Rig) -> None:
-    url = await rig.gateway(busy_sessions=4, user_share=0.5, queue_wait_s=0.3)
-    bulk = await rig.client("Bulk", url)
-    for _ in range(4):
-        await bulk.create()
-    async with bulk.request("POST", "/v1/sessions", json={"prompt": "The"}) as response:
+async def test_a_wait_outlives_its_gateway(rig: Rig) -> None:
+    user = await rig.client("Ada", await rig.only_gateway(max_sessions=1))
+    first, second, third = [await user.create(max_tokens=1) for _ in range(3)]
+    user = Client(rig.http, await rig.only_gateway(max_sessions=1), user.key)
+    await shows(user, third, state="queued", place=2)
+    await rig.puppet.commit(first, [500])
+    assert [await rig.puppet.next_session() for _ in range(2)] == [first, second]
+    await shows(user, third, state="queued", place=1)
+
+
+async def test_bulk_work_gives_way_in_mid_text_and_goes_on_afterwards(rig: Rig) -> None:
+    url = await rig.only_gateway(max_sessions=1)
+    bulk, lawyer = await rig.client("Bulk", url), await rig.client("Grace", url)
+    job = await bulk.create(service_tier="flex")
+    await rig.puppet.commit(job, [500, 501])
+    draft = await lawyer.create(max_tokens=1)
+    await shows(lawyer, draft, state="running")
+    await shows(bulk, job, state="queued", tokens=[500, 501], place=1)
+    assert Cancel(job) in rig.puppet.heard
+    await rig.puppet.commit(draft, [500])
+    await shows(bulk, job, state="running", tokens=[500, 501])
+
+
+async def test_a_full_queue_refuses_at_once_and_cancelling_leaves_it(rig: Rig) -> None:
+    user = await rig.client("Ada", await rig.only_gateway(max_sessions=1, queue_per_user=1))
+    options = {"json": {"prompt": "The"}, "headers": {"Idempotency-Key": "second"}}
+    first, second = await user.create(), await user.call("POST", "/v1/sessions", 201, **options)
+    assert (second["state"], second["place"]) == ("queued", 1)
+    async with user.request("POST", "/v1/sessions", json={"prompt": "The"}) as response:
         assert (response.status, (await response.json())["error"]["code"]) == (429, "over_fair_share")
         assert int(response.headers["Retry-After"]) > 0
-    await (await rig.client("Grace", url)).create()
-    assert len((await bulk.get("/v1/sessions"))["data"]) == 4
-
-
-async def test_a_full_queue_refuses_at_once_and_hanging_up_leaves_it(rig: Rig) -> None:
-    user = await rig.client("Ada", await rig.gateway(max_sessions=1, queue_per_user=1, queue_wait_s=600))
-    options = {"json": {"prompt": "The"}, "headers": {"Idempotency-Key": "first"}}
-    first = await user.call("POST", "/v1/sessions", 201, **options)
-    waiting = asyncio.create_task(user.create())
-    await queued(rig, user, 1)
-    assert (await user.call("POST", "/v1/sessions", 429, json={"prompt": "The"}))["error"][
-        "code"
-    ] == "over_capacity"
-    assert (await user.call("POST", "/v1/sessions", 201, **options))["id"] == first["id"]
-    waiting.cancel()
+    assert (await user.call("POST", "/v1/sessions", 201, **options))["id"] == second["id"]
+    await user.call("POST", f"/v1/sessions/{second['id']}/cancel")
     await queued(rig, user, 0)
-    await user.call("POST", f"/v1/sessions/{first['id']}/cancel")
-    second = await user.create()
-    assert [lease.session for lease in await rig.store.ledger.leases()] == [second]
+    third = await user.create()
+    assert [lease.session for lease in await rig.store.ledger.leases()] == [first, third]
 
 
 async def test_sessions_started_on_other_gateways_count(rig: Rig) -> None:
     await rig.user.create()
     user = await rig.client("Ada", await rig.gateway(max_sessions=1, queue_wait_s=0))
-    await user.call("POST", "/v1/sessions", 429, json={"prompt": "The"})
-
-
-@pytest.mark.parametrize("seed", range(3))
-async def test_by_default_all_hands_from_zipf_users_start_at_once(seed: int) -> None:
-    admission = Admission(GatewayConfig(store="unused", queue_wait_s=0), None)
-    for user in random.Random(seed).choices(range(USERS), [1 / rank for rank in range(1, USERS + 1)], k=3000):
-        assert admission.has_room(str(user))
-        async with admission.place(str(user)):
-            pass
-
-
-async def test_by_default_one_user_may_fill_an_idle_cluster_to_its_peak_but_not_beyond() -> None:
-    admission = Admission(GatewayConfig(store="unused"), None)
-    started = 0
-    while admission.has_room("bulk"):
-        async with admission.place("bulk"):
-            started += 1
-    assert 400 <= started <= 500
-    assert admission.has_room("other")
+    refusal = await user.call("POST", "/v1/sessions", 429, json={"prompt": "The"})
+    assert refusal["error"]["code"] == "over_capacity"
+    assert len(await rig.store.ledger.leases()) == 1
 
 
 async def replace_roster(rig: Rig) -> str:
@@ -97,14 +116,13 @@ async def replace_roster(rig: Rig) -> str:
 
 
 @pytest.mark.parametrize("retire", [False, True])
-async def test_a_request_queued_across_a_roster_change_gets_the_new_roster(rig: Rig, retire: bool) -> None:
-    user, old = await rig.client("Ada", await rig.gateway(max_sessions=1)), rig.puppet.roster.id
-    first = await user.create()
-    waiting = asyncio.create_task(user.create())
-    await queued(rig, user, 1)
-    new = await replace_roster(rig)
-    rig.puppet.report([])
-    await (rig.store.rosters.retire(old) if retire else rig.store.sessions.cancel(first))
+async def test_a_request_held_up_across_a_roster_change_gets_the_new_roster(rig: Rig, retire: bool) -> None:
+    user, old = rig.user, rig.puppet.roster.id
+    async with held_up(user.create()) as waiting:
+        new = await replace_roster(rig)
+        rig.puppet.report([])
+        if retire:
+            await rig.store.rosters.retire(old)
     assert (await user.get(f"/v1/sessions/{await waiting}"))["roster"] == new
 
 

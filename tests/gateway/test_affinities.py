@@ -10,7 +10,7 @@ from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.settings import Settings
-from enbanc.gateway.cluster.affinities import Affinities
+from enbanc.gateway.cluster.affinities import Affinities, affinity_of
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.tagging.catalogue import Catalogue
 from enbanc.tagging.tags import LONG_RUN, shared_secret
@@ -33,7 +33,7 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
     for owner, span in spans.items():
         feeds.live[Feed()] = Status(owner, 1000, {entry.id: []}, {}, {}, [], {}, spans={entry.id: span})
     affinities, catalogue = (
-        Affinities(store, catalog, feeds),
+        Affinities(store, catalog),
         Catalogue(entry.tokenizer, entry.roster.context),
     )
     await catalogue.update(store.precedents, [name])
@@ -46,10 +46,10 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
         return NewSession(user="ada", roster=entry.id, prompt=prompt, settings=Settings(seed=1))
 
     following = asyncio.create_task(affinities.follow())
-    await until(lambda: affinities.of(new(0)))
+    await until(lambda: affinities.ticket(new(0)).tag)
     following.cancel()
     monkeypatch.setattr(time, "time", lambda: 1e9)
-    assert affinities.of(new(0, LONG_RUN - 1)) is None
+    assert affinities.ticket(new(0, LONG_RUN - 1))[1:] == (len(catalogue.texts[name]), LONG_RUN - 1, None)
     owners = set()
     for word in range(60):
         prompt, settings = new(word).prompt, Settings(seed=1)
@@ -59,6 +59,18 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
         panel.engine.open("s", prompt, 0, settings, 0)
         sharing.opened(session, panel, [])
         position = Affinity.of(panel.engine.states.entries["s"].tagged.tags[0], 0, Tuning()).position
-        owners.add(owner := feeds.choose(entry.id, affinities.of(new(word, 2 * LONG_RUN))))
+        owners.add(owner := feeds.choose(entry.id, affinity_of(affinities.ticket(new(word, 2 * LONG_RUN)))))
         assert spans[owner].start <= position < spans[owner].end
     assert owners == spans.keys()
+
+
+async def test_only_a_users_own_earlier_text_counts_as_warm(rig: Rig) -> None:
+    affinities, text = Affinities(rig.store, Catalog(rig.store)), list(range(1000))
+
+    def new(user: str, prompt: list[int]) -> NewSession:
+        return NewSession(user=user, roster="r", prompt=prompt, settings=Settings(seed=1))
+
+    affinities.note_saved(new("ada", text))
+    assert affinities.ticket(new("ada", text)).unread == 1000 % LONG_RUN
+    assert affinities.ticket(new("ada", [*text[:300], 7, *text[301:]])).warm == 2 * LONG_RUN
+    assert affinities.ticket(new("grace", text)).warm == 0

@@ -92,9 +92,10 @@ async def test_ready_is_refused_while_no_coordinator_can_write(rig: Rig) -> None
 
 
 async def test_ready_is_refused_while_the_cluster_is_full(rig: Rig) -> None:
-    user = await rig.client("Grace", await rig.gateway(max_sessions=1))
-    await user.get("/ready")
-    await user.create()
+    user = await rig.client("Grace", await rig.only_gateway(max_sessions=1, max_queued=1))
+    for _ in "runs", "waits":
+        await user.get("/ready")
+        await user.create()
     await user.get("/ready", 503)
 
 

@@ -27,7 +27,7 @@ async def test_a_gateway_that_remembers_an_older_roster_starts_no_session_on_it(
     starting = rig.puppet.roster
     new = await replace_roster(rig)
     rig.puppet.report([])
-    monkeypatch.setattr("enbanc.gateway.starting.intake.Intake._is_clear", lambda *_: True)
+    monkeypatch.setattr("enbanc.wire.feeds.Feeds.absent", lambda *_: [])
     monkeypatch.setattr("enbanc.gateway.cluster.coordinators.Coordinators.choose", anybody)
     assert (await rig.user.get(f"/v1/sessions/{await rig.user.create()}"))["roster"] == new != starting.id
 

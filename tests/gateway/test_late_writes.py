@@ -15,7 +15,7 @@ from enbanc.gateway.openai.shapes import Message
 from enbanc.store import NoSuchSession, Unavailable
 from enbanc.store.tables.accounts import key_id
 from tests.gateway.rig import Rig, Stream, until
-from tests.gateway.test_admission import queued, replace_roster
+from tests.gateway.test_admission import held_up, replace_roster
 
 CHOICES = {"model": "enbanc", "prompt": "The", "n": 3, "max_tokens": 1}
 
@@ -98,13 +98,11 @@ def _unwatched(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.mark.usefixtures("_unwatched")
-async def test_a_queued_request_does_not_outlive_its_key(rig: Rig) -> None:
-    user = await rig.client("Ada", await rig.gateway(max_sessions=1))
-    first = await user.create()
-    waiting = asyncio.create_task(user.call("POST", "/v1/sessions", 401, json={"prompt": "The"}))
-    await queued(rig, user, 1)
-    await rig.store.accounts.revoke(key_id(user.key))
-    await rig.store.sessions.cancel(first)
+async def test_a_held_up_request_does_not_outlive_its_key(rig: Rig) -> None:
+    user = await rig.client("Ada")
+    await user.create()
+    async with held_up(user.call("POST", "/v1/sessions", 401, json={"prompt": "The"})) as waiting:
+        await rig.store.accounts.revoke(key_id(user.key))
     await waiting
     assert len(await history(rig)) == 1
 

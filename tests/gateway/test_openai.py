@@ -13,7 +13,7 @@ from enbanc.gateway.limits import shares
 from enbanc.models.card import load_tokenizer
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import Rig, until
-from tests.gateway.test_admission import queued
+from tests.gateway.test_admission import held_up
 from tests.models.tiny import add_conventions, save_tokenizer
 
 CHAT = {"model": "enbanc", "messages": [{"role": "user", "content": "The Licensee"}]}
@@ -387,7 +387,7 @@ async def test_a_refused_prompt_of_a_list_leaves_none_of_the_others(rig: Rig) ->
         "POST", "/v1/completions", 400, json={"model": "enbanc", "prompt": ["a", "a " * 20_000]}
     )
     assert await rig.store.database.read("SELECT id FROM sessions UNION SELECT id FROM tombstones") == []
-    full = await rig.client("Ada", await rig.gateway(max_sessions=1, queue_wait_s=0.1))
+    full = await rig.client("Ada", await rig.gateway(max_sessions=1, max_queued=0))
     await full.call("POST", "/v1/completions", 429, json={"model": "enbanc", "prompt": ["a", "b"]})
     started = await rig.puppet.next_session()
     await until(lambda: Cancel(started, deleted=True) in rig.puppet.heard)
@@ -397,20 +397,13 @@ async def test_a_refused_prompt_of_a_list_leaves_none_of_the_others(rig: Rig) ->
 async def test_a_waiting_chat_request_gets_the_new_rosters_template(rig: Rig, tmp_path: Path) -> None:
     add_conventions(save_tokenizer(tmp_path / "instruct"))
     tokenizer = load_tokenizer(tmp_path / "instruct")
-    user = await rig.client("Ada", await rig.gateway(max_sessions=1))
-    first = await user.create()
-    waiting = asyncio.ensure_future(
-        user.request("POST", "/v1/chat/completions", json=CHAT | {"stream": True})
-    )
-    await queued(rig, user, 1)
-    rig.puppet.tokenizer, rig.puppet.roster = (
-        tokenizer,
-        Roster(rig.puppet.roster.members, tokenizer.vocabulary, 999),
-    )
-    await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
-    await rig.store.rosters.add(rig.puppet.roster)
-    rig.puppet.report([])
-    await rig.store.sessions.cancel(first)
+    user = await rig.client("Ada")
+    async with held_up(user.request("POST", "/v1/chat/completions", json=CHAT | {"stream": True})) as waiting:
+        rig.puppet.tokenizer = tokenizer
+        rig.puppet.roster = Roster(rig.puppet.roster.members, tokenizer.vocabulary, 999)
+        await rig.store.rosters.add_tokenizer(tokenizer.fingerprint, tokenizer.to_bytes())
+        await rig.store.rosters.add(rig.puppet.roster)
+        rig.puppet.report([])
     async with await waiting:
         session = await rig.store.sessions.get((await user.get("/v1/sessions"))["data"][0]["id"])
     assert session.roster == rig.puppet.roster.id

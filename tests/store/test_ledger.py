@@ -94,7 +94,8 @@ async def test_a_census_names_only_ones_own_sessions_and_counts_everybodys(store
     await store.ledger.transfer(None, leases[3:])
     census = await store.ledger.census("second")
     assert list(census.epochs.items()) == [(sessions[1], 1), (sessions[2], 1)]
-    assert census.counts == {("first", ROSTER.id): 1, ("second", ROSTER.id): 2, (None, ROSTER.id): 1}
+    assert census.counts == {("first", ROSTER.id): 1, ("second", ROSTER.id): 2}
+    assert [each.id for each in await store.queue.waiting(0, 9)] == sessions[3:]
 
 
 async def test_a_claim_fences_off_the_old_owner(store: Store) -> None:

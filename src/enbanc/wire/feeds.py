@@ -84,11 +84,6 @@ class Feeds:
         """The last word of every connected coordinator."""
         return list(self.live.values())
 
-    @property
-    def divided(self) -> bool:
-        """Whether any coordinator keeps to some of the servers."""
-        return any(span != Span() for status in self.live.values() for span in status.spans.values())
-
     def absent(self, roster: str) -> list[str] | None:
         """Why a session could not start now: [] if it could, None if no coordinator serves the roster.
 

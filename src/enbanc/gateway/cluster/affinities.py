@@ -12,10 +12,14 @@ from enbanc.domain.session import NewSession
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.http.replies import ApiError
 from enbanc.store import Store, StoreError
+from enbanc.store.tables.queue import Ticket, Tier
 from enbanc.tagging.catalogue import Catalogue
 from enbanc.tagging.tags import LONG_RUN, shared_secret, tags_of
+from enbanc.tuning import Tuning
 from enbanc.wire.reuse import IDLE_S
+from enbanc.wire.spans import Affinity
 
+_TUNING = Tuning()
 _REVIEW_S = 0.5
 _MOST_RUNS = 1 << 16
 
@@ -29,16 +33,15 @@ class Affinities:
         self._sent = OrderedDict[int, float]()
         """When each start of a user's prompt last came through this gateway, by its hash. Oldest first."""
 
-    def of(self, new: NewSession) -> tuple[int, int | None]:
-        """The prompt's tokens that no cache is likely to hold, and its tag unless it is too short for one."""
+    def ticket(self, new: NewSession) -> Ticket:
+        """A short prompt has no tag."""
         tokens, catalogue = np.array(new.prompt, np.int32), self._catalogues.get(new.roster)
         common, since = catalogue.common.longest(tokens)[0] if catalogue else 0, time.monotonic() - IDLE_S
         own = LONG_RUN * sum(self._sent.get(start, since) > since for start in _starts(new))
-        unread = len(tokens) - max(common, own)
-        if catalogue is None or common + LONG_RUN > len(tokens):
-            return unread, None
-        start = tokens[: common + LONG_RUN]
-        return unread, tags_of(self._secret, new.user, new.roster, time.time(), start)[0]
+        warm, tag = max(common, own), None
+        if catalogue and common + LONG_RUN <= len(tokens):
+            tag = tags_of(self._secret, new.user, new.roster, time.time(), tokens[: common + LONG_RUN])[0]
+        return Ticket(Tier.BULK if new.bulk else Tier.ORDINARY, warm, len(tokens) - warm, tag)
 
     def note_saved(self, new: NewSession) -> None:
         for start in reversed(_starts(new)):
@@ -59,6 +62,10 @@ class Affinities:
         catalogue = self._catalogues.get(entry.id) or Catalogue(entry.tokenizer, entry.roster.context)
         await catalogue.update(precedents, await precedents.ids())
         self._catalogues = {entry.id: catalogue}
+
+
+def affinity_of(ticket: Ticket) -> Affinity | None:
+    return None if ticket.tag is None else Affinity.of(ticket.tag, ticket.warm + ticket.unread, _TUNING)
 
 
 def _starts(new: NewSession) -> list[int]:

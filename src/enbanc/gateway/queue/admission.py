@@ -17,6 +17,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
+from enbanc.gateway.cluster.affinities import affinity_of
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.queue.forecast import Reader
 from enbanc.gateway.queue.gate import Gate, Moves, Outlook, Position
@@ -25,7 +26,6 @@ from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Cancel, Nudge
 from enbanc.wire.feeds import Feeds
-from enbanc.wire.spans import Affinity
 
 _REVIEW_S, _SOONEST_S = 0.25, 0.1
 _RESTS = 20
@@ -45,8 +45,8 @@ class _Newcomer:
 
 class Admission:
     def __init__(self, config: GatewayConfig, store: Store, feeds: Feeds) -> None:
-        self._config, self._store, self._feeds, self._tuning = config, store, feeds, Tuning()
-        self.gate = Gate(config, self._tuning)
+        self._config, self._store, self._feeds = config, store, feeds
+        self.gate = Gate(config, Tuning())
         self._newcomers: dict[str, _Newcomer] = {}
         """Those admitted here that a reading of the store may have missed."""
         self._swept = 0
@@ -69,7 +69,9 @@ class Admission:
         return self._refusal(_asking("", "", Tier.ORDINARY)) is not None
 
     def refuse_if_full(self, user: User, *, bulk: bool) -> None:
-        if refusal := self._refusal(_asking(user.id, user.firm, Tier.BULK if bulk else Tier.ORDINARY)):
+        """Raises if none of her sessions could be taken, even one whose text is warm."""
+        tier = Tier.BULK if bulk else Tier.ORDINARY
+        if refusal := self._refusal(_asking(user.id, user.firm, tier, warm=True)):
             raise refusal
 
     @contextlib.asynccontextmanager
@@ -159,9 +161,7 @@ class Admission:
                 self._feeds.tell(session.owner, Cancel(session.id))
         shares = defaultdict[str | None, list[Open]](list)
         for session in moves.start:
-            warm = round(self._tuning.loyal_tokens)
-            affinity = None if session.tag is None else Affinity.of(session.tag, warm, self._tuning)
-            shares[self._feeds.choose(session.roster, affinity)].append(session)
+            shares[self._feeds.choose(session.roster, affinity_of(session.ticket))].append(session)
         await asyncio.gather(*(self._start(owner, each) for owner, each in shares.items() if owner))
 
     async def _start(self, owner: str, sessions: list[Open]) -> None:
@@ -179,5 +179,5 @@ async def _await(event: asyncio.Event, at_most_s: float) -> None:
             await event.wait()
 
 
-def _asking(user: str, firm: str, tier: Tier) -> Open:
-    return Open("", "", user, firm, tier, 0, None)
+def _asking(user: str, firm: str, tier: Tier, *, warm: bool = False) -> Open:
+    return Open("", "", user, firm, tier, warm, 0, None)

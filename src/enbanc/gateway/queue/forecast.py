@@ -21,9 +21,10 @@ _OUTPUT_S, _LENGTH_S = 4.0, 60.0
 _PRESSED, _UNPRESSED = 1.15, 2.0
 """Multiples of the aim. Above the first, output may be low for want of sessions, and can only raise what is
 believed. Above the second, whatever held it down is over."""
-_FIRST_SESSIONS, _FIRST_COST, _PROOF_S = 512, 5, 10.0
-"""The most sessions that a cluster is taken to bear, and what a written token is taken to cost in tokens
-read, until it has been pressed for so long."""
+_DOUBT_S, _PROOF_S = 2.0, 10.0
+"""Low speed is taken for a stall until it has lasted the first, and for a limit after the second."""
+_FIRST_SESSIONS, _WRITTEN_COST = 750, 5
+"""Until then: the most sessions that it is taken to bear, and a written token's cost in tokens read."""
 _OF_IDLE = 2 / 3
 """The aim is never more than this share of an idle cluster's speed."""
 _DOUBLING_S = 600.0
@@ -46,10 +47,10 @@ class Reader(NamedTuple):
 class Forecast:
     def __init__(self, aim: float) -> None:
         """`aim` is the mean speed that sessions should keep."""
-        self._wanted, self._idle_speed = aim, math.inf
+        self._wanted, self._idle_speed, self._idle_s = aim, math.inf, 0.0
         self._output: float | None = None
         """As measured since the cluster was last unpressed."""
-        self._best_output = self._pressed_s = 0.0
+        self._best_output, self._pressed_s, self._proven = 0.0, 0.0, False
         self._tokens = self._writing_s = self._sessions_s = 0.0
         """These sums fade with time, as do the next three."""
         self._written = self._ended = 0.0
@@ -76,10 +77,13 @@ class Forecast:
     def output(self) -> float:
         if self._output is not None:
             return self._output
-        if self._pressed_s >= _PROOF_S:
-            return self._best_output
-        guess = 1 / max(_FIRST_COST * self.token_s, 1 / (_FIRST_SESSIONS * max(self._wanted, 1)))
-        return max(guess, self._best_output)
+        guess = min(self._most_output, _FIRST_SESSIONS * max(self._wanted, 1))
+        return max(0 if self._proven else guess, self._best_output)
+
+    @property
+    def _most_output(self) -> float:
+        """The most that is believed without having been seen."""
+        return 1 / (_WRITTEN_COST * self.token_s) if self.token_s else math.inf
 
     @property
     def length(self) -> float:
@@ -119,13 +123,20 @@ class Forecast:
         if (speed := self.speed) is None:
             return
         output = self._tokens / self._writing_s
-        self._idle_speed = speed if idle else max(self._idle_speed * 2 ** (passed_s / _DOUBLING_S), speed)
+        self._idle_s = (self._idle_s + passed_s) * idle
+        if self._idle_s >= _OUTPUT_S:
+            self._idle_speed = speed * _OUTPUT_S / self._writing_s
+        else:
+            self._idle_speed = max(self._idle_speed * 2 ** (passed_s / _DOUBLING_S), speed)
         if speed < _PRESSED * self.aim:
-            self._output, self._pressed_s = output, self._pressed_s + passed_s * (sessions > LEAST_SESSIONS)
+            self._pressed_s += passed_s
+            self._output = output if self._pressed_s >= _DOUBT_S else self._output
+            self._proven |= self._pressed_s >= _PROOF_S and sessions > LEAST_SESSIONS
         elif speed > _UNPRESSED * self.aim:
-            self._output, self._pressed_s = None, self._pressed_s * (self._pressed_s >= _PROOF_S)
+            self._output, self._pressed_s = None, 0.0
         elif self._output is not None:
-            self._output = max(self._output, output)
+            hoped = min(output * (speed / (_PRESSED * self.aim)) ** 2, self._most_output)
+            self._output = max(self._output, output, hoped)
         self._best_output = max(self._best_output, output)
 
     def note_ends(self, ended: int, tokens: int, passed_s: float) -> None:

@@ -108,14 +108,14 @@ class Gate:
         band = self._band(session)
         if not (band.waiting or self._lawyers.waiting) and self._fits(band, session):
             return None
-        ahead = band.line.ahead_of_new(session.user, session.firm)[0]
+        ahead = band.line.ahead_of_new(session)[0]
         fresh = band.newcomers.total() if ahead == len(band.line) else band.newcomers[session.user]
         return self._position(band, ahead, fresh)
 
     def company(self, session: Open) -> tuple[int, int]:
         """How many wait in a new session's band: its user's own, and all."""
         band = self._band(session)
-        own = band.line.ahead_of_new(session.user, session.firm)[1]
+        own = band.line.ahead_of_new(session)[1]
         return own + band.newcomers[session.user], band.waiting
 
     def classed(self, session: Open) -> Open:
@@ -192,9 +192,7 @@ class Gate:
             unread = sum(band.unread for band in bands)
             forecast.note_writing(len(gains), sum(gains), unread, passed_s, idle=idle)
         gone = (before[name] for name in before.keys() - self._before.keys())
-        ended = sum(
-            self._is_quiet or self._band(x) is self._lawyers for x in gone
-        )  # not those that gave way
+        ended = sum(self._is_quiet or self._band(x) is self._lawyers for x in gone)  # not those that gave way
         forecast.note_ends(ended, sum(gains), passed_s)
 
     @property
@@ -256,7 +254,8 @@ class Gate:
         place = max(ahead - band.started, 0) + fresh + 1
         places = min(self._config.max_sessions, self._bulk_places() if band is self._bulk else math.inf)
         output = min(forecast.output, places * (forecast.speed or math.inf))
-        wait_s = place * forecast.length / output + band.line.unread(ahead) * forecast.token_s
+        sessions = place + band.line.sessions(ahead) - ahead
+        wait_s = sessions * forecast.length / output + band.line.unread(ahead) * forecast.token_s
         if band is lawyers or not lawyers.waiting:
             return Position(place, wait_s, band is self._bulk)
         first = self._position(lawyers, len(lawyers.line), lawyers.newcomers.total())

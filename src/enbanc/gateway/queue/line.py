@@ -3,6 +3,9 @@
 A free place goes to the firm that has the fewest sessions running, within it to the user who has the fewest,
 and among equals to the earliest. That needs no memory of past turns, so every gateway finds the same order
 from the store alone. A prompt's length plays no part, so a long one cannot starve.
+
+A text that is still warm passes cold ones, since after a long wait it would have to be read again. It does so
+only while warm ones have under two thirds of the firm's sessions.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -12,11 +15,15 @@ import numpy as np
 from enbanc.decoding.arrays import I64
 from enbanc.store.tables.queue import Open, Tier
 
-_NUMBER, _ID, _USER, _FIRM, _ROSTER, _TIER, _UNREAD = _COLUMNS = range(7)
+_NUMBER, _ID, _USER, _FIRM, _ROSTER, _TIER, _UNREAD, _COLD = _COLUMNS = range(8)
+_WARM_PER_COLD = 2
 
 
 def _table(sessions: Iterable[Open]) -> I64:
-    rows = [(x.number, *map(hash, (x.id, x.user, x.firm, x.roster)), x.tier, x.unread) for x in sessions]
+    rows = [
+        (x.number, *map(hash, (x.id, x.user, x.firm, x.roster)), x.tier, x.unread, x.is_cold)
+        for x in sessions
+    ]
     return np.array(rows, np.int64).reshape(-1, len(_COLUMNS))
 
 
@@ -24,13 +31,17 @@ def _hashes(names: Iterable[str]) -> I64:
     return np.fromiter(map(hash, names), np.int64)
 
 
-def _turns(groups: I64, running: I64) -> I64:
-    """For each waiter, how many of its group run or are before it."""
-    everybody = np.concatenate((running, groups))
-    order = np.argsort(everybody, kind="stable")
-    turns, ordered = np.empty_like(order), everybody[order]
-    turns[order] = np.arange(len(order)) - np.searchsorted(ordered, ordered)
-    return turns[len(running) :]
+def _turns(groups: I64, running: I64, order: I64) -> I64:
+    """For each waiter, how many of its group run or come before it in `order`."""
+    everybody = np.concatenate((running, groups[order]))
+    by_group, turns, own = (
+        np.argsort(everybody, kind="stable"),
+        np.empty_like(everybody),
+        np.empty_like(order),
+    )
+    turns[by_group] = np.arange(len(by_group)) - np.searchsorted(everybody[by_group], everybody[by_group])
+    own[order] = turns[len(running) :]
+    return own
 
 
 class Line:
@@ -40,16 +51,20 @@ class Line:
         """`table` is in order of arrival."""
         running = running if len(table) else ()
         self._users, self._firms = _hashes(x.user for x in running), _hashes(x.firm for x in running)
-        user_turns = _turns(table[:, _USER], self._users)
-        by_user, firm_turns = np.argsort(user_turns, kind="stable"), np.empty_like(user_turns)
-        firm_turns[by_user] = _turns(table[by_user, _FIRM], self._firms)
+        cold, running_cold = table[:, _COLD], np.array([x.is_cold for x in running], np.int64)
+        turns = _turns(table[:, _FIRM] ^ cold, self._firms ^ running_cold, np.arange(len(table)))
+        order = np.argsort(np.where(cold, _WARM_PER_COLD * turns, turns), kind="stable")
+        user_turns = _turns(table[:, _USER], self._users, order)
+        firm_turns = _turns(table[:, _FIRM], self._firms, order[np.argsort(user_turns[order], kind="stable")])
         order = np.argsort(firm_turns, kind="stable")
         self._columns = np.ascontiguousarray(table[order].T)
         self._user_turns, self._firm_turns = user_turns[order], firm_turns[order]
         self._unread = np.concatenate(([0], self._columns[_UNREAD].cumsum()))
+        self._cold = np.concatenate(([0], self._columns[_COLD].cumsum()))
+        self._per_cold = min((len(running) + 1) / (int(running_cold.sum()) + 1), 1 + _WARM_PER_COLD)
         self._by_id = np.argsort(self._columns[_ID])
         self._ids = self._columns[_ID, self._by_id]
-        self._lookups: dict[tuple[str, str], tuple[int, int]] = {}
+        self._lookups: dict[tuple[int, int, bool], tuple[int, int]] = {}
 
     def __len__(self) -> int:
         return len(self._ids)
@@ -62,21 +77,28 @@ class Line:
         """Of the first so many together."""
         return int(self._unread[count])
 
+    def sessions(self, count: int) -> float:
+        """What the first so many will come to, with the warm ones that follow from them and pass the rest."""
+        return max(count, self._per_cold * int(self._cold[count]))
+
     def ahead_of(self, session: str) -> int | None:
         at = np.searchsorted(self._ids, key := hash(session))
         return int(self._by_id[at]) if at < len(self) and self._ids[at] == key else None
 
-    def ahead_of_new(self, user: str, firm: str) -> tuple[int, int]:
-        """How many a user's next session would wait behind, and how many are her own."""
+    def ahead_of_new(self, session: Open) -> tuple[int, int]:
+        """How many a new session would wait behind, and how many of all are its user's."""
         if not len(self):
             return 0, 0
-        if (user, firm) not in self._lookups:
-            own = int(np.count_nonzero(self._columns[_USER] == hash(user)))
-            turn = own + np.count_nonzero(self._users == hash(user))
-            colleagues = np.count_nonzero((self._columns[_FIRM] == hash(firm)) & (self._user_turns <= turn))
-            turn = colleagues + np.count_nonzero(self._firms == hash(firm))
-            self._lookups[user, firm] = int(np.searchsorted(self._firm_turns, turn, "right")), own
-        return self._lookups[user, firm]
+        user, firm, cold = key = hash(session.user), hash(session.firm), session.is_cold
+        if key not in self._lookups:
+            own = int(np.count_nonzero(self._columns[_USER] == user))
+            turn = own + np.count_nonzero(self._users == user)
+            before = self._user_turns < turn + (self._columns[_COLD] <= cold)
+            turn = np.count_nonzero(before & (self._columns[_FIRM] == firm)) + np.count_nonzero(
+                self._firms == firm
+            )
+            self._lookups[key] = int(np.searchsorted(self._firm_turns, turn, "right")), own
+        return self._lookups[key]
 
 
 class Waiters:

@@ -20,6 +20,7 @@ from enbanc.config import GatewayConfig
 from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, seed_of
 from enbanc.domain.session import NewSession, Session
 from enbanc.domain.turn import today
+from enbanc.gateway.cluster.affinities import affinity_of
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.cluster.outage import outwait
@@ -34,14 +35,11 @@ from enbanc.gateway.starting import idempotency
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.store import RosterRetired, Store, StoreError, User
 from enbanc.store.errors import KeyRevoked
-from enbanc.store.tables.queue import Open, Tier
+from enbanc.store.tables.queue import Open
 from enbanc.store.tables.scopes import Change
 from enbanc.store.tables.sessions import Conditions, Outdated, new_id, scopes_of
-from enbanc.tuning import Tuning
-from enbanc.wire.spans import Affinity
 
 _LAST_WRITES_S = 2.0
-_TUNING = Tuning()
 _TURN_S = 5.0
 """Bounded, or in an outage each request would wait out the patience of all those before it."""
 _Result = TypeVar("_Result")
@@ -189,13 +187,14 @@ class Intake:
             and (await self._catalog.current()).id != new.roster
         ):
             raise RosterRetired("it was replaced while the request waited")
-        unread, tag = self._coordinators.affinities.of(new)
-        owner, affinity = None, None if tag is None else Affinity.of(tag, len(new.prompt), _TUNING)
+        ticket, owner = self._coordinators.affinities.ticket(new), None
         if not new.bulk or self._coordinators.feeds.absent(new.roster) == []:  # Bulk work outwaits a firm.
-            owner = await self._coordinators.choose(new.roster, self._config.admission_wait_s, affinity)
+            owner = await self._coordinators.choose(
+                new.roster, self._config.admission_wait_s, affinity_of(ticket)
+            )
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
-        session_id, tier = draft.request.id_prefix + new_id(), Tier.BULK if new.bulk else Tier.ORDINARY
-        arrival = Open(session_id, new.roster, new.user, asker.user.firm, tier, unread, tag, owner=owner)
+        session_id = draft.request.id_prefix + new_id()
+        arrival = Open(session_id, new.roster, new.user, asker.user.firm, *ticket, owner=owner)
         async with self._admission.admit(arrival) as admitted, self._turn(new, change):
             self._coordinators.affinities.note_saved(new)
             while True:

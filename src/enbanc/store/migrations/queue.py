@@ -2,12 +2,10 @@
 
 from enbanc.store.database import DropTrigger, Migration, Trigger
 
+_TICKET = *(f"{name} INTEGER NOT NULL DEFAULT 0" for name in ("tier", "warm", "unread")), "tag BIGINT"
+
 STEPS: Migration = (
-    *(
-        f"ALTER TABLE {table} ADD COLUMN {column}"
-        for table in ("sessions", "live")
-        for column in ("tier INTEGER NOT NULL DEFAULT 0", "unread INTEGER NOT NULL DEFAULT 0", "tag BIGINT")
-    ),
+    *(f"ALTER TABLE {table} ADD COLUMN {column}" for table in ("sessions", "live") for column in _TICKET),
     "ALTER TABLE live ADD COLUMN user_id TEXT NOT NULL DEFAULT ''",
     "UPDATE live SET user_id = coalesce((SELECT user_id FROM sessions WHERE number = live.number), '')",
     "CREATE INDEX live_running ON live (number) WHERE owner IS NOT NULL",
@@ -18,7 +16,8 @@ STEPS: Migration = (
         "open_session",
         after="INSERT ON sessions",
         when="NEW.finish_reason IS NULL",
-        body="""INSERT INTO live (id, number, roster, owner, user_id, tier, unread, tag) VALUES
-                (NEW.id, NEW.number, NEW.roster, NEW.owner, NEW.user_id, NEW.tier, NEW.unread, NEW.tag);""",
+        body="""INSERT INTO live (id, number, roster, owner, user_id, tier, warm, unread, tag)
+                VALUES (NEW.id, NEW.number, NEW.roster, NEW.owner, NEW.user_id,
+                        NEW.tier, NEW.warm, NEW.unread, NEW.tag);""",
     ),
 )

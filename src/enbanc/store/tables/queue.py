@@ -8,7 +8,7 @@ import msgspec
 from enbanc.store.database import Database
 
 _SELECT = """SELECT id, roster, user_id, coalesce((SELECT firm FROM users WHERE id = live.user_id), ''),
-                    tier, unread, tag, number, owner, epoch, count FROM live"""
+                    tier, warm, unread, tag, number, owner, epoch, count FROM live"""
 
 
 class Tier(enum.IntEnum):
@@ -22,8 +22,9 @@ class Ticket(NamedTuple):
     """What is saved with a session for its admission."""
 
     tier: int = 0
+    warm: int = 0
     unread: int = 0
-    """The tokens of its prompt that the firms are expected to have to read."""
+    """The tokens of its prompt that the firms are expected to have in their caches, and the rest."""
     tag: int | None = None
     """Its first prefix-cache tag, which says where its text may be warm."""
 
@@ -34,6 +35,7 @@ class Open(msgspec.Struct, frozen=True, gc=False):
     user: str
     firm: str
     tier: int
+    warm: int
     unread: int
     tag: int | None
     number: int = 0
@@ -44,7 +46,11 @@ class Open(msgspec.Struct, frozen=True, gc=False):
 
     @property
     def ticket(self) -> Ticket:
-        return Ticket(int(self.tier), self.unread, self.tag)
+        return Ticket(int(self.tier), self.warm, self.unread, self.tag)
+
+    @property
+    def is_cold(self) -> bool:
+        return self.warm <= self.unread
 
 
 class Queue:

@@ -93,8 +93,8 @@ class Sessions:
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
-                 tier, unread, tag)
-                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15 FROM rosters
+                 tier, warm, unread, tag)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15, $16 FROM rosters
                 WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             (

@@ -1,0 +1,98 @@
+import statistics
+
+import pytest
+
+from enbanc.store.tables.queue import Tier
+from tests.gateway.queue.model import Model
+
+CLUSTERS = {
+    "limited by its models": {},
+    "limited by something that no server reports": {"token_s": 1e-5},
+    "a few processors": {"session_s": 3e-3, "token_s": 1e-3},
+}
+
+
+@pytest.mark.parametrize("cluster", CLUSTERS)
+@pytest.mark.parametrize("arrivals_s", [8, 30])
+def test_under_overload_sessions_keep_the_floor_and_not_much_more(cluster: str, arrivals_s: int) -> None:
+    model = Model(**CLUSTERS[cluster])
+    model.run(90, arrivals_s)
+    speeds = model.run(40, arrivals_s)
+    assert model.gate.outlook().waiting > 100
+    assert 12 < statistics.mean(speeds) < 17
+    assert min(statistics.mean(speeds[at : at + 16]) for at in range(0, len(speeds), 16)) > 10
+
+
+def test_nobody_waits_on_a_cluster_that_has_room_even_after_a_stall() -> None:
+    model = Model()
+    model.run(20, 2)
+    model.idle_s = 100
+    model.run(1)
+    model.idle_s = 0.02
+    for _ in range(60):
+        assert model.submit().row.owner
+        model.run(0.5)
+
+
+def test_a_cluster_that_is_below_the_floor_when_idle_still_serves_many_at_once() -> None:
+    model = Model(idle_s=0.2, session_s=2e-3)
+    model.run(500, 1)
+    assert len(model.running()) > 25
+    assert statistics.mean(model.run(60, 1)) > 2.5
+
+
+def test_admission_follows_a_cluster_that_loses_half_of_its_servers_and_gets_them_back() -> None:
+    model = Model()
+    model.run(60, 10)
+    before = len(model.running())
+    model.session_s, model.token_s = 2 * model.session_s, 2 * model.token_s
+    assert statistics.mean(model.run(60, 10)[120:]) > 12
+    model.session_s, model.token_s = model.session_s / 2, model.token_s / 2
+    model.run(15, 10)
+    assert len(model.running()) > 0.85 * before
+
+
+def test_the_longest_prompt_starts_in_its_turn_and_waits_are_as_promised() -> None:
+    model = Model()
+    model.run(60, 8)
+    long, short = model.submit(prompt=128_000), model.submit()
+    model.run(2 * long.promised_s, 8)
+    assert long.promised_s > 30
+    for job in long, short:
+        assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
+
+
+def test_bulk_work_fills_an_idle_cluster_and_gives_way_to_one_lawyer_at_the_next_review() -> None:
+    model, lawyers = Model(), Model()
+    for _ in range(2000):
+        model.submit("bulk", tier=Tier.BULK)
+    model.run(60)
+    lawyers.run(60, 10)
+    assert len(model.running()) > 1.5 * len(lawyers.running())
+    draft = model.submit()
+    assert draft.row.owner
+    model.run(0.25)
+    while draft.row.id in model.open:
+        assert 0 < len(model.running("bulk")) < 10
+        model.run(0.25)
+    model.run(20)
+    assert len(model.running()) > len(lawyers.running())
+
+
+def test_a_flood_of_ordinary_requests_becomes_bulk_work() -> None:
+    model = Model()
+    calm = statistics.mean(model.run(40, 2)[80:])
+    for _ in range(1000):
+        model.submit("hog")
+    model.run(1, 2)
+    assert statistics.mean(model.run(30, 2)) > 0.85 * calm
+    assert model.gate.outlook().waiting == 0
+    assert 0 < len(model.running("hog")) < 10
+
+
+def test_the_busiest_of_many_lawyers_is_no_flood_however_many_of_hers_wait() -> None:
+    model = Model()
+    for _ in range(240):
+        assert model.submit("busiest").row.tier == Tier.ORDINARY
+        model.run(0.25, 20)
+    assert model.gate.outlook().bulk_waiting == 0
