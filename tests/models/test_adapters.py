@@ -34,6 +34,12 @@ def test_an_adapter_gives_the_probabilities_of_peft(tmp_path, architecture, opti
     assert adapted.fingerprint != base.fingerprint
 
 
+def test_an_adapter_can_replace_weights_of_its_base(tmp_path):
+    network = save_adapter(tmp_path, init_lora_weights="pissa")
+    expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1).numpy()
+    np.testing.assert_allclose(load_model(tmp_path / "adapter").probabilities(0, TEXT), expected, rtol=0.05)
+
+
 def test_an_adapter_has_its_bases_tokens_and_its_own_template(tmp_path):
     save_adapter(tmp_path)
     (tmp_path / "adapter" / "tokenizer.json").write_text("{}")

@@ -2,9 +2,14 @@
 
 import sys
 
+import numpy as np
 import pytest
 
 from enbanc.config import ConfigError
+from enbanc.decoding.arrays import ASK, Batch
+from enbanc.decoding.codes import UNIT
+from enbanc.models.bans import with_bans
+from enbanc.models.base import STRETCH, Stretches
 from enbanc.models.check import check
 from enbanc.models.standins import build_standins, standin_tokenizer
 from enbanc.worker.holdings import Holdings
@@ -12,6 +17,7 @@ from enbanc.worker.holdings import Holdings
 BACKENDS = """
 import os
 import numpy as np
+from enbanc.decoding.select import select_rows
 from enbanc.models.base import Model
 from enbanc.models.card import load_tokenizer
 
@@ -44,6 +50,45 @@ class Lossy(Sound):
         return prefix[start:] & ~1
     def restore(self, handle, prefix, states):
         self.seen[handle] = np.concatenate(states)
+
+class Buffer:
+    def __init__(self, tokens):
+        self.tokens = tuple(tokens)
+    def __len__(self):
+        return len(self.tokens)
+    def __getitem__(self, first):
+        return Buffer(self.tokens[: first.stop])
+    def copy(self):
+        return self
+
+class Selecting(Lossy):
+    def select(self, batch, banned):
+        return select_rows(Sound.rows(self, batch), batch, banned, self.vocabulary.size)
+    def probabilities(self, handle, prefix):
+        return Sound.probabilities(self, handle, prefix)
+    def save(self, handle, prefix, start):
+        return Buffer(prefix[start:])
+    def restore(self, handle, prefix, states):
+        assert sum((part.tokens for part in states), ()) == tuple(prefix)
+    def export(self, stretches):
+        return stretches.spelt()
+    def extend(self, handle, prefix, start, states):
+        assert (states == prefix[start:]).all()
+
+class OwnBans(Selecting):
+    def select(self, batch, banned):
+        return super().select(batch, np.array(self.vocabulary.banned, np.int32))
+
+class Unpenalised(Selecting):
+    def select(self, batch, banned):
+        asks = batch.asks.copy()
+        asks["presence"] = 0
+        return super().select(batch._replace(asks=asks), banned)
+
+class LowCutoffs(Selecting):
+    def select(self, batch, banned):
+        lists = super().select(batch, banned)
+        return lists._replace(cutoffs=lists.cutoffs * 0.99)
 
 class Garbled(Sound):
     def probabilities(self, handle, prefix):
@@ -78,7 +123,7 @@ def failures(tmp_path, monkeypatch):
 
 def test_a_standin_passes():
     findings = {finding.name: finding for finding in check(build_standins(3).firms[0])}
-    assert [finding.passed for finding in findings.values()] == [True] * 10
+    assert [finding.passed for finding in findings.values()] == [True] * 11
     assert 1 < float(findings["loss on built-in text"].detail.split()[0]) < 6
 
 
@@ -90,12 +135,30 @@ def test_a_standin_passes():
         ("Noisy", {"same in one batch of draft trees", "same after a rollback"}),
         ("Stale", {"same after a rollback"}),
         ("Lossy", {"same from a shared prefix", "same from a twin's states"}),
+        ("Selecting", set()),
+        ("OwnBans", {"selects by the decoding rule"}),
+        ("Unpenalised", {"selects by the decoding rule"}),
+        ("LowCutoffs", {"selects by the decoding rule"}),
         ("Garbled", {"loss on built-in text"}),
         ("Unsteady", {"same after a restart"}),
     ],
 )
 def test_each_fault_fails_its_own_check(failures, backend, failed):
     assert set(failures(backend)) == failed
+
+
+def test_a_worker_leaves_rows_and_states_with_a_back_end_that_selects(failures, tmp_path, monkeypatch):
+    assert not failures("Selecting")
+    backend = sys.modules["firm_backends"].Selecting
+    monkeypatch.setattr(backend, "open_tokens", 4096)
+    monkeypatch.setattr(backend, "rows", lambda *_: pytest.fail("it was asked for whole rows"))
+    model = with_bans(Holdings.load([str(tmp_path)], 1)[0].models["echo-1"], (7,))
+    text, asks = np.array([7, 7, 9], np.int32), np.zeros(1, ASK)
+    asks["trunk_size"], asks["k"], asks["top_p"] = 3, 1, UNIT
+    assert model.score(Batch(text, asks)).entries[0] >> 16 == 9
+    stretches = Stretches(text, np.array([(1, 0, 1, 3)], STRETCH))
+    model.absorb(stretches, states := model.export(stretches))
+    assert states.tolist() == [7, 9]
 
 
 def test_a_model_that_a_worker_refuses_fails_the_check(failures, tmp_path):

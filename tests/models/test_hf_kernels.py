@@ -3,7 +3,8 @@ import pytest
 import scipy.special
 
 from enbanc.models.hf import maths
-from enbanc.models.hf.matmul import project
+from enbanc.models.hf.integer import BLOCK, ROUNDED, round_input
+from enbanc.models.hf.matmul import column, project
 from enbanc.models.hf.packing import Packer
 
 
@@ -49,3 +50,36 @@ def test_a_row_of_a_product_does_not_depend_on_the_other_rows(narrow):
     np.testing.assert_allclose(whole, left @ right, atol=1e-4)
     for start in range(30):
         np.testing.assert_array_equal(product(left[start:], right), whole[start:])
+
+
+def integer_product(left, packed):
+    left, out = np.ascontiguousarray(left), np.empty((len(left), 64), np.float32)
+    rounded = np.empty((len(left), left.shape[1] // BLOCK * ROUNDED), np.uint8)
+    round_input(left.ctypes.data, rounded.ctypes.data, left.size)
+    lefts, outs = (np.array([row.ctypes.data for row in array]) for array in (rounded, out))
+    for index in range(len(packed.lines)):
+        tables = (lefts.ctypes.data, outs.ctypes.data, index * 128)
+        project(packed.lines.ctypes.data, packed.bits, left.shape[1], index, *tables, len(left))
+    return out[:, : packed.columns]
+
+
+@pytest.mark.parametrize("bits", [8, 4])
+def test_an_integer_product_is_its_definition_to_the_last_bit(bits):
+    random = np.random.default_rng(0)
+    codes, left = random.integers(1 << bits, size=(96, 45), dtype=np.uint8), random.normal(size=(15, 96))
+    scales = (random.standard_normal((3, 45), np.float32).view(np.uint32) & 0xFFFF0000).view(np.float32)
+    codes[:, 0], left[0], left[1] = (1 << bits) - 1, 5, 0  # sums that overflow 16 bits, and no scale at all
+    packed = Packer().integers(codes.shape, bits, lambda piece: (codes[piece], scales[piece]))
+    left, steps = left.astype(np.float32), codes.astype(np.int64) - (1 << bits - 1)
+    expected = np.zeros((15, 45), np.float32)
+    for inputs, weights, scale in zip(np.hsplit(left, 3), np.vsplit(steps, 3), scales, strict=True):
+        largest = np.maximum(np.abs(inputs).max(1, keepdims=True), np.float32(2**-100))
+        sums = np.rint(inputs * (127 / largest)).astype(np.int64) @ weights
+        expected = (expected + sums * (largest / 127 * scale).astype(np.float64)).astype(np.float32)
+    for start in range(15):
+        np.testing.assert_array_equal(integer_product(left[start:], packed), expected[start:])
+    for index in range(45):
+        column(packed.lines.ctypes.data, 96, bits, index, (out := np.empty(96, np.float32)).ctypes.data)
+        np.testing.assert_array_equal(out, steps[:, index] * scales[:, index].repeat(BLOCK))
+    left[2, 40], left[3, 40] = np.nan, np.inf
+    assert not np.isfinite(integer_product(left[2:4], packed)).any()

@@ -64,11 +64,11 @@ def save_tiny(folder, architecture="llama", seed=0, **changes):
     return network.eval().requires_grad_(False)
 
 
-def save_adapter(folder, architecture="llama", **options):
+def save_adapter(folder, architecture="llama", sizes=None, **options):
     """Saves folder/base and folder/adapter. Returns the adapted network as PEFT runs it."""
     import peft
 
-    base = save_tiny(folder / "base", architecture)
+    base = save_tiny(folder / "base", architecture, **sizes or {})
     base.name_or_path = "../base"
     config = {
         "r": 5,

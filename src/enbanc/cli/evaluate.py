@@ -49,22 +49,22 @@ def evaluate(
     """Measure how well the blend, or a firm's own model, predicts held-out text. Lower is better."""
     if models and rosters:
         raise typer.BadParameter("give --roster or --model, not both")
-    texts = _read(documents)
+    texts = read(documents)
     if models:
         with orderly(interrupted=130), contextlib.closing(Bars()) as bars:
-            results = [_own(folder, texts, bars) for folder in models]
-        _show("Model", results)
+            results = [measure(folder, texts, bars) for folder in models]
+        show("Model", results)
         return
     client = remote.connect(url, key, ca_file, directory, admin=True, timeout_s=_TIMEOUT_S)
     typer.echo("warning: every firm of the roster will be sent this text, and it is not masked.", err=True)
     if sys.stdin.isatty() and not yes:
         typer.confirm("Send it?", abort=True, err=True)
     asked = [NewEvaluation(texts, roster) for roster in rosters or ()] or [NewEvaluation(texts)]
-    _show("Roster", [client.call("POST", "/v1/admin/evaluations", Evaluation, each) for each in asked])
+    show("Roster", [client.call("POST", "/v1/admin/evaluations", Evaluation, each) for each in asked])
     typer.echo(f"Each loss is blurred by about {NOISE}, so that no firm's own can be worked out.")
 
 
-def _read(source: Path) -> list[str]:
+def read(source: Path) -> list[str]:
     paths = files_under(source) if source.is_dir() else [source]
     documents = {path: read_document(path) for path in paths if is_document(path)}
     for path, document in documents.items():
@@ -75,7 +75,7 @@ def _read(source: Path) -> list[str]:
     return texts
 
 
-def _own(folder: Path, texts: list[str], bars: Bars) -> Evaluation:
+def measure(folder: Path, texts: list[str], bars: Bars) -> Evaluation:
     model, loss = load_model(folder), 0.0
     passages = cut(texts, load_tokenizer(folder), model.context)
     if not passages.predicted:
@@ -87,7 +87,7 @@ def _own(folder: Path, texts: list[str], bars: Bars) -> Evaluation:
     return Evaluation(model.fingerprint, passages.predicted, passages.bytes, loss / passages.predicted)
 
 
-def _show(kind: str, results: list[Evaluation]) -> None:
+def show(kind: str, results: list[Evaluation]) -> None:
     """Bits a byte can be compared between tokenizers, so the change from the first row is in those."""
     bits = [each.loss * each.tokens / each.bytes / math.log(2) for each in results]
     rows = [

@@ -16,9 +16,9 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.files import write_private
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.conditions import Conditions, Firm, firm_name, plain
+from enbanc.lab.described import describe
 from enbanc.lab.manifest import Manifest, write_json
 from enbanc.models.card import ModelError, load_tokenizer
-from enbanc.models.firms import load_model
 from enbanc.models.standins import build_standins, distilled_drafter, public_drafter, standin_tokenizer
 from enbanc.store.address import is_postgres, shown
 from enbanc.store.tables.accounts import new_key
@@ -169,17 +169,14 @@ class Home:
             seats = zip(known.members, weights, strict=True)
             weighed = tuple(Member(member.firm, weight, member.model) for member, weight in seats)
             return msgspec.structs.replace(known, members=weighed)
-        members, vocabularies, contexts = [], [], []
-        for index, weight in enumerate(weights):
-            model = load_model(self.model(index))
-            members.append(Member(firm_name(index), weight, model.fingerprint))
-            vocabularies.append(model.vocabulary)
-            contexts.append(model.context)
-            if not model.vocabulary.shares_tokens(vocabularies[0]):
+        members, models = [], describe([self.model(index) for index in range(len(weights))])
+        for index, (weight, model) in enumerate(zip(weights, models, strict=True)):
+            members.append(Member(firm_name(index), weight, model.fingerprints[0]))
+            if not model.vocabulary.shares_tokens(models[0].vocabulary):
                 first, other = self.model(0).resolve(), self.model(index).resolve()
                 raise ClusterError(f"{other} and {first} have different tokenizers, so they cannot blend")
         vocabulary = Tokenizer.from_bytes(self.tokenizer.read_bytes()).vocabulary
-        return Roster(tuple(members), vocabulary, min(contexts))
+        return Roster(tuple(members), vocabulary, min(model.context for model in models))
 
     def current_roster(self) -> Roster:
         """The store's current roster, as last mirrored."""

@@ -8,8 +8,8 @@ import msgspec
 from enbanc.config import read_toml
 from enbanc.domain.roster import Roster
 from enbanc.errors import Explained
+from enbanc.lab.described import describe
 from enbanc.lab.home import Home
-from enbanc.models.firms import load_model
 
 
 def keep_rolled_out(home: Home, firm: int, settings: Path) -> None:
@@ -26,8 +26,9 @@ def keep_rolled_out(home: Home, firm: int, settings: Path) -> None:
         if folder.match(f"firms/{own.name}/model*"):
             continue
         with contextlib.suppress(Explained, FileExistsError):
-            if (model := load_model(folder)).by_fingerprint().keys() & _seated(home):
-                link = own / f"model-{model.fingerprint}"
+            [model] = describe([folder])
+            if _seated(home).intersection(model.fingerprints):
+                link = own / f"model-{model.fingerprints[0]}"
                 if link.is_symlink() and not link.exists():
                     link.unlink()
                 link.symlink_to(folder.resolve(), target_is_directory=True)

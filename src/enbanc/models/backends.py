@@ -1,7 +1,8 @@
 """Finds the back end that reads a model folder."""
 
+import contextlib
 import importlib.metadata
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from enbanc.models.base import Model
@@ -14,15 +15,21 @@ ENTRY_POINTS = "enbanc.backends"
 Backend = Callable[[Path], Model]
 
 
-def _transformers(folder: Path) -> Model:
+@contextlib.contextmanager
+def needing_transformers(folder: Path) -> Iterator[None]:
     try:
-        from enbanc.models.hf.model import TransformersModel
-
-        return TransformersModel(folder)
+        yield
     except ModuleNotFoundError as error:
         raise ModelError(
             f"{folder} needs {error.name}: install enbanc with its `transformers` extra"
         ) from None
+
+
+def _transformers(folder: Path) -> Model:
+    with needing_transformers(folder):
+        from enbanc.models.hf.model import TransformersModel
+
+        return TransformersModel(folder)
 
 
 _BUILT_IN: dict[str, Backend] = {"ngram": NgramModel, "transformers": _transformers}

@@ -5,13 +5,13 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from enbanc.decoding.arrays import F32, I32, Batch
+from enbanc.decoding.arrays import F32, I32, Batch, Lists
 from enbanc.forest.errors import ProtocolError
-from enbanc.models.base import Model, States, Stretches
+from enbanc.models.base import Model, Saved, States, Stretches
 
 
 class _Rebanned(Model):
-    """Another model's probabilities and caches. Only the lists that `score` draws from them differ."""
+    """Another model, whose `select` is given other bans."""
 
     def __init__(self, model: Model, banned: tuple[int, ...]) -> None:
         self._model = model
@@ -25,17 +25,23 @@ class _Rebanned(Model):
     def rows(self, batch: Batch) -> Iterator[F32]:
         return self._model.rows(batch)
 
+    def select(self, batch: Batch, banned: I32) -> Lists:
+        return self._model.select(batch, banned)
+
     def read(self, handle: int, prefix: I32) -> None:
         self._model.read(handle, prefix)
 
     def forget(self, handle: int) -> None:
         self._model.forget(handle)
 
-    def save(self, handle: int, prefix: I32, start: int) -> States:
+    def save(self, handle: int, prefix: I32, start: int) -> Saved:
         return self._model.save(handle, prefix, start)
 
-    def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
+    def restore(self, handle: int, prefix: I32, states: Sequence[Saved]) -> None:
         self._model.restore(handle, prefix, states)
+
+    def extend(self, handle: int, prefix: I32, start: int, states: States) -> None:
+        self._model.extend(handle, prefix, start, states)
 
     def export(self, stretches: Stretches) -> States:
         return self._model.export(stretches)

@@ -14,6 +14,11 @@ from enbanc.jit import kernel
 
 States = NDArray[Any]
 """What a model computed for a run of tokens, such as keys and values. The first axis is the token."""
+Saved = Any
+"""States that stay in this process, in any form, such as a buffer on an accelerator.
+
+Nothing is asked of them but `len`, the slice of their first tokens, and `copy`.
+"""
 
 STRETCH = np.dtype([("handle", np.int64), ("trunk", np.int64), ("start", np.int64), ("end", np.int64)])
 """Some tokens of the session whose text begins at `trunk`."""
@@ -61,7 +66,7 @@ class Model(ABC):
     read_tokens = 16384
     """The most prompt to read in one pass."""
     thread_safe = False
-    """Whether several threads may call `score` at once."""
+    """Whether several threads may call `score` or `select` at once."""
     state_bytes = 0
     """The size of one token's row of `States`. At 0 the model has no `save`, and no prefix is shared."""
     open_tokens: int | None = None
@@ -86,7 +91,7 @@ class Model(ABC):
     def forget(self, handle: int) -> None:  # noqa: B027
         """Drop whatever is cached for `handle`."""
 
-    def save(self, handle: int, prefix: I32, start: int) -> States:
+    def save(self, handle: int, prefix: I32, start: int) -> Saved:
         """A copy of the states of `prefix[start:]`.
 
         The model first reads whatever part of `prefix` the cache of `handle` lacks.
@@ -94,7 +99,7 @@ class Model(ABC):
         """
         raise NotImplementedError
 
-    def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
+    def restore(self, handle: int, prefix: I32, states: Sequence[Saved]) -> None:
         """Make the cache of `handle` hold `prefix`, without reading it.
 
         Joined, `states` have one row for each token of `prefix`. They are shared, so must not be changed.
@@ -109,7 +114,7 @@ class Model(ABC):
         self.restore(handle, prefix, [self.save(handle, prefix[:start], 0), states] if start else [states])
 
     def export(self, stretches: Stretches) -> States:
-        """As `save`, for many sessions."""
+        """As `save`, for many sessions, and as an array that can be sent."""
         return np.concatenate([self.save(*each) for each in stretches.each()])
 
     def absorb(self, stretches: Stretches, states: States) -> None:
@@ -124,7 +129,13 @@ class Model(ABC):
         for position in range(len(batch.asks)):
             yield self.probabilities(int(batch.asks[position]["handle"]), batch.prefix(position))
 
-    def score(self, batch: Batch) -> Lists:
-        """The list that each position of a pass asks for."""
-        banned = np.array(self.vocabulary.banned, np.int32)
+    def select(self, batch: Batch, banned: I32) -> Lists:
+        """The list that each position of a pass asks for, with none of the tokens `banned`.
+
+        Override it to keep whole rows where they were computed. The result must be this one, bit for bit.
+        """
         return select_rows(self.rows(batch), batch, banned, self.vocabulary.size)
+
+    def score(self, batch: Batch) -> Lists:
+        """`select` under the bans of `vocabulary`. A roster with other bans calls only `select`."""
+        return self.select(batch, np.array(self.vocabulary.banned, np.int32))

@@ -20,6 +20,7 @@ from enbanc.domain.outline import Outline, other_conventions, other_tokens
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import STRETCH, Model, Stretches
 from enbanc.models.card import backend_of, load_tokenizer
+from enbanc.models.conformance import require_rule
 from enbanc.models.firms import load_model
 from enbanc.models.offers import offers_of
 from enbanc.models.sanity import built_in_loss
@@ -120,17 +121,16 @@ class _Bench:
             )
             cut, end = len(trunk) // 3, len(trunk) - 1
             self._pass([(longer, session)])
-            states = [model.save(longer, trunk[: cut + 1], 0)[:cut], model.save(other, trunk[:end], cut)]
-            if sum(part.nbytes for part in states) != end * model.state_bytes:
-                raise ValueError("a token's state is not of the size that `state_bytes` gives")
-            kept = [part.copy() for part in states]
+            states = [
+                model.save(longer, trunk[: cut + 1], 0)[:cut].copy(),
+                model.save(other, trunk[:end], cut),
+            ]
             self.compare(self._truth | self._pass([(longer, session)]))
             model.forget(longer)
             model.forget(other)
             model.restore(joined, trunk[:end], states)
-            self._pass([(joined, session)])
-            if not all(map(np.array_equal, states, kept)):
-                raise ValueError("saved states were changed afterwards")
+            self.compare(self._truth | self._pass([(joined, session)]))
+            self._pass([(joined, _Session(session.trunk[::-1], [()]))])  # which must leave `states` alone
             model.restore(joined, trunk[:end], states)
             sessions.append((joined, session))
         return self._pass(sessions)
@@ -143,14 +143,21 @@ class _Bench:
             self._pass([(home, session)])
             for start, end in itertools.pairwise(sorted({0, len(trunk) // 2, len(trunk)})):
                 given, taken = (np.array([(each, 0, start, end)], STRETCH) for each in (home, copy))
-                model.absorb(Stretches(trunk, taken), model.export(Stretches(trunk, given)))
+                states = model.export(Stretches(trunk, given))
+                if states.nbytes != (end - start) * model.state_bytes:
+                    raise ValueError("a token's state is not of the size that `state_bytes` gives")
+                model.absorb(Stretches(trunk, taken), states)
                 if end < len(trunk):
                     self._pass([(copy, _Session(session.trunk[:end], [(), session.trunk[:1]]))])
             model.forget(home)
             sessions.append((copy, session))
         return self._pass(sessions)
 
-    def _pass(self, sessions: Sequence[tuple[int, _Session]]) -> _Scores:
+    def by_the_rule(self) -> None:
+        require_rule(self._model, self._batch([(next(self._handles), each) for each in self._sessions]))
+
+    def _batch(self, sessions: Sequence[tuple[int, _Session]]) -> Batch:
+        """It asks for full lists."""
         tokens: list[int] = []
         places = []
         for handle, (trunk, branches) in sessions:
@@ -162,7 +169,10 @@ class _Bench:
         asks = np.zeros(len(places), ASK)
         asks[["handle", "trunk", "trunk_size", "branch", "branch_size"]] = places
         asks["k"], asks["top_p"] = self._model.vocabulary.size, UNIT
-        lists = self._model.score(Batch(np.array(tokens, np.int32), asks))
+        return Batch(np.array(tokens, np.int32), asks)
+
+    def _pass(self, sessions: Sequence[tuple[int, _Session]]) -> _Scores:
+        lists = self._model.score(self._batch(sessions))
         prefixes = (prefix for _, session in sessions for prefix in session.prefixes())
         spans = zip(prefixes, itertools.pairwise(lists.ends), strict=True)
         return {prefix: lists.entries[start:end].tobytes() for prefix, (start, end) in spans}
@@ -188,6 +198,7 @@ def check(folder: Path) -> Iterator[Finding]:
         yield _attempt("same in one batch of draft trees", lambda: bench.compare(bench.batched()))
         yield _attempt("same when read in pieces", lambda: bench.compare(bench.cut()))
         yield _attempt("same after a rollback", lambda: bench.compare(bench.rolled_back()))
+        yield _attempt("selects by the decoding rule", bench.by_the_rule)
         if model.state_bytes:
             yield _attempt("same from a shared prefix", lambda: bench.compare(bench.restored()))
             yield _attempt("same from a twin's states", lambda: bench.compare(bench.handed_over()))

@@ -11,7 +11,7 @@ from enbanc.models.base import Model
 from enbanc.models.likelihood import codes
 from enbanc.models.passages import cut
 
-_TEXT = (
+TEXT = (
     "The Tenant shall pay the rent on the first day of each month, and shall keep the premises in good "
     "repair. If any sum is not paid within fourteen days after it falls due, the Landlord may give written "
     "notice to the Tenant, and may charge interest on that sum until it is paid in full.",
@@ -47,7 +47,7 @@ class Loss(NamedTuple):
 
 
 def built_in_loss(model: Model, tokenizer: Tokenizer) -> Loss:
-    passages, found = cut(_TEXT, tokenizer, model.context), []
+    passages, found = cut(TEXT, tokenizer, model.context), []
     for passage in passages.tokens:
         found += codes(model, 0, passage, 1, len(passage))
         model.forget(0)

@@ -6,8 +6,10 @@ needed, which changes no score. Only a text that is longer than the whole budget
 
 from collections.abc import Iterator, Mapping, Sequence
 
+import numpy as np
+
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
-from enbanc.models.base import Model, States
+from enbanc.models.base import Model, Saved, States, Stretches
 
 
 class Pool:
@@ -68,8 +70,8 @@ class Pooled(Model):
         for part in self._pool.parts(batch):
             yield from self._model.rows(part)
 
-    def score(self, batch: Batch) -> Lists:
-        lists = [self._model.score(part) for part in self._pool.parts(batch)]
+    def select(self, batch: Batch, banned: I32) -> Lists:
+        lists = [self._model.select(part, banned) for part in self._pool.parts(batch)]
         return lists[0] if len(lists) == 1 else joined(lists)
 
     def read(self, handle: int, prefix: I32) -> None:
@@ -79,14 +81,29 @@ class Pooled(Model):
     def forget(self, handle: int) -> None:
         self._pool.forget(handle)
 
-    def save(self, handle: int, prefix: I32, start: int) -> States:
+    def save(self, handle: int, prefix: I32, start: int) -> Saved:
         self._pool.hold({handle: len(prefix)})
         return self._model.save(handle, prefix, start)
 
-    def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
+    def restore(self, handle: int, prefix: I32, states: Sequence[Saved]) -> None:
         self._pool.hold({handle: len(prefix)})
         self._model.restore(handle, prefix, states)
+
+    def export(self, stretches: Stretches) -> States:
+        parts = [self._model.export(each) for each in self._singly(stretches)]
+        return parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+    def absorb(self, stretches: Stretches, states: States) -> None:
+        for each in self._singly(stretches):
+            self._model.absorb(each, states[: each.size])
+            states = states[each.size :]
 
     def extend(self, handle: int, prefix: I32, start: int, states: States) -> None:
         self._pool.hold({handle: len(prefix)})
         self._model.extend(handle, prefix, start, states)
+
+    def _singly(self, stretches: Stretches) -> Iterator[Stretches]:
+        """Each has its room until the next is asked for."""
+        for at, (handle, prefix, _) in enumerate(stretches.each()):
+            self._pool.hold({handle: len(prefix)})
+            yield Stretches(stretches.tokens, stretches.rows[at : at + 1])

@@ -8,20 +8,24 @@ import torch
 
 from enbanc.decoding.arrays import I32
 from enbanc.models.base import Model
+from enbanc.models.hf.lazy import is_quantized
 from enbanc.models.hf.loading import pretrained
 
 _ROUNDING = 0.002
 """In total variation. Another order of float32 sums gives under a tenth of it."""
+_INPUT_ROUNDING = 0.2
+"""Transformers does not round the inputs of integer weights to 8 bits. For SmolLM2 that gives up to 0.09."""
 
 
 def require_as_transformers(folder: Path, model: Model, prefixes: Iterable[I32]) -> None:
     """Raise ValueError unless the next token after each prefix is as likely as Transformers makes it."""
     network = pretrained(folder, attention=None)
+    allowed = _INPUT_ROUNDING if any(map(is_quantized, network.parameters())) else _ROUNDING
     for prefix in prefixes:
         with torch.inference_mode():
             logits = network(input_ids=torch.from_numpy(prefix[None]).long(), use_cache=False).logits
         expected = logits[0, -1, : model.vocabulary.size].softmax(-1).numpy()
         distance = np.abs(model.probabilities(0, prefix) - expected).sum() / 2
         model.forget(0)
-        if not distance <= _ROUNDING:
+        if not distance <= allowed:
             raise ValueError(f"the total variation is {distance:.3f} after {len(prefix)} tokens")

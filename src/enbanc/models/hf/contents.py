@@ -15,7 +15,7 @@ from enbanc.models.errors import ModelError, read_json
 UNQUANTIZE = "save it with plain float32, float16 or bfloat16 weights"
 
 _CONFIG, _GENERATION = "config.json", "generation_config.json"
-_SINGLE, _INDEX = "model.safetensors", "model.safetensors.index.json"
+_SINGLE, INDEX = "model.safetensors", "model.safetensors.index.json"
 _ADAPTER = "adapter_model.safetensors"
 _PICKLED = "Other formats can run code when loaded: save it again with save_pretrained()"
 _QUANTIZATION_KEYS = "quantization_config", "compression_config", "quantization"
@@ -31,9 +31,9 @@ def weight_files(folder: Path) -> list[Path]:
     """The files that Transformers reads the whole weights from. Raises ModelError if there are others."""
     names = {_SINGLE}
     if not (folder / _SINGLE).exists():
-        if not (folder / _INDEX).exists():
+        if not (folder / INDEX).exists():
             raise ModelError(f"{folder} has no .safetensors weights named {_SINGLE}, nor shards. {_PICKLED}")
-        names = set(read_json(folder / _INDEX, _Index).weight_map.values())
+        names = set(read_json(folder / INDEX, _Index).weight_map.values())
     _require_no_others(folder, names)
     return [folder / name for name in sorted(names)]
 

@@ -139,11 +139,15 @@ def _frozen(item: Any) -> Any:
     return item.recipe if isinstance(item, Lazy) else item
 
 
+def is_quantized(tensor: Tensor) -> bool:
+    return isinstance(tensor, Lazy) and any(entry.form for entry in tensor.recipe.entries())
+
+
 def reader(tensor: Tensor) -> Callable[[Any], Tensor]:
     """Indexes a tensor, lazy or not, and gives an ordinary one."""
     if not isinstance(tensor, Lazy):
         return lambda index: tensor.detach()[index]
-    if any(entry.form for entry in tensor.recipe.entries()):
+    if is_quantized(tensor):
         return reader(tensor.recipe.made(Entry.content).float())
     read = tensor.recipe.reader(Entry.content)
     return lambda index: read(index).float()

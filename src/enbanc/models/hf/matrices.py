@@ -2,12 +2,14 @@
 
 import functools
 import hashlib
+from collections.abc import Iterator
 from typing import Any
 
+import torch
 from torch import Tensor
 
 from enbanc.models.hf.blocks import CODES, SCALES, Form
-from enbanc.models.hf.lazy import REORDERINGS, Entry, Lazy, pieces, reader
+from enbanc.models.hf.lazy import REORDERINGS, Entry, Lazy, is_quantized, pieces, reader
 from enbanc.models.hf.matmul import Panels
 from enbanc.models.hf.packing import Packer
 
@@ -65,11 +67,16 @@ def _form(matrix: Tensor) -> Form | None:
     return form if form and form.axis == INNER else None
 
 
+def _as_stored(tensor: Lazy) -> Iterator[Tensor]:
+    for entry in tensor.recipe.entries():
+        for suffix in (CODES, SCALES) if entry.form else ("",):
+            yield entry.mapped(suffix).view(torch.uint8)
+
+
 def digest_of(network: Any) -> bytes:
-    """Of every weight and table but the quantized ones, which only the graph's digest covers."""
+    """Of every weight and table."""
     digest = hashlib.sha256()
     for _, tensor in sorted(dict([*network.named_parameters(), *network.named_buffers()]).items()):
-        if not any(entry.form for entry in _entries(tensor)):
-            for piece in pieces(tensor):
-                digest.update(piece.contiguous().numpy())
+        for piece in _as_stored(tensor) if is_quantized(tensor) else pieces(tensor):
+            digest.update(piece.contiguous().numpy())
     return digest.digest()

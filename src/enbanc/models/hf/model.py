@@ -111,9 +111,9 @@ class TransformersModel(Model):
             tokens += max(len(slots), len(cache) - cache.computed)
         yield from self._answer(list(group.values()))
 
-    def score(self, batch: Batch) -> Lists:
+    def select(self, batch: Batch, banned: I32) -> Lists:
         """As the base class does it, but on all threads and without checking our own rows."""
-        banned, rows, parts = np.array(self.vocabulary.banned, np.int32), self.rows(batch), []
+        rows, parts = self.rows(batch), []
         for start in range(0, len(batch.asks), ROWS):
             part = Batch(batch.tokens, batch.asks[start : start + ROWS])
             parts += self._lister.draw(list(itertools.islice(rows, len(part.asks))), part, banned)

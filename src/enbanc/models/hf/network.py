@@ -56,13 +56,13 @@ def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
             f"the tokenizer in {folder} has {size} tokens, but the model only {config.vocab_size}: "
             "resize its embeddings, merge any adapter, and save it again"
         )
-    matrices = Matrices()
+    matrices, digest = Matrices(), digest_of(network)
     try:
         with ordered_sets(network) as looped:
             graph = _graph(network, size, Trace(matrices))
         with ordered_sets(network, reverse=True):
             other = _graph(network, size, Trace(matrices)).digest() if looped else None
-        return Network(graph, _context(config, folder), digest_of(network), other, matrices)
+        return Network(graph, _context(config, folder), digest, other, matrices)
     except Unsupported as error:
         raise ModelError(f"the model in {folder} uses {error}, which has no repeatable form here") from None
     except (AttributeError, RuntimeError, TypeError) as error:

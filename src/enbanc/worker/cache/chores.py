@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 import structlog
 
 from enbanc.decoding.arrays import I32
-from enbanc.models.base import Model, States
+from enbanc.models.base import Model, Saved
 
 Chore = Callable[[], None]
 
@@ -23,14 +23,14 @@ def run_chores(chores: Iterable[Chore]) -> None:
             structlog.get_logger().error("the prefix cache failed on one text", error=type(error).__name__)
 
 
-def save(model: Model, handle: int, prefix: I32, start: int) -> States:
+def save(model: Model, handle: int, prefix: I32, start: int) -> Saved:
     states = model.save(handle, prefix, start)
     if len(states) != len(prefix) - start:
         raise ValueError("`save` gave the wrong number of rows")
     return states
 
 
-def restore(model: Model, handle: int, prefix: I32, states: list[States]) -> None:
+def restore(model: Model, handle: int, prefix: I32, states: list[Saved]) -> None:
     """After a failure the handle has no cache, so half-copied states are never scored from."""
     try:
         model.restore(handle, prefix, states)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from enbanc.config import DEFAULT_CACHE_MIB, DEFAULT_CACHE_TOKENS
 from enbanc.decoding.arrays import I32
 from enbanc.forest.prefixes import Prefixes
-from enbanc.models.base import Model, States
+from enbanc.models.base import Model, Saved
 from enbanc.wire.reuse import IDLE_S
 from enbanc.worker.cache.chores import Chore, restore, save
 
@@ -37,7 +37,7 @@ class _Segment:
     size: int
     used: dict["Entry", int] = field(default_factory=dict)
     """How many of its leading tokens each entry uses. The greatest is `size`."""
-    states: States | None = None
+    states: Saved | None = None
     """Only chores touch it."""
     lost: bool = False
     """Whether the model failed to save it."""
