@@ -1,7 +1,8 @@
 """What every engine is asked to do."""
 
+import statistics
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -42,6 +43,10 @@ def cases(prompt: int) -> list[Case]:
 
 Engine = Callable[[Case], float]
 """The seconds that the case's tokens take."""
+
+
+def spread(speeds: Sequence[float]) -> str:
+    return f"{statistics.median(speeds):,.1f} ({min(speeds):,.1f} to {max(speeds):,.1f})"
 
 
 def seconds(work: Callable[[], object]) -> float:

@@ -14,10 +14,11 @@ import transformers
 
 from enbanc.errors import ConfigError
 from enbanc.lab.engines.cases import PASSES, Case
+from enbanc.models.card import load_tokenizer
 
 
 def convert(folder: Path, file: Path, precision: str) -> None:
-    """Write a Llama's weights as GGUF. It is fit only for timing: it has no tokenizer, nor rotary order."""
+    """Write a Llama's weights as GGUF. Its tokenizer is taken to be of SmolLM2's kind."""
     network = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
     config, writer = network.config, gguf.GGUFWriter(file, "llama")
     if config.model_type != "llama":
@@ -32,16 +33,30 @@ def convert(folder: Path, file: Path, precision: str) -> None:
     writer.add_head_count_kv(config.num_key_value_heads)
     writer.add_layer_norm_rms_eps(config.rms_norm_eps)
     writer.add_vocab_size(config.vocab_size)
-    writer.add_tokenizer_model("none")
+    writer.add_rope_freq_base(config.rope_parameters["rope_theta"])
+    _add_tokenizer(writer, folder, config)
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config.num_hidden_layers)
     for name, weight in network.named_parameters():
-        kind = gguf.GGMLQuantizationType[precision if weight.dim() == 2 else "F32"]
+        if name.endswith(("q_proj.weight", "k_proj.weight")):  # It rotates neighbours, and not halves.
+            weight = weight.unflatten(0, (-1, 2, config.head_dim // 2)).transpose(1, 2).flatten(0, 2)
+        wider = precision == "Q4_0" and len(weight) == config.vocab_size  # as ours is
+        kind = gguf.GGMLQuantizationType["F32" if weight.dim() == 1 else "Q8_0" if wider else precision]
         content = gguf.quantize(weight.detach().numpy(), kind)
         writer.add_tensor(names.get_name(name, try_suffixes=[".weight"]) or name, content, raw_dtype=kind)
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
     writer.write_tensors_to_file()
     writer.close()
+
+
+def _add_tokenizer(writer: gguf.GGUFWriter, folder: Path, config: transformers.PreTrainedConfig) -> None:
+    model = json.loads((folder / "tokenizer.json").read_bytes())["model"]
+    names = {token: name for name, token in model["vocab"].items()}
+    writer.add_tokenizer_model("gpt2")
+    writer.add_tokenizer_pre("smollm")
+    writer.add_token_list([names.get(token, f"<{token}>") for token in range(config.vocab_size)])
+    writer.add_token_merges([each if isinstance(each, str) else " ".join(each) for each in model["merges"]])
+    writer.add_eos_token_id(load_tokenizer(folder).vocabulary.eos)
 
 
 class LlamaCpp:

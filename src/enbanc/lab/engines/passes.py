@@ -1,7 +1,6 @@
 """Runs the engines in turn, and prints the median of each one's speed."""
 
 import os
-import statistics
 import tempfile
 from pathlib import Path
 from typing import Annotated
@@ -11,12 +10,12 @@ from rich.console import Console
 from rich.table import Table
 from typer import Option
 
-from enbanc.lab.engines.cases import Engine, cases
+from enbanc.lab.engines.cases import Engine, cases, spread
 from enbanc.lab.engines.ours import Ours
 from enbanc.lab.engines.pytorch import Transformers
 
 
-def main(
+def passes(
     folder: Annotated[Path, typer.Argument(help="A Transformers model.", exists=True)],
     llama_cpp: Annotated[
         Path | None, Option(help="Its llama-batched-bench, built natively.", exists=True)
@@ -25,7 +24,7 @@ def main(
     threads: Annotated[int, Option(min=1)] = 4,
     repeats: Annotated[int, Option(min=1)] = 3,
 ) -> None:
-    """Compare engines in tokens/s. Pin the command to as many cores as it has threads, as with taskset."""
+    """Compare passes in tokens/s. Pin the command to as many cores as it has threads, as with taskset."""
     os.environ["ENBANC_THREADS"] = str(threads)
     engines: dict[str, Engine] = {"enbanc": Ours(folder)}
     engines |= {
@@ -41,7 +40,7 @@ def main(
         for engine in engines.values():  # a first call compiles and pages in
             engine(cases(16)[0])
         for size in prompt:
-            Console(width=130).print(_measure(engines, size, repeats))
+            Console(width=150).print(_measure(engines, size, repeats))
 
 
 def _measure(engines: dict[str, Engine], prompt: int, repeats: int) -> Table:
@@ -49,12 +48,8 @@ def _measure(engines: dict[str, Engine], prompt: int, repeats: int) -> Table:
     for case in cases(prompt):
         turns = [[case.tokens / engine(case) for engine in engines.values()] for _ in range(repeats)]
         for name, speeds in zip(engines, zip(*turns, strict=True), strict=True):
-            cells[name].append(f"{statistics.median(speeds):,.0f} ({min(speeds):,.0f} to {max(speeds):,.0f})")
+            cells[name].append(spread(speeds))
     table = Table(f"Prompts of {prompt:,}", *(case.name for case in cases(prompt)), box=None)
     for name, row in cells.items():
         table.add_row(name, *row)
     return table
-
-
-if __name__ == "__main__":
-    typer.run(main)
