@@ -116,7 +116,7 @@ class Tuning:
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
 
     # How many sessions run: gateway/queue/, journal/overload.md
-    headroom: float = 1.35
+    headroom: float = 1.3
     """The mean speed that admission keeps, as a multiple of the floor, which is for the slowest."""
     bulk_share: float = 0.03
     """The share of the cluster that bulk work keeps while any lawyer is writing."""

@@ -26,6 +26,11 @@ _QUIET_S = 3.0
 """How long the lawyers must have been gone before bulk work spreads. Stopping it again has a cost."""
 _ARRIVALS = 192
 """A flood begins when one user has sent more than half of the last so many requests."""
+_CROWD_S = 15.0
+"""For this long after the lawyers were idle, all who write have come together. Holding some back would only
+move the wait from one to another, so their reading counts as spread over a whole session."""
+_LENIENCE = 0.88
+"""The share of the aim that is enough while nobody waits, so that a brief dip starts no queue."""
 _LONGEST_STEP_S = 2.0
 """Between two reviews. After a longer one the store was away, and the speed says nothing."""
 
@@ -60,7 +65,8 @@ class _Band:
     running: list[Open] = field(default_factory=list)
     """Those that take the firms' time."""
     unread: int = 0
-    """What the firms have yet to read of them."""
+    prompts: int = 0
+    """What the firms have yet to read of them, and that with what they have read."""
     started: int = 0
     """How many of the line have been told to start."""
     newcomers: Counter[str] = field(default_factory=Counter)
@@ -73,6 +79,7 @@ class _Band:
     def add(self, session: Open) -> None:
         self.running.append(session)
         self.unread += session.unread * (not session.count)
+        self.prompts += session.unread
 
 
 class Gate:
@@ -85,7 +92,7 @@ class Gate:
         self._before: dict[str, Open] = {}
         self._flooders: set[str] = set()
         self._arrivals = deque[str](maxlen=_ARRIVALS)
-        self._now = self._lawyer_at = -math.inf
+        self._now = self._lawyer_at = self._idle_at = -math.inf
 
     @property
     def waiting(self) -> int:
@@ -174,6 +181,8 @@ class Gate:
         self._learn(now, owned, readers)
         if self._lawyers.running or self._lawyers.waiting:
             self._lawyer_at = now
+        if len(self._lawyers.running) <= LEAST_SESSIONS and not self._lawyers.waiting:
+            self._idle_at = now
         stop = self._make_way()
         start = self._call(self._lawyers)
         return Moves(start + ([] if self._lawyers.waiting else self._call(self._bulk)), stop)
@@ -190,7 +199,8 @@ class Gate:
             fewest = sum(len(band.running) for band in bands) <= LEAST_SESSIONS < self._config.max_sessions
             idle = fewest and bool(self._lawyers.waiting or (self._bulk.waiting and self._is_quiet))
             unread = sum(band.unread for band in bands)
-            forecast.note_writing(len(gains), sum(gains), unread, passed_s, idle=idle)
+            if not (self._is_crowd and forecast.reading(unread) > 1 / 2):
+                forecast.note_writing(len(gains), sum(gains), unread, passed_s, idle=idle)
         gone = (before[name] for name in before.keys() - self._before.keys())
         ended = sum(self._is_quiet or self._band(x) is self._lawyers for x in gone)  # not those that gave way
         forecast.note_ends(ended, sum(gains), passed_s)
@@ -199,6 +209,10 @@ class Gate:
     def _is_quiet(self) -> bool:
         lawyers = self._lawyers
         return not (lawyers.running or lawyers.waiting or self._now < self._lawyer_at + _QUIET_S)
+
+    @property
+    def _is_crowd(self) -> bool:
+        return self._now <= self._idle_at + _CROWD_S and not self._is_quiet
 
     def _band(self, session: Open) -> _Band:
         yields = session.tier != Tier.ORDINARY or session.user in self._flooders
@@ -244,9 +258,14 @@ class Gate:
             )
         if sessions < LEAST_SESSIONS or not self._config.speed_floor:
             return True
-        aim = forecast.aim * (self._tuning.bulk_speed if band is self._bulk else 1)
-        unread = band.unread + min(session.unread, forecast.tokens_in(_MOST_OWN))
-        return (sessions + 1) * aim <= forecast.output * (1 - forecast.reading(unread))
+        aim = forecast.aim * (
+            self._tuning.bulk_speed if band is self._bulk else 1 if band.waiting else _LENIENCE
+        )
+        if self._is_crowd:
+            reading = band.prompts * forecast.token_s * aim / forecast.length
+        else:
+            reading = forecast.reading(band.unread + min(session.unread, forecast.tokens_in(_MOST_OWN)))
+        return (sessions + 1) * aim <= forecast.output * (1 - reading)
 
     def _position(self, band: _Band, ahead: int, fresh: int = 0) -> Position:
         """Behind so many of the band's line, and so many newcomers."""
