@@ -31,6 +31,8 @@ DEFAULT_CACHE_MIB = 4096
 _ADDRESS = {"kind": "address"}
 _PATH = {"kind": "path"}
 """A relative path in a file is relative to that file."""
+_ARCHIVE = {"kind": "archive"}
+"""A path or a URL."""
 _STORE = {"kind": "store"}
 _PROXY = {"kind": "proxy"}
 _MEANT_OTHERWISE = re.compile(r"[^/]*[=:]")
@@ -200,7 +202,9 @@ def read_toml(file: Path) -> dict[str, Any]:
 
 def _check(where: str, value: Any, plain: Any, meta: Meta, base: Path) -> Any:
     def settle(item: str) -> str:
-        if meta.extra == _PATH:
+        if meta.extra == _ARCHIVE and ("://" in item or not item):
+            return item
+        if meta.extra in (_PATH, _ARCHIVE):
             return str(base / os.path.expanduser(item))
         if meta.extra == _STORE:
             return _settle_store(item, base)

@@ -1,20 +1,17 @@
 """`enbanc store`: run a store node, and look after a store."""
 
 import asyncio
-import contextlib
-import signal
 import time
-from collections.abc import Coroutine, Iterator
-from datetime import datetime
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated
 
 import typer
-from rich.console import Console
-from rich.progress import Progress, SpinnerColumn, TextColumn
 
 from enbanc import log
 from enbanc.cli.node import configured, serve
+from enbanc.cli.store_options import Address, counting, moment, tidily
+from enbanc.cli.undelete import undelete
+from enbanc.replica.archive import restoring
 from enbanc.replica.archive.requests import repair_from_archive
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.health.fitness import problems
@@ -23,7 +20,8 @@ from enbanc.replica.integrity import outcomes
 from enbanc.replica.node import run
 from enbanc.store import StoreError
 from enbanc.store.address import is_replicated
-from enbanc.store.backup import backups, copying
+from enbanc.store.backup import backups
+from enbanc.store.backup.stamps import when
 from enbanc.store.integrity import repair
 from enbanc.store.integrity.inventory import Loss
 from enbanc.store.postgres.servers import parse_address
@@ -33,8 +31,6 @@ app = typer.Typer(
 )
 
 _RENEW_DAYS = 14
-_Result = TypeVar("_Result")
-_Address = Annotated[str, typer.Option("--store", envvar="ENBANC_STORE", help="The store's address.")]
 
 
 @app.command("node")
@@ -61,7 +57,7 @@ def trust(config: StoreConfig) -> None:
 
 
 @app.command()
-def status(store: _Address) -> None:
+def status(store: Address) -> None:
     """Show each store node. Exits with 1 unless all three are in service and their certificates will last."""
     if not is_replicated(store):
         raise StoreError("only the replicated store has nodes to show; for any store, see `enbanc status`")
@@ -76,10 +72,12 @@ def status(store: _Address) -> None:
         lag = f", {newest - each.position.lsn:,} bytes behind" if each.role == "standby" else ""
         archive = "no archive yet"
         if each.archive and each.archive.since:
-            archive = f"archive of {each.archive.size / 1e6:,.0f} MB since {_when(each.archive.since)}"
+            archive = f"archive of {each.archive.size / 1e6:,.0f} MB since {when(each.archive.since)}"
         typer.echo(
             f"{address}  {each.role}{lag}; certificate good for {_days_left(each):.0f} days; {archive}"
         )
+    for offsite in (each.offsite for each in heard.values() if each.offsite and each.offsite.since):
+        typer.echo(f"Off site: from {when(offsite.since)} to {when(offsite.until)}.")
     for problem in (found := problems(heard)):
         typer.echo(problem)
     if found or min(map(_days_left, heard.values())) < _RENEW_DAYS:
@@ -89,21 +87,28 @@ def status(store: _Address) -> None:
 @app.command()
 def backup(
     file: Annotated[Path, typer.Argument(help="The file to write. It holds every prompt and text.")],
-    store: _Address,
+    store: Address,
     removals_only: Annotated[
         bool, typer.Option("--removals-only", help="Leave sessions out: a small file, to take often.")
     ] = False,
 ) -> None:
     """Back up a store of either kind into one file, while it serves."""
-    with _counting() as progress:
-        _tidily(backups.back_up(store, file, removals_only=removals_only, progress=progress))
+    with counting() as progress:
+        tidily(backups.back_up(store, file, removals_only=removals_only, progress=progress))
     typer.echo(f"Wrote {file} ({file.stat().st_size / 1e6:,.1f} MB).")
 
 
 @app.command()
 def restore(
-    file: Annotated[Path, typer.Argument(help="A backup.")],
+    source: Annotated[
+        str, typer.Argument(help="A backup, the address of an off-site archive, or a store node's data_dir.")
+    ],
     store: Annotated[str, typer.Option(help="The address of an empty store of either kind.")],
+    key: Annotated[
+        Path | None,
+        typer.Option(help="The authority's folder or a store node's identity, to decrypt."),
+    ] = None,
+    at: Annotated[float | None, moment("The moment of the archive to restore, if not its last.")] = None,
     removals: Annotated[
         str | None, typer.Option(help="The old store, or its newest backup of either kind.")
     ] = None,
@@ -111,17 +116,24 @@ def restore(
         bool, typer.Option("--revive-deleted", help="Go on without --removals, and revoke every key.")
     ] = False,
 ) -> None:
-    """Restore a backup, and repeat the deletions, cancellations and revocations made since it was taken."""
-    with _counting() as progress:
-        if not (removals or revive_deleted):
+    """Restore a backup or an archive into an empty store."""
+    is_archive = "://" in source or Path(source).is_dir()
+    with counting() as progress:
+        if is_archive:
+            work = restoring.restore(source, store, key=key, at=at, removals=removals, progress=progress)
+        elif at is not None or key:
+            raise StoreError(f"--at and --key are for an archive, and {source} is no folder or bucket")
+        elif removals or revive_deleted:
+            work = backups.restore(Path(source), store, removals=removals, progress=progress)
+        else:
             raise StoreError(
                 "sessions deleted and keys revoked since the backup would come back. Name the old store or a "
                 "later backup with --removals. If there is none, pass --revive-deleted."
             )
-        done = _tidily(backups.restore(file, store, removals=removals, progress=progress))
-    typer.echo(f"Restored {done.sessions:,} sessions as of {_when(done.taken_at)}.")
-    if removals:
-        typer.echo(f"Repeat any deletion, cancellation or revocation made after {_when(done.removals_at)}.")
+        done = tidily(work)
+    typer.echo(f"Restored {done.sessions:,} sessions as of {when(done.taken_at)}.")
+    if removals or (is_archive and at is None):
+        typer.echo(f"Repeat any deletion, cancellation or revocation made after {when(done.removals_at)}.")
     else:
         typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
         typer.echo(
@@ -130,7 +142,7 @@ def restore(
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
     typer.echo(
-        f"Tell the lawyers: a term that was hidden after {_when(done.taken_at)} may be forgotten, "
+        f"Tell the lawyers: a term that was hidden after {when(done.taken_at)} may be forgotten, "
         "and a matter with no draft left has forgotten all its terms. "
         "Such a term is sent to the firms until it is hidden again."
     )
@@ -147,15 +159,18 @@ def restore(
         typer.echo(f"{name} is from before 0.3.0 and has no digest, so only its structure could be checked.")
 
 
+app.command()(undelete)
+
+
 @app.command()
-def check(store: _Address) -> None:
+def check(store: Address) -> None:
     """Look through a whole store for lost rows, while it serves. Exits with 1 if any is lost."""
-    _conclude(_tidily(repair.check(store)), "Run `enbanc store repair`.")
+    _conclude(tidily(repair.check(store)), "Run `enbanc store repair`.")
 
 
 @app.command("repair")
 def repair_(
-    store: _Address,
+    store: Address,
     copies: Annotated[
         list[str] | None,
         typer.Option("--from", help="A full backup, or the address of a copy. Give the newest first."),
@@ -170,16 +185,16 @@ def repair_(
     """
     if is_replicated(store):
         typer.echo("Waiting for the primary to check the store and search its archive.")
-        _tidily(repair_from_archive(store))
-    merges = [_tidily(repair.merge(store, copy)) for copy in [None, *(copies or ())]]
+        tidily(repair_from_archive(store))
+    merges = [tidily(repair.merge(store, copy)) for copy in [None, *(copies or ())]]
     typer.echo(f"Losses made good: {sum(each.restored for each in merges):,}.")
     missing = merges[-1].missing
     if missing and write_off:
-        for loss in _tidily(repair.write_off(store)):
+        for loss in tidily(repair.write_off(store)):
             typer.echo(f"Given up: {loss}")
         if any(loss.kind == "scopes" for loss in missing):
             typer.echo("Tell those users: a forgotten term is sent to the firms until it is hidden again.")
-        missing = _tidily(repair.check(store))
+        missing = tidily(repair.check(store))
     _conclude(missing, "Name a copy that has them with --from. If none has, give them up with --write-off.")
 
 
@@ -198,38 +213,9 @@ def move(
     store: Annotated[str, typer.Option(help="The address of the new, empty store.")],
 ) -> None:
     """Move an installation from SQLite to PostgreSQL. The old file is kept, but can no longer be served."""
-    with _counting() as progress:
-        _tidily(backups.move(origin, store, progress=progress))
+    with counting() as progress:
+        tidily(backups.move(origin, store, progress=progress))
     typer.echo("Moved. Start the gateways and coordinators on the new address; open sessions will carry on.")
-
-
-def _tidily(work: Coroutine[Any, Any, _Result]) -> _Result:
-    """Runs it so that SIGTERM and a lost terminal let it clear up, as Ctrl-C does."""
-
-    async def stoppable() -> _Result:
-        task = asyncio.create_task(work)
-        for stop in signal.SIGTERM, signal.SIGHUP:
-            if signal.getsignal(stop) != signal.SIG_IGN:  # as under nohup
-                asyncio.get_running_loop().add_signal_handler(stop, task.cancel)
-        return await task
-
-    try:
-        return asyncio.run(stoppable())
-    except asyncio.CancelledError:
-        raise StoreError("stopped by a signal before the end; run the command again") from None
-
-
-@contextlib.contextmanager
-def _counting() -> Iterator[copying.Progress]:
-    console = Console(stderr=True)
-    columns = SpinnerColumn(), TextColumn("{task.completed:,} sessions copied")
-    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as display:
-        task = display.add_task("", total=None)
-        yield lambda sessions: display.advance(task, sessions)
-
-
-def _when(moment: float) -> str:
-    return datetime.fromtimestamp(moment).astimezone().isoformat(" ", "seconds")
 
 
 def _days_left(node: Status) -> float:

@@ -49,6 +49,9 @@ def up(
             show_default="sqlite",
         ),
     ] = None,
+    restore: Annotated[
+        str | None, Option(metavar="ARCHIVE", help="First fill the empty store from this off-site archive.")
+    ] = None,
     models: flags.Models = None,
     draft_tokens: flags.DraftTokens = None,
     drafter: flags.Drafter = None,
@@ -69,6 +72,7 @@ def up(
         models=models or (),
         drafting=Drafting(draft_tokens, drafter),
         max_entries=max_entries,
+        restore=restore,
     )
     if host is not None and (conditions or options != Options()):
         raise typer.BadParameter("`enbanc prepare` has fixed the rest; give only --dir", param_hint="--host")

@@ -49,6 +49,11 @@ class Home:
         return self.root / "drafter"
 
     @property
+    def store_settings(self) -> Path:
+        """The operator's own, for every store node."""
+        return self.root / "store.toml"
+
+    @property
     def tokenizer(self) -> Path:
         return self.root / "tokenizer"
 
@@ -120,6 +125,8 @@ class Home:
                 f"{self.root} keeps its data in {shown(held)}; choose another --dir for {asked}"
             )
         store = asked or held or "sqlite"
+        if store != "postgres" and self.store_settings.exists():
+            raise ClusterError(f"{self.store_settings} is for store nodes, which need --store postgres")
         self.remember(msgspec.structs.replace(identity, store=store))
         return store
 

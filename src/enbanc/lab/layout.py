@@ -137,13 +137,15 @@ class Layout:
 
     def _replica(self, name: str) -> Config:
         require_programs()
-        return replica.StoreConfig(
-            nodes=[str(node) for node in self._of("store")],
-            index=of_role("store", self._addresses).index(name),
-            data_dir=str(self._home.node(name)),
-            identity=self.identity(name),
-            bind=self._addresses[name].listen().rpartition(":")[0],
-        )
+        fixed = {
+            "nodes": [str(node) for node in self._of("store")],
+            "index": of_role("store", self._addresses).index(name),
+            "data_dir": str(self._home.node(name)),
+            "identity": self.identity(name),
+            "bind": self._addresses[name].listen().rpartition(":")[0],
+        }
+        chosen = self._home.store_settings
+        return load(replica.StoreConfig, chosen if chosen.exists() else None, fixed)
 
     def _worker(self, name: str) -> Config:
         index, server = seat_of(name)

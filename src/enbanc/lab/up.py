@@ -1,5 +1,6 @@
 """A whole cluster on loopback, each node in its own process."""
 
+import asyncio
 import contextlib
 import os
 import re
@@ -28,9 +29,14 @@ from enbanc.lab.ports import Ports
 from enbanc.lab.supervisor import Node, Supervisor
 from enbanc.lab.topology import default_coordinators, node_names, of_role, role_of
 from enbanc.lab.warm import warming
+from enbanc.replica.archive import restoring
+from enbanc.store import StoreError, open_store
 from enbanc.store.address import is_postgres
+from enbanc.store.backup.backups import Restored
+from enbanc.store.backup.stamps import when
 
 _PATIENCE_S = 20.0
+_FOUNDING_S = 120.0
 _SERVER_UP = re.compile(r'^enbanc_server_up\{.*firm="(.*)",server="(\d+)"\} 1', re.MULTILINE)
 
 
@@ -49,6 +55,8 @@ class Options:
     models: Sequence[Path] = ()
     drafting: Drafting = field(default_factory=Drafting)
     max_entries: int = DEFAULT_MAX_ENTRIES
+    restore: str | None = None
+    """The off-site archive with which to fill the empty store first."""
 
 
 @dataclass
@@ -113,6 +121,8 @@ def running(
             supervisor = stack.enter_context(Supervisor(lock, parent))
             stores = of_role("store", names)
             supervisor.start([layout.emulator(), *layout.nodes(stores)])
+            if options.restore:
+                _restore(home, options.restore, layout.store("gateway-0"))
             keeper = stack.enter_context(Keeper(home, layout.store("gateway-0"), roster))
             supervisor.wait_for(keeper.seeded.done)
             keeper.seeded.result()
@@ -123,6 +133,16 @@ def running(
         stack.callback(cluster.path.unlink, missing_ok=True)
         cluster.publish()
         yield cluster
+
+
+def _restore(home: Home, archive: str, store: str) -> None:
+    async def restore() -> Restored:
+        with contextlib.suppress(StoreError):  # It waits for the nodes. The restore says what else is wrong.
+            await (await open_store(store, patience_s=_FOUNDING_S)).close()
+        return await restoring.restore(archive, store, key=home.root / "authority")
+
+    done = asyncio.run(restore())
+    print(f"Restored {done.sessions:,} sessions as of {when(done.taken_at)}.", file=sys.stderr)
 
 
 def _addresses(home: Home, names: Sequence[str], ports: Ports, options: Options) -> dict[str, Address]:

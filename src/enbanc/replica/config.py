@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from enbanc.config import Config, ConfigError
+from enbanc.replica.archive.location import locate
 from enbanc.wire import address
 
 NODES = 3
@@ -60,8 +61,18 @@ class StoreConfig(Config, frozen=True, kw_only=True):
         Annotated[float, Meta(ge=0.1)] | None,
         Meta(description="Gigabytes that the archive may take, if not a quarter of its disk."),
     ] = None
+    offsite: Annotated[
+        str | None,
+        Meta(
+            description="A folder or s3://HOST/BUCKET/PREFIX to ship history to.", extra={"kind": "archive"}
+        ),
+    ] = None
+    """With this, the loss of every node costs seconds of work, and not all since the last backup. It is off
+    because only the operator can name a place elsewhere. Set it in production. See journal/offsite.md."""
 
     def __post_init__(self) -> None:
+        if self.offsite is not None:
+            locate(self.offsite)
         places = [endpoint(node, port) for node in self.nodes for port in Port]
         if len(set(places)) < len(places) or not all(
             0 < address.split(node)[1] <= 65536 - PORTS for node in self.nodes

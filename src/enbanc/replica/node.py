@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from enbanc.replica.archive.archiver import Archiver
 from enbanc.replica.archive.repairer import Repairer
+from enbanc.replica.archive.shipper import Shipper
 from enbanc.replica.config import NODES, Port, StoreConfig
 from enbanc.replica.election.etcd import Etcd, EtcdError, OtherNodes
 from enbanc.replica.election.member import Estranged, Member
@@ -180,13 +181,15 @@ class Node:
             self._stray_seats = 0
 
     async def _serve(self, etcd: Process, recovery: Awaitable[Process] | None) -> None:
+        offsite = self._config.offsite
         member = Member(self._config, self._disk, self._etcd, self._peers)
         keeper = Keeper(self._config, self._bind, self._disk, member, etcd)
         archiver = Archiver(self._config, self._disk, member, self._peers)
         repairer = Repairer(self._config, self._disk, member, archiver)
+        shipper = Shipper(self._config, offsite, self._disk, member, archiver) if offsite else None
 
         def serving() -> Status:
-            status = replace(member.status(), archive=repairer.state)
+            status = replace(member.status(), archive=repairer.state, offsite=shipper and shipper.state)
             return replace(status, role="copying") if keeper.copying else status
 
         self._serving = serving
@@ -197,6 +200,8 @@ class Node:
             tasks.create_task(keeper.inspect())
             tasks.create_task(archiver.run())
             tasks.create_task(repairer.run())
+            if shipper:
+                tasks.create_task(shipper.run())
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))
             while etcd.poll() is None:
                 self._shun_old_nodes()

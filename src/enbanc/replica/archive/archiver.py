@@ -8,14 +8,16 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 import structlog
 
 from enbanc.replica.archive import mirror
 from enbanc.replica.archive.catalog import BACKUPS, MANIFEST, Backup, Catalog
-from enbanc.replica.archive.repository import NoRoom, Repository
+from enbanc.replica.archive.failures import Failures, NoRoom
+from enbanc.replica.archive.repository import Repository
 from enbanc.replica.archive.state import ArchiveState
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
@@ -54,8 +56,8 @@ class Archiver:
         self._peers = peers
         self._held = Catalog([], {}, {})
         self._usable: list[Backup] = []
-        self._failures: dict[str, list[str]] = {}
-        """For each kind of work, why it has failed since it last succeeded."""
+        self._failures = Failures()
+        self.attempt, self.forgive = self._failures.attempt, self._failures.forgive
         self._lock = asyncio.Lock()
         self._open = False
         """Whether the last update worked. Otherwise the repository's folder may have to be made."""
@@ -66,12 +68,11 @@ class Archiver:
 
     @property
     def state(self) -> ArchiveState:
-        """One failure is none, since an election interrupts whatever runs."""
         return ArchiveState(
             since=self._usable[0].began_at if self._usable else 0.0,
             newest=self._held.backups[-1].label if self._held.backups else "",
             size=self._held.size,
-            failure=next((causes[-1] for causes in self._failures.values() if len(causes) > 1), ""),
+            failure=self._failures.lasting,
         )
 
     @property
@@ -81,10 +82,15 @@ class Archiver:
             return None
         return Place(self._disk.timelines.history(reading.timeline), reading.lsn)
 
+    @property
+    def not_before(self) -> float:
+        """A backup that began earlier is too old to keep."""
+        return time.time() + _SURVEY_S - self._config.archive_days * _DAY_S
+
     async def run(self) -> NoReturn:
         seen, surveyed_at = None, -math.inf
         while True:
-            await asyncio.sleep(_RETRY_S if self._failures.get("archiving") else _TURN_S)
+            await asyncio.sleep(_RETRY_S if "archiving" in self._failures else _TURN_S)
             reading = self._member.reading
             if not reading or self._member.duty() == "slow standby":  # its disk is needed for commits
                 continue
@@ -96,23 +102,9 @@ class Archiver:
                     await self.update(survey=survey)
                     seen, surveyed_at = now, time.monotonic() if survey else surveyed_at
 
-    @contextlib.contextmanager
-    def attempt(self, work: str) -> Iterator[None]:
-        """Turns a failure into a line of the log and of the status."""
-        try:
-            yield
-        except Exception as error:  # Whatever it is, the node must go on.
-            cause = str(error) if isinstance(error, NoRoom) else f"{work} fails, and its log says why"
-            earlier = self._failures.get(work, [])
-            if earlier != [cause, cause]:
-                log.warning("the archive is failing", work=work, reason=str(error) or repr(error))
-            self._failures[work] = [*earlier[-1:], cause]
-        else:
-            self.forgive(work)
-
-    def forgive(self, *works: str) -> None:
-        for work in works:
-            self._failures.pop(work, None)
+    async def recall(self, file: Path) -> bool:
+        """Writes the file of log with that name there, if this archive has it."""
+        return file.name in self._held.log and await self.repository.get(file)
 
     @contextlib.asynccontextmanager
     async def holding(self) -> AsyncIterator[Catalog]:
@@ -155,15 +147,13 @@ class Archiver:
             self._held = await repository.catalog()
             await self._make_room(self._held.backups[-1].size if self._held.backups else database_size)
             self._in_use, self._first = True, self._in_service().lsn
-        backup = asyncio.create_task(repository.back_up())
+
+        async def require_room() -> None:
+            repository.require_room(await repository.catalog(), 0)
+
         try:
-            while not backup.done():
-                repository.require_room(await repository.catalog(), 0)
-                await asyncio.wait([backup], timeout=_TURN_S)
-            backup.result()
+            await repository.back_up(require_room)
         finally:
-            backup.cancel()
-            await asyncio.gather(backup, return_exceptions=True)
             self._in_use = False
             await repository.discard_unfinished()
         log.info("backed up into the archive")
@@ -207,8 +197,7 @@ class Archiver:
         )
 
     def _worth_keeping(self, known: Catalog) -> list[Backup]:
-        not_before = time.time() + _SURVEY_S - self._config.archive_days * _DAY_S
-        return known.worth_keeping(not_before, self.repository.capacity(self._held) - 2 * SEGMENT)
+        return known.worth_keeping(self.not_before, self.repository.capacity(self._held) - 2 * SEGMENT)
 
     async def _expire(self, known: Catalog) -> None:
         """`known` may include backups that are about to be fetched."""

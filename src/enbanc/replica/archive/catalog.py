@@ -29,6 +29,8 @@ class Backup(NamedTuple):
     size: int
     """In the repository."""
     restored_size: int
+    ended_by: float = 0.0
+    """The first moment that it is sure to be restorable to."""
 
 
 class Catalog(NamedTuple):
@@ -108,4 +110,5 @@ def _listed(info: str) -> Iterator[Backup]:
             began_at=facts["backup-timestamp-start"],
             size=facts["backup-info-repo-size"],
             restored_size=facts["backup-info-size"],
+            ended_by=facts["backup-timestamp-stop"] + 1,
         )

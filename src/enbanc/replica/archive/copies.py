@@ -5,11 +5,15 @@ import contextlib
 import shutil
 import signal
 from collections.abc import AsyncIterator
+from pathlib import Path
 
+from enbanc.replica.archive.backrest import spare
 from enbanc.replica.archive.catalog import Backup
-from enbanc.replica.archive.repository import NoRoom, Repository
+from enbanc.replica.archive.failures import NoRoom
+from enbanc.replica.archive.repository import Repository
 from enbanc.replica.postgres.disk import Disk
-from enbanc.replica.postgres.programs import Process, ProgramFailed
+from enbanc.replica.postgres.installed import postgres_for
+from enbanc.replica.postgres.programs import Process, ProgramFailed, Programs
 from enbanc.store.database import Database, closing
 from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, connect
@@ -39,17 +43,21 @@ class _Local(Nodes):
     async def dial(self, node: str) -> Connection:
         return await connect(host=node, port=_PORT, user="enbanc", password="", database="enbanc", ssl=False)
 
+    async def answers(self, node: str) -> bool:
+        with contextlib.suppress(*LOST):
+            (await self.dial(node)).terminate()
+            return True
+        return False
+
 
 class Copies:
-    """One at a time, each made from the files of the last. It trusts whoever opens its private socket."""
+    """One at a time, each made from the files of the last."""
 
     def __init__(self, repository: Repository, disk: Disk, timeline: int) -> None:
         self._repository = repository
         self._disk = disk
         self._timeline = timeline
         self._folder = disk.run / "restored"
-        self._output = disk.run / "restored.log"
-        self._local = _Local([str(disk.scratch)])
 
     @contextlib.asynccontextmanager
     async def at(self, backup: Backup, lsn: int) -> AsyncIterator[Database]:
@@ -57,35 +65,38 @@ class Copies:
             raise NoRoom(_NO_ROOM)
         (self._folder / "postmaster.pid").unlink(missing_ok=True)
         await self._repository.restore(backup, self._timeline, lsn, self._folder)
-        server = self._start()
-        try:
-            await self._opened(server)
-            async with closing(PostgresDatabase(self._local, few=True)) as database:
-                yield database
-        finally:
-            server.send_signal(signal.SIGQUIT)
-            while server.poll() is None:  # noqa: ASYNC110
-                await asyncio.sleep(_POLL_S)
+        async with serving(self._disk.programs, self._folder, self._disk.scratch) as database:
+            yield database
 
     async def discard(self) -> None:
         await asyncio.to_thread(shutil.rmtree, self._folder, ignore_errors=True)
 
-    def _start(self) -> Process:
-        disk = self._disk
-        access = disk.write(disk.scratch / "restored.conf", "local enbanc enbanc trust\n")
-        settings = _SETTINGS | {"hba_file": access, "unix_socket_directories": f'"{disk.scratch}"'}
-        options = [f"--{name}={value}" for name, value in settings.items()]
-        with self._output.open("wb") as output:
-            postgres = disk.programs.postgres / "postgres"
-            return disk.programs.start(postgres, "-D", self._folder, *options, output=output.fileno())
 
-    async def _opened(self, server: Process) -> None:
-        while server.poll() is None:
-            if self._repository.spare < 0:
+@contextlib.asynccontextmanager
+async def serving(programs: Programs, folder: Path, sockets: Path) -> AsyncIterator[Database]:
+    """A restored folder, once it has replayed its log. It trusts whoever can enter `sockets`."""
+    output, local = folder.with_suffix(".log"), _Local([str(sockets)])
+    server = _start(programs, folder, sockets, output)
+    try:
+        while not await local.answers(str(sockets)):
+            if spare(folder) < 0:
                 raise NoRoom(_NO_ROOM)
-            with contextlib.suppress(*LOST):
-                (await self._local.dial(str(self._disk.scratch))).terminate()
-                return
+            if server.poll() is not None:
+                lines = (await asyncio.to_thread(output.read_text, errors="replace")).splitlines()
+                raise ProgramFailed(" ".join(x for x in lines if "the database system" not in x)[-1000:])
             await asyncio.sleep(_POLL_S)
-        lines = (await asyncio.to_thread(self._output.read_text, errors="replace")).splitlines()
-        raise ProgramFailed(" ".join(line for line in lines if "the database system" not in line)[-1000:])
+        async with closing(PostgresDatabase(local, few=True)) as database:
+            yield database
+    finally:
+        server.send_signal(signal.SIGQUIT)
+        while server.poll() is None:  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_S)
+
+
+def _start(programs: Programs, folder: Path, sockets: Path, output: Path) -> Process:
+    (access := sockets / "restored.conf").write_text("local enbanc enbanc trust\n")
+    programs.hand_over(access)
+    settings = _SETTINGS | {"hba_file": access, "unix_socket_directories": f'"{sockets}"'}
+    options = [f"--{name}={value}" for name, value in settings.items()]
+    with output.open("wb") as log:
+        return programs.start(postgres_for(folder) / "postgres", "-D", folder, *options, output=log.fileno())

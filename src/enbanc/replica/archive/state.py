@@ -1,6 +1,9 @@
-"""What a node says of its archive."""
+"""What a node says of its archive, and of the one off site."""
 
 import msgspec
+
+MOST_BEHIND_S = 10.0
+"""What the loss of every node may cost."""
 
 
 class ArchiveState(msgspec.Struct, frozen=True, kw_only=True):
@@ -26,3 +29,22 @@ class ArchiveState(msgspec.Struct, frozen=True, kw_only=True):
             ),
         }
         return [sentence for sentence, holds in found.items() if holds]
+
+
+class OffsiteState(msgspec.Struct, frozen=True, kw_only=True):
+    failure: str = ""
+    shipping: bool = False
+    """Only the primary does, and knows the rest."""
+    since: float = 0.0
+    """The earliest moment that it can restore, or 0 if there is none yet."""
+    until: float = 0.0
+    """It has every commit before this moment."""
+    behind_s: float = 0.0
+
+    def problems(self, node: str) -> list[str]:
+        found = [f"The off-site archive is failing on {node}: {self.failure}."] * bool(self.failure)
+        if self.shipping and not self.since:
+            found.append("The off-site archive is not known to hold a backup of this store yet.")
+        elif self.behind_s > MOST_BEHIND_S:
+            found.append(f"The off-site archive is over {MOST_BEHIND_S:g} s behind.")
+        return found

@@ -99,6 +99,10 @@ def problems(statuses: Statuses) -> list[str]:
         effects.append("Nothing can be saved without a primary and a standby.")
     for node, status in sorted(statuses.items()):
         effects += status.archive.problems(member_name(node)) if status.archive else []
+        if status.offsite:
+            effects += status.offsite.problems(member_name(node))
+        elif status.archive and any(other.offsite for other in statuses.values()):
+            effects.append(f"{member_name(node)} lacks the setting offsite, so as primary it ships nothing.")
     return causes + effects
 
 

@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 from cryptography import x509
 
-from enbanc.replica.archive.state import ArchiveState
+from enbanc.replica.archive.state import ArchiveState, OffsiteState
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.election.rules import EMPTY, Position, Vote
 from enbanc.replica.health.pulse import DiskState
@@ -77,6 +77,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     grant: tuple[str, str] | None = None
     """That certificate's name, and its grant in hexadecimal."""
     archive: ArchiveState | None = None
+    offsite: OffsiteState | None = None
 
     @property
     def too_old(self) -> bool:

@@ -7,7 +7,7 @@ import os
 import pwd
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import psutil
@@ -31,8 +31,9 @@ _TETHER = f"trap '' HUP INT TERM; read line; {_END_POSTMASTER} kill -s KILL 0"
 class ProgramFailed(Exception):
     """A program ended with an error, which the message quotes."""
 
-    def __init__(self, message: str, output: str = "") -> None:
+    def __init__(self, message: str, output: str = "", status: int = 0) -> None:
         super().__init__(message)
+        self.status = status
         self.output = output
         """All of it, since the message has only its end."""
 
@@ -40,10 +41,11 @@ class ProgramFailed(Exception):
 class Programs:
     """The node's children. It adopts their orphans too, so that the whole node is one process tree."""
 
-    def __init__(self, folder: Path, postgres_data: Path) -> None:
+    def __init__(self, folder: Path, postgres_data: Path, needed: Sequence[Path] = ()) -> None:
         self.etcd = require_programs()
         self.postgres = postgres_for(postgres_data)
         self._folder = folder
+        self._needed = folder.parent, self.postgres, self.etcd, *needed
         self._user = _unprivileged_user() if os.geteuid() == 0 else None
         self._prefix = self._dropping_root(self._user) if self._user else []
         self._known: dict[int, Process] = {}
@@ -61,6 +63,11 @@ class Programs:
         if self._user:
             owner = f"{self._user.pw_uid}:{self._user.pw_gid}"
             subprocess.run(["chown", "-R", owner, path], capture_output=True, check=False)
+
+    def hand_over_empty(self, folder: Path) -> None:
+        """A folder that the operator named, unless it holds anything of hers."""
+        if self._user and not any(folder.iterdir()):
+            self.hand_over(folder)
 
     def start(self, *command: str | Path, env: Mapping[str, str] = {}, output: int | None = None) -> Process:
         inherited = {k: v for k, v in os.environ.items() if not k.startswith(("PG", "ETCD_", "PATRONI_"))}
@@ -89,7 +96,8 @@ class Programs:
             output.seek(0)
             text = output.read().decode(errors="replace").strip()
         if process.returncode:
-            raise ProgramFailed(f"{Path(command[0]).name} failed: {text[-1000:] or 'see above'}", text)
+            message = f"{Path(command[0]).name} failed: {text[-1000:] or 'see above'}"
+            raise ProgramFailed(message, text, process.returncode)
         return text
 
     def kill_started(self, *, sparing: Process | None = None) -> None:
@@ -123,7 +131,7 @@ class Programs:
             [*plain, f"--inh-caps=+{cap}", f"--ambient-caps=+{cap}", "--securebits=+no_setuid_fixup"]
             for cap in ("dac_read_search", "dac_override")
         ]
-        needed = map(str, [self._folder.parent, self.postgres, self.etcd])
+        needed = map(str, self._needed)
         trial = [sys.executable, "-c", "import os, sys, patroni; [*map(os.stat, sys.argv[1:])]", *needed]
         for prefix in choices:
             with contextlib.suppress(OSError, subprocess.CalledProcessError):

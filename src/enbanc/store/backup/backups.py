@@ -78,12 +78,12 @@ class Source(NamedTuple):
     sealed: bool
 
 
-def _unwatched(sessions: int) -> None:
+def unwatched(sessions: int) -> None:
     pass
 
 
 async def back_up(
-    address: str, file: Path, *, removals_only: bool = False, progress: Progress = _unwatched
+    address: str, file: Path, *, removals_only: bool = False, progress: Progress = unwatched
 ) -> None:
     """Writes one moment of a store that serves to `file`, atomically. It replaces only an older backup.
 
@@ -174,17 +174,30 @@ async def _take(
 
 
 async def restore(
-    file: Path, address: str, *, removals: str | None, progress: Progress = _unwatched
+    file: Path, address: str, *, removals: str | None, progress: Progress = unwatched
 ) -> Restored:
     """Fills an empty store from a backup, then repeats the deletions, cancellations and revocations since.
 
     `removals` knows them: it is the old store, or any later backup of it. With none, every key is revoked.
     """
-    async with contextlib.AsyncExitStack() as stack:
-        tables, knows_all = layout(MIGRATIONS), False
-        later = backup = await stack.enter_async_context(checked(file))
+    async with checked(file) as backup:
         if backup.stamp.closed not in (FULL, MOVED):
             raise StoreError(f"{file} is not a full backup from `enbanc store backup`")
+        return await restore_from(backup, str(file), address, removals=removals, progress=progress)
+
+
+async def restore_from(
+    backup: Source,
+    file: str,
+    address: str,
+    *,
+    removals: str | None,
+    progress: Progress,
+    is_latest: bool = False,
+) -> Restored:
+    """`file` names the backup in messages. One that `is_latest` needs no `removals` to keep its keys."""
+    async with contextlib.AsyncExitStack() as stack:
+        tables, knows_all, later = layout(MIGRATIONS), False, backup
         if removals:
             later = await stack.enter_async_context(checked(removals))
             knows_all = await _knows_all(later, backup, shown(removals), file)
@@ -195,7 +208,7 @@ async def restore(
         await refer_all_again(target)
         if removals:
             await copying.repeat_removals(later.database, target, tables)
-        else:
+        elif not is_latest:
             await target.transact(*revocation("TRUE"))
         if not (backup.stamp.counts and later.stamp.inherits_all_of(backup.stamp)):
             await copying.place_deletions(backup.database, target, tables, is_early=not backup.stamp.counts)
@@ -235,7 +248,7 @@ async def restore(
     )
 
 
-async def move(origin: str, address: str, *, progress: Progress = _unwatched) -> None:
+async def move(origin: str, address: str, *, progress: Progress = unwatched) -> None:
     """Moves a SQLite store into an empty one. The old file takes no write once the copy has begun."""
     if (path := sqlite_path(origin)) is None:
         raise StoreError("only a SQLite store can be moved; back any other up and restore it")
@@ -271,7 +284,7 @@ def _in_use(stamp: Stamp, address: str) -> Stamp:
     return stamp
 
 
-async def _knows_all(later: Source, backup: Source, name: str, file: Path) -> bool:
+async def _knows_all(later: Source, backup: Source, name: str, file: str) -> bool:
     """Whether `later` went on from all that the backup holds. Raises if it cannot tell of later removals."""
     new, old = later.stamp, backup.stamp
     if new.closed and new.closed not in (FULL, REMOVALS, MOVING, MOVED):
@@ -369,17 +382,23 @@ async def _existing(address: str | Path) -> AsyncIterator[Reader]:
 
 @contextlib.asynccontextmanager
 async def checked(address: str | Path) -> AsyncIterator[Source]:
-    """A store or a backup that is not damaged. One with an older schema is copied, and the copy migrated."""
+    """A store or a backup that is not damaged."""
     path = sqlite_path(address)
     sealed = bool(path and await _is_closed(path) and await asyncio.to_thread(seal.check, path))
+    async with _existing(address) as database, migrated(database) as source:
+        yield source._replace(sealed=sealed)
+
+
+@contextlib.asynccontextmanager
+async def migrated(database: Reader) -> AsyncIterator[Source]:
+    """One with an older schema is copied, and the copy migrated."""
     async with contextlib.AsyncExitStack() as stack:
-        database = await stack.enter_async_context(_existing(address))
         migrations, stamp = await _migrations_of(database), await stamp_of(database)
         if len(migrations) < len(MIGRATIONS):
             draft = stack.enter_context(draft_beside(Path(tempfile.gettempdir(), "enbanc")))
             copy = await stack.enter_async_context(closing(connect(draft)))
             await migrate(copy, migrations)
-            await copying.copy_all(database, copy, layout(migrations), _unwatched)
+            await copying.copy_all(database, copy, layout(migrations), unwatched)
             await migrate(copy, MIGRATIONS)
             database = copy
-        yield Source(database, stamp, sealed)
+        yield Source(database, stamp, sealed=False)

@@ -62,6 +62,8 @@ async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
         after = ""
         while rows := await backup.read(select, after):
             ids = [name for (name,) in rows if not (kind is ENDINGS and name in remembered)]
+            if kind.table == "tombstones":
+                ids = await _never_lifted(later, backup, ids)
             if not await _has_all(later, kind, ids):
                 return kind.name
             after = rows[-1][0]
@@ -133,6 +135,16 @@ async def _revoked(database: Reader, authority: bytes | None) -> set[int]:
         with contextlib.suppress(ValueError):
             return revoked_grants(listing, x509.load_pem_x509_certificate(authority))
     return set()
+
+
+async def _never_lifted(later: Reader, backup: Reader, tombstones: list[str]) -> list[str]:
+    if "undeletions" not in await table_names(later):
+        return tombstones
+    sql = "SELECT id, deleted_at FROM {} WHERE id IN (SELECT id FROM {{batch}})"
+    batch = Batch("id TEXT", [(name,) for name in tombstones])
+    lifted = {tuple(row) for row in await later.read(sql.format("undeletions"), batch=batch)}
+    held = await backup.read(sql.format("tombstones"), batch=batch) if lifted else ()
+    return list({*tombstones} - {row[0] for row in held if tuple(row) in lifted})
 
 
 async def _has_all(database: Reader, kind: Kind, ids: Sequence[str]) -> bool:

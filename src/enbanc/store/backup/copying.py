@@ -23,6 +23,7 @@ Endings = dict[str, tuple[str, str | None]]
 
 IN_A_RECORD = {
     "tombstones": ("id", "number", "deleted_at", "once"),
+    "undeletions": ("id", "deleted_at"),
     "users": ("id", "name", "firm", "admin", "email", "issuer"),
     "keys": ("id", "user_id", "created_at", "revoked_at", "origin", "expires_at"),
     "rosters": ("id", "adopted", "created_at", "retired_at", "content"),
@@ -101,6 +102,7 @@ async def repeat_removals(later: Reader, target: Database, tables: Layout) -> No
     """Applies what every later state knows, a record of removals included."""
     endings = await lost_endings(target) | await lost_endings(later)
     await _copy(later, target, tables["tombstones"])
+    await _copy(later, target, tables["undeletions"])
     await _copy(later, target, tables["users"], overrule=tables["users"].columns)
     await _copy(later, target, tables["keys"])
     await target.write(

@@ -45,14 +45,20 @@ class Filling:
         """Changes nothing unless the store is empty, or an earlier run has not finished with it."""
         self._mark = b"%s (run %s%s" % (FILLING, secrets.token_hex(8).encode(), fence.ending(move))
         vacant = Statement(_VACANT, (FILLING,), guard=True)
+        await self.require_vacant()
+        await migrate(self._database, migrations)
+        mark = Statement(_PUT, (CLOSED, self._mark))
+        if not await self._database.transact(vacant, mark, lock=fence.FILLING_LOCK):
+            raise self._occupied()
+        await copying.clear(self, layout(migrations))
+
+    async def require_vacant(self) -> None:
         tables = await table_names(self._database) - {"migrations"}
-        if not tables or ("documents" in tables and await self.read(_VACANT, FILLING)):
-            await migrate(self._database, migrations)
-            if await self._database.transact(
-                vacant, Statement(_PUT, (CLOSED, self._mark)), lock=fence.FILLING_LOCK
-            ):
-                return await copying.clear(self, layout(migrations))
-        raise StoreError(f"{self._address} is not empty; nothing was changed")
+        if tables and not ("documents" in tables and await self.read(_VACANT, FILLING)):
+            raise self._occupied()
+
+    def _occupied(self) -> StoreError:
+        return StoreError(f"{self._address} is not empty; nothing was changed")
 
     async def awaits(self, move: bytes) -> bool:
         """Whether this very move has left it unfinished. One from before 0.3.0 has an empty id."""

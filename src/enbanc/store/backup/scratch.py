@@ -32,6 +32,15 @@ def draft_beside(file: Path) -> Iterator[Path]:
         yield Path(own, _DRAFT)
 
 
+@contextlib.contextmanager
+def draft_folder(parent: Path) -> Iterator[Path]:
+    """The same for a database that is a folder."""
+    with draft_beside(parent / "enbanc") as draft:
+        draft.with_name(f"{_DRAFT}-lock").touch()
+        draft.mkdir()
+        yield draft
+
+
 @contextlib.asynccontextmanager
 async def sole_replacer(file: Path) -> AsyncIterator[None]:
     """It has a lock of its own, since whoever started the backup may hold one on the file or its folder."""

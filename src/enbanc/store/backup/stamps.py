@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from datetime import datetime
 from typing import NamedTuple
 
 import msgspec
@@ -67,6 +68,10 @@ class Stamp(NamedTuple):
             ancestor.taken_at <= fork.taken_at and _reach(fork.counts, ancestor.counts)
             for fork in self.lineage[len(ancestor.lineage) :]
         )
+
+
+def when(moment: float) -> str:
+    return datetime.fromtimestamp(moment).astimezone().isoformat(" ", "seconds")
 
 
 def _reach(counts: list[int], earlier: list[int]) -> bool:

@@ -20,6 +20,7 @@ from enbanc.store.migrations import (
     sign_in,
     strokes,
     terms,
+    undeleting,
 )
 
 MIGRATIONS: Sequence[Migration] = (
@@ -29,6 +30,6 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
-    (*scopes.STEPS, *inventory.STEPS, *checksums.STEPS, *queue.STEPS),
+    (*scopes.STEPS, *inventory.STEPS, *checksums.STEPS, *queue.STEPS, *undeleting.STEPS),
     # The next one goes above this line.
 )

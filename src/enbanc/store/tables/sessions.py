@@ -110,7 +110,7 @@ class Sessions:
             guard=True,
         )
         changes = terms.referring(session_id, new.user, scopes, conditions.change)
-        if await self._database.transact(insert, *changes, lock=_lock(session_id, new.user, scopes, once)):
+        if await self._database.transact(insert, *changes, lock=lock_for(session_id, new.user, scopes, once)):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
         proofs = lost_row("sessions"), lost_row("sessions", "$2", by="once")
@@ -133,7 +133,7 @@ class Sessions:
 
     async def bar(self, session: str, new: NewSession, change: terms.Change | None) -> None:
         """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
-        now, lock = time.time(), _lock(session, new.user, scopes_of(new, change), None)
+        now, lock = time.time(), lock_for(session, new.user, scopes_of(new, change), None)
         sql = f"""INSERT INTO tombstones (id, number, deleted_at)
                  SELECT $1, 0, $2
                  WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1)
@@ -246,26 +246,28 @@ class Sessions:
                 FROM inventory WHERE kind = 'sessions' AND {same("id", "$1")} ON CONFLICT DO NOTHING""",
             *(session, time.time()),
         )
+        await self._database.write(f"DELETE FROM expiries WHERE {same('id', '$1')}", session)
         return await self.deleted_at(session) is not None
 
     async def delete_older(self, minute: int, *, limit: int = 200) -> int:
         """Erases up to `limit` ended sessions that began before this minute of uptime, and says how many."""
         return await self._erase(
             "minute < $1 AND minute + 0 < $1 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $2",
-            minute,
-            limit,
+            *(minute, limit),
+            expired=True,
         )
 
-    async def _erase(self, where: str, *arguments: Value) -> int:
+    async def _erase(self, where: str, *arguments: Value, expired: bool = False) -> int:
         found = await self._database.read(
             f"SELECT id, user_id, scopes, once FROM sessions WHERE {where}", *arguments
         )
         groups: defaultdict[str, list[str]] = defaultdict(list)
         for row in found:
-            groups[_lock(*row)].append(row[0])
+            groups[lock_for(*row)].append(row[0])
         erased = 0
         for lock, sessions in groups.items():
-            erased += len((await self._database.transact(*_burying(sessions), lock=lock) or [()])[-1])
+            writes = [Statement(_EXPIRING, batch=_ids(sessions))] * expired + _burying(sessions)
+            erased += len((await self._database.transact(*writes, lock=lock) or [()])[-1])
         return erased
 
     async def deleted_at(self, session: str) -> float | None:
@@ -341,7 +343,7 @@ def scopes_of(new: NewSession, change: terms.Change | None) -> list[str]:
     return list(change.revisions) if change else [terms.matter_key(new.matter)] if new.matter else []
 
 
-def _lock(session: str, user: str, scopes: Sequence[str], once: bytes | None) -> str:
+def lock_for(session: str, user: str, scopes: Sequence[str], once: bytes | None) -> str:
     """Keeps a session's deletion apart from any write that would make it, or that would keep its scopes."""
     return terms.lock_of(user) if scopes else once.hex() if once else session
 
@@ -354,6 +356,8 @@ def _burying(sessions: Sequence[str]) -> list[Statement]:
     return [Statement(sql, (time.time(),), _ids(sessions))]
 
 
+_EXPIRING = """INSERT INTO expiries SELECT id FROM sessions WHERE id IN (SELECT id FROM {batch})
+               ON CONFLICT DO NOTHING"""
 _UNBARRED = """(NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1) AND (CAST($3 AS BIGINT) IS NULL
                OR $3 >= (SELECT count(*) FROM tombstones WHERE once = $2 AND once IS NOT NULL)))"""
 _KEY_VALID = """(CAST($4 AS TEXT) IS NULL OR EXISTS (SELECT 1 FROM keys WHERE id = $4 AND revoked_at IS NULL

@@ -13,6 +13,8 @@ from pathlib import Path
 from typing import Self
 
 from cryptography import x509
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from enbanc.errors import ConfigError
 from enbanc.files import write_private
@@ -22,7 +24,7 @@ from enbanc.wire.identity.kit import Kit
 
 NODE_DAYS = 365
 KIT_DAYS = 14
-_ROOT = "root.pem"
+_ROOT, _ARCHIVE_KEY = "root.pem", "archive.key"
 
 
 class Authority:
@@ -51,6 +53,8 @@ class Authority:
         files = {TRUST: self._root.pem(), REVOCATIONS: self.revocations(), KEY: key, CERTIFICATE: certificate}
         if role == Role.COORDINATOR:
             files = {FIRMS_ROOT: self._firms.secret_pem(), **files}
+        if role == Role.STORE:
+            files = {_ARCHIVE_KEY: self.archive_key().encode(), **files}
         for file, content in files.items():
             write_private(folder / file, content)
         return folder
@@ -61,9 +65,15 @@ class Authority:
             certificate = x509.load_pem_x509_certificate((folder / CERTIFICATE).read_bytes())
             identity = Identity.of(certificate)
             good = identity.expires_at > time.time() + 30 * 86400 and covers(certificate, hosts)
+            good &= role != Role.STORE or (folder / _ARCHIVE_KEY).exists()
             if good or identity.grant in self.revoked():
                 return folder
         return self.issue(role, name, folder, hosts=hosts)
+
+    def archive_key(self) -> str:
+        """It follows from the root's key, so any copy of this folder opens the archive, however old it is."""
+        secret = self._root.key.private_numbers().private_value.to_bytes(32)
+        return HKDF(SHA256(), 32, salt=None, info=b"enbanc archive").derive(secret).hex()
 
     def invite(self, firm: str, coordinators: list[str], *, days: float = KIT_DAYS) -> Kit:
         key, certificate = self._grant(Role.INVITED, firm, days)
@@ -126,6 +136,16 @@ class Authority:
         grant = Identity.of(x509.load_pem_x509_certificate(certificate)).grant
         write_private(self.folder / "issued" / f"{grant:040x}.pem", certificate)
         return key_pem(key), certificate
+
+
+def archive_key(folder: Path) -> str | None:
+    """What encrypts the off-site archive, from the authority's folder or a store node's identity."""
+    if (folder / _ROOT).exists():
+        return Authority(folder).archive_key()
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError, ValueError):
+        if len(key := bytes.fromhex((folder / _ARCHIVE_KEY).read_text())) == 32:  # It may be half copied.
+            return key.hex()
+    return None
 
 
 def _read(file: Path) -> Identity:

@@ -1,0 +1,112 @@
+"""pgBackRest, for one repository."""
+
+import asyncio
+import shutil
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
+
+from enbanc.files import write_private
+from enbanc.replica.archive.catalog import STANZA, Backup
+from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.programs import ProgramFailed, Programs
+from enbanc.wire import address
+
+_TURN_S = 0.5
+_RESERVE = 2 << 30
+"""Free space that is left to the database, or a tenth of a small disk. Its log can grow by this much."""
+_OPTIONS = {
+    "compress-type": "zst",
+    "compress-level": 1,
+    "repo1-bundle": "y",
+    "repo1-retention-history": 0,
+    "start-fast": "y",
+    "resume": "n",
+    "expire-auto": "n",
+    "archive-check": "n",  # The node pushes the log, so PostgreSQL never waits for the archive.
+    "log-level-console": "off",
+    "log-level-stderr": "error",
+    "log-level-file": "off",
+}
+
+
+def spare(folder: Path) -> int:
+    """Bytes of its disk that a database does not need. It is negative if the disk is nearly full."""
+    usage = shutil.disk_usage(folder)
+    return beyond_reserve(usage.free, usage.total)
+
+
+def beyond_reserve(free: int, total: int) -> int:
+    return free - min(_RESERVE, total // 10)
+
+
+class BackRest:
+    def __init__(self, programs: Programs, settings: Path) -> None:
+        """`settings` is the file to write, in a private folder that the programs can write to."""
+        self._programs = programs
+        self._settings = settings
+        self._env = {"TZ": "UTC"}  # for the labels
+
+    def configure(self, options: Mapping[str, object]) -> None:
+        options = {**_OPTIONS, "lock-path": self._settings.with_suffix(".locks"), **options}
+        text = "".join(f"{name}={value}\n" for name, value in options.items())
+        write_private(self._settings, f"[{STANZA}]\n{text}".encode())
+        self._programs.hand_over(self._settings)
+
+    def attach(self, node: str, disk: Disk, options: Mapping[str, object]) -> None:
+        """Configures it for a node's database."""
+        host, port = address.split(node)
+        self.configure({"pg1-path": disk.data, "pg1-port": port, **options})
+        self._env |= {
+            "PGHOST": host,
+            "PGUSER": "postgres",
+            "PGSSLMODE": "verify-full",
+            "PGSSLROOTCERT": str(disk.identity / "ca.pem"),
+            "PGSSLCERT": str(disk.identity / "cert.pem"),
+            "PGSSLKEY": str(disk.identity / "key.pem"),
+        }
+
+    async def claim(self) -> None:
+        """Makes the repository if need be. It fails if that is another database's."""
+        await self._run("stanza-create", "--no-online")
+
+    async def push(self, file: Path) -> None:
+        await self._run("archive-push", file)
+
+    async def get(self, file: Path) -> bool:
+        """Writes the file of log with that name there, if the repository has it."""
+        return await self._found("archive-get", file.name, file)
+
+    async def back_up(self, require_room: Callable[[], Awaitable[None]]) -> None:
+        """Only on a primary. It stops as soon as `require_room` raises."""
+        backup = asyncio.create_task(self._run("backup", "--type=full"))
+        try:
+            while not backup.done():
+                await require_room()
+                await asyncio.wait([backup], timeout=_TURN_S)
+            backup.result()
+        finally:
+            backup.cancel()
+            await asyncio.gather(backup, return_exceptions=True)
+
+    async def keep_last(self, backups: int) -> None:
+        """Removes the others and their log. It also lists the backups whose folders have been put here."""
+        await self._run("expire", f"--repo1-retention-full={backups}")
+
+    async def unpack(self, backup: Backup, timeline: int, folder: Path, *options: str) -> None:
+        """Started, the folder replays the log, and then becomes a primary of its own."""
+        source = f"--set={backup.label}", f"--target-timeline={timeline}"
+        await self._run("restore", "--delta", f"--pg1-path={folder}", *source, *options)
+
+    async def _found(self, *arguments: str | Path, into: Path | None = None) -> bool:
+        try:
+            await self._run(*arguments, into=into)
+        except ProgramFailed as error:
+            if error.status != 1 or error.output:
+                raise
+            return False
+        return True
+
+    async def _run(self, *arguments: str | Path, into: Path | None = None) -> str:
+        redirection = ("sh", "-c", 'exec "$@" > "$0"', into) if into else ()
+        settings = f"--config={self._settings}", f"--stanza={STANZA}"
+        return await self._programs.run(*redirection, "pgbackrest", *settings, *arguments, env=self._env)

@@ -1,0 +1,241 @@
+"""Keeps the off-site archive a few seconds behind the store. Nothing waits for it, and it holds no log back.
+
+Each round begins with a commit, and ships the log before that. So a primary that has been replaced, and can
+commit nothing, adds nothing that its successor lacks.
+"""
+
+import asyncio
+import time
+from pathlib import Path
+from typing import NoReturn
+
+import structlog
+
+from enbanc.replica.archive.archiver import Archiver
+from enbanc.replica.archive.catalog import Backup
+from enbanc.replica.archive.failures import Failures, Hindrance
+from enbanc.replica.archive.location import locate
+from enbanc.replica.archive.offsite import Holdings, Offsite, Part
+from enbanc.replica.archive.state import OffsiteState
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.election.member import Member
+from enbanc.replica.election.timelines import SEGMENT, History
+from enbanc.replica.health.status import POLL_S
+from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.programs import ProgramFailed
+from enbanc.store.postgres.servers import Connection, dial, fetch
+from enbanc.wire.identity.authority import archive_key
+
+_ROUND_S = 2.0
+_WATCH_S = 60.0
+_FIRST_RETRY_S, _LAST_RETRY_S = 2.0, 900.0
+_PART = 256 << 10
+"""A smaller part is replaced by a longer one, so that a quiet store does not leave one for each round."""
+_COMMIT = "SELECT (pg_logical_emit_message(true, 'enbanc', '') - '0/0')::bigint"
+_MISMATCH = 28
+"""pgBackRest's status for the repository of another database."""
+_FOREIGN = "it holds another store's history, so give this one a new place"
+_REACHING, _BACKING_UP = "reaching it", "a backup to it"
+
+log = structlog.get_logger()
+
+
+class Shipper:
+    def __init__(
+        self, config: StoreConfig, address: str, disk: Disk, member: Member, archiver: Archiver
+    ) -> None:
+        self._config = config
+        self._disk = disk
+        self._member = member
+        self._archiver = archiver
+        self._offsite = Offsite(disk.programs, disk.scratch, locate(address))
+        self._failures = Failures()
+        self._handed_over = False
+        self._backups: list[Backup] = []
+        self._history: History | None = None
+        """This primary's, once it has found that the archive leads to it."""
+        self._whole = 0
+        """Where the archive's whole files of log end."""
+        self._end = 0
+        self._lacking = 0
+        """A place after which only a backup can go on, since the log there is gone."""
+        self._part, self._part_arrived = Part(""), True
+        self._until = 0.0
+        self._current_at = time.monotonic()
+
+    @property
+    def state(self) -> OffsiteState:
+        if not self._member.reign:
+            return OffsiteState(failure=self._failures.lasting)
+        usable = self._usable()
+        return OffsiteState(
+            failure=self._failures.lasting,
+            shipping=True,
+            since=usable[0].ended_by if usable else 0.0,
+            until=self._until,
+            behind_s=time.monotonic() - self._current_at,
+        )
+
+    async def run(self) -> NoReturn:
+        while True:
+            reign = self._member.reign
+            async with asyncio.TaskGroup() as tasks:
+                jobs = (self._ship(), self._keep_backups()) if reign else (self._watch(),)
+                running = [tasks.create_task(job) for job in jobs]
+                while self._member.reign == reign:
+                    self._current_at = self._current_at if reign else time.monotonic()
+                    await asyncio.sleep(POLL_S)
+                for task in running:
+                    task.cancel()
+            self._history, self._whole, self._end, self._lacking = None, 0, 0, 0
+            self._failures.forgive(_BACKING_UP)
+
+    async def _watch(self) -> NoReturn:
+        """So that a standby that could not ship is known before it must."""
+        while True:
+            with self._failures.attempt(_REACHING):
+                await self._open()
+            await asyncio.sleep(_ROUND_S if _REACHING in self._failures else _WATCH_S)
+
+    async def _open(self) -> Holdings:
+        offsite = self._offsite
+        if not (key := archive_key(Path(self._config.identity))):
+            raise Hindrance("its identity has no key for it, so issue that again with `enbanc ca issue`")
+        await offsite.require_room(0)
+        if offsite.location.folder and not self._handed_over:
+            self._handed_over = True
+            await asyncio.to_thread(self._disk.programs.hand_over_empty, offsite.location.folder)
+        offsite.attach(self._config.node, self._disk, offsite.options(key))
+        return await offsite.holdings()
+
+    async def _ship(self) -> NoReturn:
+        while True:
+            with self._failures.attempt(_REACHING):
+                admin = await dial(self._config.node, self._disk.identity, "postgres")
+                try:
+                    history = await self._resume(admin)
+                    while True:
+                        await self._round(admin, history)
+                        self._failures.forgive(_REACHING)
+                        await asyncio.sleep(self._current_at + _ROUND_S - time.monotonic())
+                finally:
+                    admin.terminate()
+            await asyncio.sleep(_ROUND_S / 2)
+
+    async def _resume(self, admin: Connection) -> History:
+        [(end,)] = await fetch(admin, _COMMIT)
+        held = await self._open()
+        if not (place := self._archiver.place):
+            raise Hindrance("the node is not in service")
+        try:
+            await self._offsite.claim()
+        except ProgramFailed as error:
+            if error.status == _MISMATCH:
+                raise Hindrance(_FOREIGN) from None
+            if not self._history:  # Otherwise a backup may hold its lock.
+                raise
+        if not held.leads_to(history := place.history):
+            raise Hindrance(_FOREIGN)
+        if history.forks and history != held.history:
+            await self._offsite.push(self._disk.timelines.history_file(history.timeline))
+        first = min([self._whole or end, *(each.start for each in held.backups)])
+        self._whole = held.whole_until(history) or first - first % SEGMENT
+        self._backups, self._history = held.backups, history
+        if not held.history:
+            self._part = Part("")
+        return history
+
+    async def _round(self, admin: Connection, history: History) -> None:
+        moment, now = time.time(), time.monotonic()
+        await fetch(admin, _COMMIT)  # It dates the log, however quiet the store is.
+        [(end,)] = await fetch(admin, _COMMIT)
+        while self._whole + SEGMENT <= end:
+            if await self._push_whole(history.file(self._whole)):
+                self._whole += SEGMENT
+            elif later := [each.start for each in self._ours() if each.start >= self._whole + SEGMENT]:
+                self._whole = later[0] - later[0] % SEGMENT
+            else:
+                self._lacking = self._whole + SEGMENT
+                raise Hindrance("it has missed part of the log, and waits for a new backup")
+        if end > self._whole:
+            await self._push_tail(history.file(end), end - self._whole)
+        self._end, self._until, self._current_at = end, moment, now
+
+    async def _push_whole(self, name: str) -> bool:
+        """After a long outage, only the node's own archive has the file."""
+        await self._offsite.require_room(SEGMENT)
+        kept, fetched = self._disk.data / "pg_wal" / name, self._disk.scratch / name
+        try:
+            if kept.exists():
+                await self._offsite.push(kept)
+            elif await self._archiver.recall(fetched):
+                await self._offsite.push(fetched)
+            else:
+                return False
+        finally:
+            fetched.unlink(missing_ok=True)
+        return True
+
+    async def _push_tail(self, file: str, stop: int) -> None:
+        last = self._part
+        if last.file != file:
+            start = 0
+        elif not self._part_arrived:  # It may still land, so nothing longer may take its name.
+            await self._push_part(last)
+            start = last.stop
+        else:
+            start = last.start if last.stop - last.start < _PART else last.stop
+        await self._push_part(Part(file, start, stop))
+
+    async def _push_part(self, part: Part) -> None:
+        await self._offsite.require_room(SEGMENT)
+        self._part, self._part_arrived = part, False
+        file = await asyncio.to_thread(part.cut, self._disk.data / "pg_wal", self._disk.scratch)
+        try:
+            file.chmod(0o644)  # for pgBackRest's user, in a folder that is private
+            await self._offsite.push(file)
+        finally:
+            file.unlink()
+        self._part_arrived = True
+
+    def _ours(self) -> list[Backup]:
+        """A primary may have been replaced while it backed up."""
+        history = self._history
+        return [each for each in self._backups if history and history.includes(each.timeline, each.stop)]
+
+    def _usable(self) -> list[Backup]:
+        return [each for each in self._ours() if each.stop <= self._end]
+
+    async def _keep_backups(self) -> NoReturn:
+        """One follows each of the node's own, which are taken only of a store that was found whole."""
+        followed, pause_s = "", _FIRST_RETRY_S
+        while True:
+            await asyncio.sleep(POLL_S)
+            if not self._history or (_REACHING in self._failures and self._lacking <= self._whole):
+                pause_s = _FIRST_RETRY_S
+                continue
+            with self._failures.attempt(_BACKING_UP):
+                own, last = self._archiver.state.newest, max(self._ours(), default=None)
+                if not last or last.start < self._lacking or (last.label < own and own != followed):
+                    await self._back_up(last.size if last else 0)
+                    followed = own
+                await self._expire()
+                pause_s = _FIRST_RETRY_S
+            if _BACKING_UP in self._failures:
+                await asyncio.sleep(pause_s)
+                pause_s = min(2 * pause_s, _LAST_RETRY_S)
+
+    async def _back_up(self, size: int) -> None:
+        await self._offsite.require_room(size)
+        await self._offsite.back_up(lambda: self._offsite.require_room(0))
+        self._backups = (await self._offsite.holdings()).backups
+        log.info("backed up off site")
+
+    async def _expire(self) -> None:
+        """The last backup that can be restored stays, whatever its age."""
+        usable = self._usable()
+        kept = [each for each in usable if each.began_at >= self._archiver.not_before] or usable[-1:]
+        if kept and self._backups[0] < kept[0]:
+            backups = (await self._offsite.holdings()).backups
+            await self._offsite.keep_last(sum(each >= kept[0] for each in backups))
+            self._backups = (await self._offsite.holdings()).backups
