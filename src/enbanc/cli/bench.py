@@ -1,5 +1,6 @@
 """`enbanc bench`."""
 
+import importlib.util
 import math
 import secrets
 import shlex
@@ -12,7 +13,7 @@ from typer import Argument, Option
 
 from enbanc.cli.console import messages, orderly
 from enbanc.domain.settings import Reconstruction
-from enbanc.lab.bench import heavy
+from enbanc.lab.bench import heavy, overload
 from enbanc.lab.bench.builtin import NAMES
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.report import lines
@@ -21,11 +22,14 @@ from enbanc.lab.conditions import load_conditions
 
 app = typer.Typer()
 _TO_THE_END = Timing(0, math.inf, math.inf)
+_TIMINGS = dict.fromkeys(NAMES, Timing()) | overload.TIMINGS
 
 
 @app.command()
 def bench(
-    workload: Annotated[str, Argument(help=f"{', '.join(NAMES)}, heavy[:CASE,...], or a JSON Lines file.")],
+    workload: Annotated[
+        str, Argument(help=f"{', '.join(_TIMINGS)}, heavy[:CASE,...], or a JSON Lines file.")
+    ],
     conditions: Annotated[
         str | None, Option(help="A conditions file or a built-in name.", show_default="reference")
     ] = None,
@@ -52,7 +56,12 @@ def bench(
     compare: Annotated[int, Option(min=1, help="Sessions to compare with the reference.")] = 50,
     compare_all: Annotated[bool, Option("--compare-all", help="Compare every session.")] = False,
     up: Annotated[str, Option(help="Flags for `enbanc up`, such as '--draft-tokens 4'.")] = "",
-    kill: Annotated[str | None, Option(help="SIGKILL this node a third into the window.")] = None,
+    kill: Annotated[str | None, Option(help="SIGKILL these nodes (a,b) a third into the window.")] = None,
+    capacity: Annotated[
+        float | None,
+        Option(min=0.01, help="Visits a second, for overload and burst.", show_default="measured"),
+    ] = None,
+    plot: Annotated[Path | None, Option(help="Draw overload's steps in this image file.")] = None,
 ) -> None:
     """Measure a workload, and check its tokens against the reference.
 
@@ -61,6 +70,8 @@ def bench(
     timing = {"warm_up_s": warm_up, "window_s": window, "limit_s": limit}
     overrides = {"reconstruction": reconstruction, "k": k}
     kind, _, cases = workload.partition(":")
+    if plot and not (workload == "overload" and importlib.util.find_spec("matplotlib")):
+        raise typer.BadParameter("it is for overload, and needs enbanc's `test` extra", param_hint="--plot")
     with orderly(interrupted=130):
         if json is not None:
             json.parent.mkdir(parents=True, exist_ok=True)
@@ -68,7 +79,7 @@ def bench(
             workload=workload,
             seed=secrets.randbelow(1_000_000) if seed is None else seed,
             timing=msgspec.structs.replace(
-                heavy.TIMING if kind == "heavy" else Timing() if workload in NAMES else _TO_THE_END,
+                heavy.TIMING if kind == "heavy" else _TIMINGS.get(workload, _TO_THE_END),
                 **{name: value for name, value in timing.items() if value is not None},
             ),
             lanes=lanes,
@@ -80,6 +91,7 @@ def bench(
             conditions=None if conditions is None else load_conditions(conditions),
             options=shlex.split(up),
             kill=kill,
+            capacity=capacity,
         )
         if kind == "heavy":
             outcomes = []
@@ -93,5 +105,9 @@ def bench(
         print(*lines(report), sep="\n", flush=True)
         if json is not None:
             json.write_bytes(msgspec.json.encode(report) + b"\n")
+        if plot and report.curve:
+            from enbanc.lab.bench.plot import plot as draw
+
+            draw({"enbanc": report.curve.steps}, plot)
     if report.wrong:
         raise typer.Exit(1)

@@ -15,6 +15,7 @@ from enbanc.client.sse import EventReader
 MARK_EVERY = 100
 _RETRY_S = 0.25
 _CANCEL_S = 30
+_LEAST_WRITING_S = 3
 _USED = "seed", "k", "reconstruction", "roster", "max_tokens"
 
 
@@ -43,6 +44,23 @@ class Attempt(msgspec.Struct, kw_only=True):
     """How many of the tokens arrived inside the window."""
     marks: list[float] = []
     """When each hundredth token arrived."""
+    by_second: dict[int, int] = {}
+    """How many tokens arrived in each second."""
+    first_count: int = 0
+    """How many came in the first commit."""
+    queued: bool = False
+    """Whether it was told to wait."""
+
+    @property
+    def writing_speed(self) -> float | None:
+        """After its first commit. None if it has had none, or too little time since to say."""
+        if self.first is None or self.last is None or self.ended is None:
+            return None
+        if self.outcome not in ("finished", "unfinished"):
+            return 0
+        seconds = (self.last if self.outcome == "finished" else self.ended) - self.first
+        told = seconds > (0 if self.outcome == "finished" else _LEAST_WRITING_S)
+        return (self.counted - self.first_count) / seconds if told else None
 
     @property
     def counted(self) -> int:
@@ -57,12 +75,13 @@ class Attempt(msgspec.Struct, kw_only=True):
     def receive(self, tokens: list[int], now: float, window: tuple[float, float]) -> None:
         """Note one commit."""
         if self.last is None:
-            self.first = now
+            self.first, self.first_count = now, len(tokens)
         else:
             self.longest_pause = max(self.longest_pause, now - self.last)
         self.last, start = now, len(self.tokens)
         self.tokens += tokens
         self.marks += [now] * (self.counted // MARK_EVERY - len(self.marks))
+        self.by_second[int(now)] = self.by_second.get(int(now), 0) + self.counted - start
         if window[0] <= now < window[1]:
             self.in_window += self.counted - start
 
@@ -141,7 +160,7 @@ class Client:
                 await asyncio.sleep(float(response.headers.get("Retry-After", _RETRY_S)))
                 return
             session = await response.json()
-        record.id = session["id"]
+        record.id, record.queued = session["id"], session.get("state") == "queued"
         record.body = {name: session[name] for name in _USED} | record.body
 
     async def _follow(

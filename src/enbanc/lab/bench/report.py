@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from enbanc.lab.bench import overload
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
@@ -57,6 +58,9 @@ class BenchReport(msgspec.Struct, frozen=True, kw_only=True):
     slowest_1pct: float
     median: float
     by_length: dict[str, Speeds]
+    writing: Speeds
+    """After the first token."""
+    queued: int
     total_tokens_s: float | None
     first_token_s: Spread
     longest_pause_s: Spread
@@ -78,6 +82,7 @@ class BenchReport(msgspec.Struct, frozen=True, kw_only=True):
     counters: dict[str, float]
     memory_mb: list[dict[str, float]]
     sessions: list[SessionResult]
+    curve: overload.Curve | None = None
 
 
 def summarize(record: Attempt) -> SessionResult:
@@ -114,13 +119,16 @@ def assemble(
     for session in sessions:
         bands[next(band for band, limit in _LENGTHS.items() if session.length < limit)].append(session)
     tokens, totals = sum(record.in_window for record in played.records), dict(usage.totals)
-    overall = _speeds(sessions)
+    overall = _speeds([each.speed for each in sessions])
+    writing = [speed for each in played.records if (speed := each.writing_speed) is not None]
     return BenchReport(
         setup=setup,
         outcomes=dict(Counter(session.outcome for session in sessions)),
         slowest_1pct=overall.slowest_1pct,
         median=overall.median,
-        by_length={band: _speeds(members) for band, members in bands.items() if members},
+        by_length={band: _speeds([x.speed for x in members]) for band, members in bands.items() if members},
+        writing=_speeds(writing) if writing else Speeds(0, 0, 0),
+        queued=sum(record.queued for record in played.records),
         total_tokens_s=_ratio(tokens, usage.seconds),
         first_token_s=_spread([session.first_token for session in sessions]),
         longest_pause_s=_spread([session.longest_pause for session in sessions]),
@@ -160,6 +168,9 @@ def lines(report: BenchReport) -> Iterator[str]:
             f"  {band} tokens ({speeds.sessions:,}): "
             f"median {speeds.median:.1f}, 1st percentile {speeds.slowest_1pct:.1f} tokens/s"
         )
+    yield f"queued: {report.queued:,} sessions"
+    writing = report.writing
+    yield f"after the first token: median {writing.median:.1f}, 1st percentile {writing.slowest_1pct:.1f}"
     yield f"total: {shown(report.total_tokens_s, ',.0f')} tokens/s"
     for name, spread in ("first token", report.first_token_s), ("longest pause", report.longest_pause_s):
         yield f"{name}: p50 {spread.p50:.2f} s, p99 {spread.p99:.2f} s"
@@ -177,15 +188,15 @@ def lines(report: BenchReport) -> Iterator[str]:
     yield f"sessions moved: {sum(report.moved.values()):,}" + (f" ({reasons})" if reasons else "")
     cores = {**report.cpu_cores, "busiest load generator": report.load_generator_cores}
     yield "CPU cores: " + ", ".join(f"{role} {used:.2f}" for role, used in cores.items())
+    yield from overload.lines(report.curve) if report.curve else ()
     yield from (f"WRONG: {line}" for line in report.wrong[:20])
     yield f"compared with the reference: {report.compared} sessions, {len(report.wrong)} wrong"
     yield f"median: {report.median:.2f} tokens/s"
     yield f"slowest 1%: {report.slowest_1pct:.2f} tokens/s"
 
 
-def _speeds(sessions: Sequence[SessionResult]) -> Speeds:
+def _speeds(speeds: Sequence[float]) -> Speeds:
     """The 1st percentile is a real session's speed, never interpolated upwards."""
-    speeds = [session.speed for session in sessions]
     return Speeds(len(speeds), float(np.percentile(speeds, 1, method="lower")), float(np.median(speeds)))
 
 

@@ -14,19 +14,25 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.lab.bench import builtin, gauges, heavy, verify
+from enbanc.lab.bench import builtin, gauges, heavy, overload, verify
 from enbanc.lab.bench.load import Load, Timing, enrol, play
 from enbanc.lab.bench.publishing import published
 from enbanc.lab.bench.report import BenchReport, assemble
+from enbanc.lab.bench.rush import Arrivals
+from enbanc.lab.bench.workday import Workday
 from enbanc.lab.bench.workloads import Precedents, Recorded, Workload, WorkloadError
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, reference
 from enbanc.lab.home import Home
 from enbanc.lab.topology import default_coordinators
 from enbanc.models.standins import held_out_documents
+
+_FULL_LANES, _FULL_TIMING = 1500, Timing(30, 30, 0)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,21 +51,26 @@ class Plan:
     options: Sequence[str]
     """Flags for `enbanc up`."""
     kill: str | None
-    """A node to SIGKILL a third of the way through the window."""
+    """Nodes to SIGKILL a third of the way through the window, with commas between."""
+    capacity: float | None = None
+    """In visits a second, for the workloads of `overload.py`. None measures it."""
 
 
 def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
-    recorded = None if plan.workload in builtin.NAMES else Recorded(Path(plan.workload))
+    recorded = None if plan.workload in (*builtin.NAMES, *overload.SHAPES) else Recorded(Path(plan.workload))
     with _cluster(plan, say) as (cluster, own):
         directory = cluster.directory
         home, manifest = Home(directory), cluster.manifest
         tokenizer = Tokenizer.from_bytes(home.tokenizer.read_bytes())
-        workload = recorded or _generate(plan, tokenizer)
+        capacity = plan.workload in overload.SHAPES and (
+            plan.capacity or _capacity(plan, cluster, tokenizer, say)
+        )
+        workload = recorded or _generate(plan, tokenizer, capacity)
         keys = asyncio.run(enrol(manifest.url, manifest.admin_key, workload.users))
         say(f"Playing {plan.workload} in {workload.lanes:,} lanes with seed {plan.seed}")
         load = Load(workload, plan.timing, manifest.urls or [manifest.url], keys, plan.overrides, plan.blind)
-        if plan.kill and plan.kill not in (node.name for node in manifest.processes):
-            raise WorkloadError(f"--kill: this cluster has no process named {plan.kill}")
+        if unknown := plan.kill and set(plan.kill.split(",")) - {node.name for node in manifest.processes}:
+            raise WorkloadError(f"--kill: this cluster has no process named {min(unknown)}")
         with (
             published(cluster, workload.templates, tokenizer, say)
             if plan.publish
@@ -87,7 +98,22 @@ def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
         "killed": plan.kill,
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",
     }
-    return assemble(setup, len(roster.members), played, usage, size, wrong)
+    report = assemble(setup, len(roster.members), played, usage, size, wrong)
+    return replace(
+        report, curve=overload.curve(plan.workload, capacity, played.records) if capacity else None
+    )
+
+
+def _capacity(plan: Plan, cluster: Cluster, tokenizer: Tokenizer, say: Callable[[str], None]) -> float:
+    """The visits a second that a full cluster serves. They are other visits than the run's own."""
+    say("Measuring the capacity")
+    workload = Workday(plan.seed + 1, Precedents(held_out_documents(), tokenizer), _FULL_LANES)
+    manifest = cluster.manifest
+    keys = asyncio.run(enrol(manifest.url, manifest.admin_key, workload.users))
+    load = Load(workload, _FULL_TIMING, manifest.urls or [manifest.url], keys, plan.overrides)
+    written = sum(record.in_window for record in play(load, lambda _: None)[0].records)
+    asked = sum(x.stop_at or 0 for number in range(_FULL_LANES) for x in workload.visit(number, 0, tuple))
+    return written / _FULL_TIMING.window_s / (asked / _FULL_LANES)
 
 
 def _raised_cap(plan: Plan) -> list[str]:
@@ -121,13 +147,15 @@ def _cluster(plan: Plan, say: Callable[[str], None]) -> Iterator[tuple[Cluster, 
 
 def _watch(plan: Plan, cluster: Cluster, over: Callable[[], bool]) -> gauges.Usage:
     delay = min(plan.timing.warm_up_s + plan.timing.window_s / 3, threading.TIMEOUT_MAX)
-    killer = threading.Timer(delay, cluster.signal, [plan.kill, signal.SIGKILL])
-    if plan.kill:
+    victims = plan.kill.split(",") if plan.kill else ()
+    killers = [threading.Timer(delay, cluster.signal, [name, signal.SIGKILL]) for name in victims]
+    for killer in killers:
         killer.start()
     try:
         return gauges.watch(cluster, plan.timing, over)
     finally:
-        killer.cancel()
+        for killer in killers:
+            killer.cancel()
 
 
 def _is_running(cluster: Cluster) -> bool:
@@ -138,6 +166,8 @@ def _is_running(cluster: Cluster) -> bool:
     return True
 
 
-def _generate(plan: Plan, tokenizer: Tokenizer) -> Workload:
+def _generate(plan: Plan, tokenizer: Tokenizer, capacity: float) -> Workload:
     precedents = Precedents(held_out_documents(), tokenizer)
+    if capacity:
+        return Arrivals(plan.seed, precedents, overload.phases(plan.workload, capacity))
     return builtin.generate(plan.workload, plan.seed, precedents, plan.lanes)

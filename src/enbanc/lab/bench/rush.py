@@ -1,7 +1,8 @@
 """The `rush` workload: `workday` visits that arrive whether or not the earlier ones have ended."""
 
 import random
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from enbanc.lab.bench.workday import Workday
 from enbanc.lab.bench.workloads import LastOutput, Precedents, Request
@@ -15,13 +16,19 @@ _END_S = 150.0
 _USUAL_LANES = 400
 
 
-class Rush(Workday):
-    """Poisson arrivals, with a lane for each visit. The rates are in proportion to `lanes`."""
+class Phase(NamedTuple):
+    begins: float
+    ends: float
+    visits_s: float
 
-    def __init__(self, seed: int, precedents: Precedents, lanes: int = _USUAL_LANES) -> None:
-        rng, rate = random.Random(f"arrivals {seed}"), CALM_VISITS_S * lanes / _USUAL_LANES
+
+class Arrivals(Workday):
+    """Poisson arrivals, with a lane for each visit. Phases that overlap add up."""
+
+    def __init__(self, seed: int, precedents: Precedents, phases: Iterable[Phase]) -> None:
+        rng = random.Random(f"arrivals {seed}")
         self.arrivals: list[float] = []
-        for begins, ends, visits_s in (0, _END_S, rate), (*RUSH_S, (_RUSH_FACTOR - 1) * rate):
+        for begins, ends, visits_s in phases:
             at_s = begins
             while (at_s := at_s + rng.expovariate(visits_s)) < ends:
                 self.arrivals.append(at_s)
@@ -30,3 +37,13 @@ class Rush(Workday):
 
     def requests(self, lane: int, last_output: LastOutput = tuple) -> Iterator[Request]:
         return self.visit(lane, self.arrivals[lane], last_output)
+
+
+class Rush(Arrivals):
+    """The rates are in proportion to `lanes`."""
+
+    def __init__(self, seed: int, precedents: Precedents, lanes: int = _USUAL_LANES) -> None:
+        rate = CALM_VISITS_S * lanes / _USUAL_LANES
+        super().__init__(
+            seed, precedents, [Phase(0, _END_S, rate), Phase(*RUSH_S, (_RUSH_FACTOR - 1) * rate)]
+        )
