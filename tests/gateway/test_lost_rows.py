@@ -9,8 +9,12 @@ from typing import Any
 import pytest
 
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.gateway.cluster import damage
+from enbanc.store import Damaged
 from enbanc.store.backup import backups
-from enbanc.store.integrity import repair
+from enbanc.store.database import Database
+from enbanc.store.integrity import checking, repair
+from enbanc.store.integrity.inventory import Loss
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.tables.standing import ServerId, Standings
@@ -179,6 +183,23 @@ async def test_every_gateways_status_names_a_loss_until_it_is_repaired(rig: Rig,
     await until(named)
     assert (await repair.merge(address, tmp_path / "backup")).missing == []
     assert not await named()
+
+
+async def test_a_check_that_a_repair_overtakes_records_nothing(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def overtaken(database: Database, rest: float) -> list[Loss]:
+        assert (found := await checking.losses(database))
+        await repair.merge(tmp_path / "store.db", tmp_path / "backup")
+        return found
+
+    await rig.user.create()
+    await backups.back_up(str(tmp_path / "store.db"), tmp_path / "backup")
+    await rig.store.database.write("DELETE FROM sessions")
+    monkeypatch.setattr(damage, "losses", overtaken)
+    (watch := damage.DamageWatch(rig.store)).note(Damaged("the store has lost a session"))
+    await watch._check()
+    assert await watch.problems() == []
 
 
 async def test_a_store_with_no_users_tells_nobody_that_her_key_is_revoked(rig: Rig) -> None:

@@ -9,7 +9,7 @@ from typing import NoReturn
 import structlog
 
 from enbanc.store import Damaged, Store, StoreError
-from enbanc.store.integrity.checking import losses, record, recorded
+from enbanc.store.integrity.checking import losses, record, recorded, revise
 
 _CHECK_EVERY_S = 3600.0
 _RECHECK_S = 60.0
@@ -57,9 +57,10 @@ class DamageWatch:
 
     async def _check(self) -> list[str]:
         database, met = self._store.database, list(self._met)
-        if met and not await recorded(database):  # A large store takes minutes to check.
-            await record(database, met)
+        earlier = await recorded(database)
+        if met and not earlier:  # A large store takes minutes to check.
+            await record(database, earlier := met)
         findings = [str(loss.error()) for loss in await losses(database, rest=_REST)] or met
-        await record(database, findings)
+        await revise(database, earlier, findings)
         self._met = {each: None for each in self._met if each not in met}
         return findings

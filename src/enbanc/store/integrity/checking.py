@@ -71,3 +71,10 @@ async def record(database: Database, findings: Sequence[str]) -> None:
     """For the status of every gateway, and for the replicated store, which then repairs itself."""
     if await recorded(database) != (lines := list(findings[:_MOST_RECORDED])):
         await Registry(database).put(DAMAGE, "\n".join(lines).encode())
+
+
+async def revise(database: Database, earlier: Sequence[str], findings: Sequence[str]) -> None:
+    """Records a check that began when `earlier` was recorded, unless a repair has had its say since."""
+    held = await Registry(database).get(DAMAGE)
+    if (held or b"").decode().splitlines() == list(earlier) != (lines := list(findings[:_MOST_RECORDED])):
+        await Registry(database).replace(DAMAGE, held, "\n".join(lines).encode())
