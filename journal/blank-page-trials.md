@@ -44,10 +44,8 @@ Schema 7 took 0.8 to 1.8 s on SQLite and 2.7 to 4.8 s on the replicated store, f
 - A search, or the list of matters, can miss a session between such a failover and the check of the indexes.
 - While a user's row is lost, a backup fails on a foreign key. Repair first.
 
-## Open: all three nodes condemned
+## All three nodes condemned
 
 In one of three full runs of the tests, at dc94486, `test_a_primary_that_has_lost_a_page_makes_way_at_the_first_read[blank]` never got a primary again. Node 2 counted as damaged, node 1 did 14 s later, node 2 again 3 s after that, and node 0 two minutes later.
 All said that page 1 of `pages` was blank or missing while its index led to it. Each then waited for another's disk, and the tests that share those nodes failed too.
-My guess, not traced, is that the test's vacuum passed the blank page to the standbys through the log before the page check had deposed the primary. The archives should still hold the rows, but only a primary repairs from them.
-
-In the same run `test_an_archive_keeps_to_its_size_and_its_failure_stops_no_commit` timed out waiting for a newer backup. The disk had 22 GB free by the end, which may be why.
+[The cause and the design that followed](shared-damage.md) have their own entry.

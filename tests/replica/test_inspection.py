@@ -14,6 +14,12 @@ from enbanc.replica.integrity import damage, pages
 from enbanc.replica.integrity.inspector import Inspector
 
 
+def starting_member() -> Any:
+    return SimpleNamespace(
+        damaged=False, reprieved=False, inspected=False, unchecked=False, reign="", duty=str
+    )
+
+
 async def rest_after_a_freeze(monkeypatch: pytest.MonkeyPatch, leisure_s: float) -> float:
     """How long the check sleeps after a batch of 20 s, if the node takes office `leisure_s` after that."""
     now = 0.0
@@ -44,7 +50,7 @@ async def test_a_rest_ends_when_the_node_takes_office(monkeypatch: pytest.Monkey
 async def test_a_finding_that_waits_for_replay_counts_its_crashes(
     monkeypatch: pytest.MonkeyPatch, found: str, counted: int
 ) -> None:
-    member: Any = SimpleNamespace(damaged=False, inspected=False, unchecked=False, reign="", duty=str)
+    member = starting_member()
     member.disk_takes_writes, member.verification = True, MagicMock(due=False)
     replaying = SimpleNamespace(recovering=True)
     readings = iter([replaying, replaying, None, None] * 3)
@@ -102,7 +108,7 @@ async def test_a_login_that_a_full_disk_refuses_shows_no_damage(
 async def test_what_is_found_on_a_full_disk_must_recur_once_it_has_room(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    member: Any = SimpleNamespace(damaged=False, inspected=False, unchecked=False, reign="", duty=str)
+    member = starting_member()
     member.reading, room = SimpleNamespace(recovering=False), iter([False, False, True])
 
     async def check(*_: object) -> str:

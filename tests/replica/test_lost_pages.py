@@ -86,22 +86,29 @@ async def vacuum(trio: Trio, index: int, what: str) -> None:
     owner.terminate()
 
 
-async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> tuple[int, Callable[[], bool]]:
-    """Harms the primary's files, which then are all that it has of those pages.
-
-    Returns that node, and whether it has seen the harm. Its check of the pages may come at any moment.
-    """
+async def files_of(trio: Trio, *tables: str) -> tuple[int, list[Path]]:
+    """The primary, once it has written these tables out, and their files in any node's folder."""
     primary, *_ = await trio.healthy()
     await vacuum(trio, primary, f"FREEZE {', '.join(TABLES)}")  # or a reader would write the page again
-    owner, since = await dial(trio.nodes[primary], trio.identity), len(trio.log(primary))
+    owner = await dial(trio.nodes[primary], trio.identity)
     path = """SELECT pg_relation_filepath(CASE WHEN $1 LIKE '%.toast' THEN reltoastrelid ELSE oid END)
               FROM pg_class WHERE oid = split_part($1, '.', 1)::regclass"""
     files = [await owner.fetchval(path, name) for name in tables]
     owner.terminate()
     async with superuser(trio, primary) as admin:
         await admin.execute("CHECKPOINT")
+    return primary, [Path("postgres", file) for file in files]
+
+
+async def spoil(trio: Trio, harm: Callable[[Path], None], *tables: str) -> tuple[int, Callable[[], bool]]:
+    """Harms the primary's files, which then are all that it has of those pages.
+
+    Returns that node, and whether it has seen the harm. Its check of the pages may come at any moment.
+    """
+    primary, files = await files_of(trio, *tables)
+    since = len(trio.log(primary))
     for file in files:
-        harm(trio.folder(primary) / "postgres" / file)
+        harm(trio.folder(primary) / file)
 
     def seen() -> bool:
         return "is blank or missing" in trio.log(primary)[since:]

@@ -27,7 +27,7 @@ from enbanc.store.integrity import checking, repair
 from enbanc.store.integrity.inventory import Loss
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.postgres.database import PostgresDatabase
+from enbanc.store.postgres.database import FORBID_TRUNCATION, PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Connection, Servers, dial, fetch
 
 _TURN_S = 0.5
@@ -36,10 +36,7 @@ _REST = 9
 """With no sign of damage, a check rests this many times as long as it works."""
 _END_SEGMENT = """
     SELECT (pg_switch_wal() - '0/0')::bigint FROM pg_logical_emit_message(false, 'enbanc', '')"""
-_TRUNCATED = """
-    SELECT oid::regclass::text FROM pg_class
-    WHERE relkind = 'r' AND relnamespace = to_regnamespace('enbanc')
-        AND 'vacuum_truncate=off' <> ALL (coalesce(reloptions, '{}'))"""
+_KEEP_CATALOGUE = f"SET LOCAL allow_system_table_mods = on; {FORBID_TRUNCATION.format('pg_catalog')}"
 _INDEXES = """
     SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
     WHERE indisvalid AND relnamespace = to_regnamespace('enbanc')"""
@@ -133,8 +130,8 @@ class Repairer:
         self._pause_s = _FIRST_RETRY_S if done else min(2 * self._pause_s, _LAST_RETRY_S)
 
     async def _examine(self, admin: Connection, database: Database, *, suspect: bool) -> None:
-        await _forbid_truncation(admin)
         if not self._reconciled:
+            await admin.execute(_KEEP_CATALOGUE)
             await _drop_superseded_rows(admin)
             await _rebuild_broken_indexes(admin)
             self._reconciled = True
@@ -192,12 +189,6 @@ async def _report(admin: Connection) -> bytes | None:
         for (content,) in await fetch(admin, sql, DAMAGE, len(MIGRATIONS), CLOSED):
             return bytes(content)
     return None
-
-
-async def _forbid_truncation(admin: Connection) -> None:
-    """Vacuum would cut a blank last page off on all three nodes, and each would then count as damaged."""
-    for (table,) in await fetch(admin, _TRUNCATED):
-        await admin.execute(f"ALTER TABLE {table} SET (vacuum_truncate = off, toast.vacuum_truncate = off)")
 
 
 async def _drop_superseded_rows(admin: Connection) -> None:

@@ -79,7 +79,7 @@ class Search:
                 await migrate(copy)
                 if await why_closed(copy) or not await repair.same_installation(self._live, copy):
                     return set()  # The store had yet to be filled.
-                lost = wanted.intersection(await repair.check_database(copy))
+                lost = await repair.lost_in(copy, wanted)
                 if merge and lost != wanted:
                     merged = await repair.merge_from(self._live, copy)
                     self.missing = set(merged.missing)

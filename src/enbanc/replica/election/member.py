@@ -50,6 +50,10 @@ class Member:
         """Set by the keeper of the database while there is none, and none is on its way."""
         self.damaged = False
         """Set by the keeper from when the database is found damaged until it has been replaced."""
+        self.mendable = False
+        """Whether that damage is no more than lost pages of the store's own tables."""
+        self.reprieved = False
+        """Set by the keeper as it starts such a database again, since an election needs its log."""
         self.bad_editions: set[str] = set()
         """Databases in which a copy met a bad checksum. The keeper adds them; nodes tell each other."""
         self.inspected = False
@@ -85,6 +89,7 @@ class Member:
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
             unchecked=self.unchecked,
+            reprieved=self.reprieved,
             seal=self.verification.seal,
             unverified=bool(reading and self.inspected and self.verification.lacking),
             disk="damaged" if self.damaged or self.flawed else self._pulse.state,
@@ -119,6 +124,16 @@ class Member:
     @property
     def unchecked(self) -> bool:
         return self.reign not in ("", self.inspected_in)
+
+    @property
+    def hears_checked_primary(self) -> bool:
+        primary = self.working_primary()
+        return any(index == primary and not peer.unchecked for index, peer in self._peers.current().items())
+
+    @property
+    def needs_reprieve(self) -> bool:
+        able = self.damaged and self.mendable and self._disk.whole
+        return bool(able and self.term and election.too_much_damage(self.term, self._ballots()))
 
     async def primarys_lineage(self) -> Lineage | None:
         """It waits until the primary, if there is one, has checked its pages."""
@@ -350,6 +365,8 @@ class Member:
             damaged = self.damaged and not surplus
             followed = self._disk.followed if damaged else EMPTY
             self._vote = Vote(recess.id, EMPTY, False, damaged=damaged, surplus=surplus, followed=followed)
+            if self.needs_reprieve:
+                return
             if self._vote.damaged and election.too_much_damage(recess, self._ballots()):
                 await self._implore(
                     "another store node has lost its database too, or has an old one, "
@@ -463,7 +480,12 @@ class Member:
         return bool(complaint)
 
     def _may_claim(self, winners: set[int]) -> bool:
-        return not (self.verification.lacking or self._yields_to(winners))
+        whole = {
+            node for node, peer in self._peers.current().items() if not (peer.reprieved or peer.unverified)
+        }
+        return not (
+            self.verification.lacking or (self.reprieved and whole & winners) or self._yields_to(winners)
+        )
 
     def _yields_to(self, rivals: Iterable[int]) -> bool:
         """Whether this node ails and one of the rivals does not. It holds only early in a recess.

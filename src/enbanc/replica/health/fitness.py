@@ -93,6 +93,8 @@ def problems(statuses: Statuses) -> list[str]:
             causes.append(found.sentence)
         elif statuses[node].unverified:
             causes.append(unverified(node))
+        elif statuses[node].reprieved:
+            causes.append(f"The database of {member_name(node)} has lost a page, and is being mended.")
         elif statuses[node].role not in ("primary", "standby"):
             effects.append(f"Not in service yet: {member_name(node)} is {statuses[node].role}.")
     if not {"primary", "standby"} <= {status.role for status in statuses.values()}:

@@ -48,6 +48,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The term in which it is a working primary."""
     unchecked: bool = False
     """Whether it has taken office and not yet checked its pages. Nobody copies it meanwhile."""
+    reprieved: bool = False
+    """Whether it serves with a lost page, since an election could not do without it."""
     seal: Seal | None = None
     """Of its record of transactions, so that a node that cannot check its own can compare."""
     unverified: bool = False

@@ -1,4 +1,8 @@
-"""When a node's pages are checked: before it first votes, as it takes office, and in between at leisure."""
+"""When a node's pages are checked: before it first votes, as it takes office, and in between at leisure.
+
+A finding condemns the database, so that a sound one takes over. But a lost page can be on every node. So one
+that an election cannot do without is *reprieved*: it votes, and if it wins it rewrites the damaged tables.
+"""
 
 import asyncio
 import time
@@ -10,11 +14,12 @@ import structlog
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
 from enbanc.replica.health.status import POLL_S
-from enbanc.replica.integrity import pages
+from enbanc.replica.integrity import pages, rewriting
 from enbanc.replica.postgres.disk import Disk
 from enbanc.store.postgres.servers import LOST
 
 _EVERY_S = 60.0
+_RETRY_S = 5.0
 _REST = 50.0
 """At leisure, an inspection rests this many times as long as it works."""
 _SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.CannotConnectNowError
@@ -63,11 +68,11 @@ class Inspector:
             whole = not (self._rest() and (time.monotonic() < due or member.duty() == "slow standby"))
             if not (whole or member.verification.due):
                 continue
-            reign = member.reign
+            reign, needed = member.reign, member.reprieved and not member.hears_checked_primary
             try:
                 found = await pages.damage(self._config.node, self._disk, self._pace) if whole else ""
-                if not (found or reading.recovering):
-                    found = await member.verification.attempt()
+                if (not found or isinstance(found, pages.LostPage)) and not reading.recovering:
+                    found = await member.verification.attempt() or found
             except LOST as error:
                 self.cut_short += _suggests_a_crash(error)
                 if excuse != (excuse := str(error)):
@@ -82,12 +87,28 @@ class Inspector:
             if not (whole or found):
                 continue
             self.undecided = bool(found) and reading.recovering
+            member.inspected, member.inspected_in = not found, "" if found else reign
             if self.undecided:
                 log.info("the check will be repeated once the log has been replayed", found=found)
+            elif needed and isinstance(found, pages.LostPage):
+                member.inspected = True
+                if reign:
+                    await self._rewrite(found)
             elif found:
                 condemn(found)
-            member.inspected, member.inspected_in = not found, "" if found else reign
+            else:
+                member.reprieved = False
             self.cut_short, due = 0, time.monotonic() + _EVERY_S
+
+    async def _rewrite(self, lost: pages.LostPage) -> None:
+        log.warning("rewriting a table without its lost pages", cause=lost)
+        try:
+            await rewriting.rewrite(self._config.node, self._disk, lost.table)
+        except LOST as error:
+            log.error(
+                "the table could not be rewritten", reason=getattr(error, "message", None) or str(error)
+            )
+            await asyncio.sleep(_RETRY_S)
 
     def _pace(self) -> float:
         """An election may be waiting for the comparison that follows the check."""
@@ -95,4 +116,5 @@ class Inspector:
 
     def _rest(self) -> float:
         member = self._member
-        return 0.0 if not member.inspected or member.unchecked or self.cut_short else _REST
+        replaceable = member.reprieved and member.hears_checked_primary
+        return 0.0 if not member.inspected or member.unchecked or replaceable or self.cut_short else _REST

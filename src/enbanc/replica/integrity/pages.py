@@ -11,7 +11,7 @@ import math
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import asyncpg
 
@@ -36,12 +36,12 @@ NO_ROOM = "could not write init file"
 _OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
 """It was dropped meanwhile. Or the log ends with it locked, and then only a promotion frees it."""
 _RELATIONS = """
-    SELECT t.oid::regclass::text, ARRAY(
+    SELECT t.oid::regclass::text, t.oid < 16384 AS catalogue, ARRAY(
         SELECT i.oid::regclass::text
         FROM pg_index x JOIN pg_class i ON i.oid = x.indexrelid JOIN pg_am ON pg_am.oid = i.relam
         WHERE x.indrelid = t.oid AND x.indisvalid AND amname = 'btree'
         ORDER BY x.indpred IS NOT NULL, i.relpages)
-    FROM pg_class t WHERE t.relkind IN ('r', 't') AND t.relpersistence = 'p'
+    FROM pg_class t WHERE t.relkind IN ('r', 't') AND t.relpersistence = 'p' ORDER BY catalogue DESC
 """
 _SEQUENCES = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S' AND relpersistence = 'p'"
 _SIZE = "(pg_relation_size({}::text::regclass) / current_setting('block_size')::int)"
@@ -88,8 +88,21 @@ class NoInspector(Exception):
     """PostgreSQL's pageinspect or pg_walinspect is not installed on this machine."""
 
 
+class LostPage(str):
+    """A finding in one of the store's own tables or its indexes. All else that is checked was sound."""
+
+    table: str
+
+    def __new__(cls, finding: str, table: str) -> Self:
+        made = super().__new__(cls, finding)
+        made.table = table
+        return made
+
+
 class _Lost(Exception):
-    pass
+    def __init__(self, finding: str) -> None:
+        super().__init__(finding)
+        self.finding = finding
 
 
 async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> str:
@@ -137,8 +150,10 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     try:
         connection = await _connect(node, disk)
         await _Inspection(connection, disk.data, rest).run()
-    except (_Lost, outcomes.Unreadable) as lost:
-        return str(lost)
+    except _Lost as lost:
+        return lost.finding
+    except outcomes.Unreadable as error:
+        return str(error)
     except asyncpg.PostgresError as error:
         if str(error.sqlstate).startswith(_BAD_FILES) and not str(error).startswith(NO_ROOM):
             return str(error)
@@ -154,6 +169,7 @@ class _Inspection:
         self._connection = connection
         self._data = data
         self._outcomes_due = math.inf
+        self._at_outcomes = False
         self._rest = rest
         self._rested_at = 0.0
         self._watchdog: asyncio.TimerHandle | None = None
@@ -168,15 +184,21 @@ class _Inspection:
             await self._check_outcomes()
         if not await self._has("pageinspect"):
             return
-        for table, indexes in await self._ask(_RELATIONS):
-            with contextlib.suppress(*_OUT_OF_REACH):
-                await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
-                for index in indexes:
-                    await self._check(table, index, index, _TO_OWN_PAGES)
         for (sequence,) in await self._ask(_SEQUENCES):
             with contextlib.suppress(*_OUT_OF_REACH):
                 if not await self._batch(sequence, None, f"SELECT 0 FROM {sequence}"):
                     raise _Lost(f"the page of {sequence} is blank or missing")
+        for table, catalogue, indexes in await self._ask(_RELATIONS):
+            try:
+                await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
+                for index in indexes:
+                    await self._check(table, index, index, _TO_OWN_PAGES)
+            except _OUT_OF_REACH:
+                continue
+            except (_Lost, asyncpg.DataCorruptedError, asyncpg.IndexCorruptedError) as error:
+                if catalogue or self._at_outcomes:
+                    raise
+                raise _Lost(LostPage(str(error), table)) from error
 
     async def _has(self, extension: str, *, must: bool = False) -> bool:
         """False if an earlier release made the database, and none of this one has led it yet."""
@@ -191,9 +213,10 @@ class _Inspection:
         return True
 
     async def _check_outcomes(self) -> None:
+        self._at_outcomes = True
         if wrong := await outcomes.damage(self._ask, self._data):
             raise _Lost(wrong)
-        self._outcomes_due = time.monotonic() + _OUTCOMES_S
+        self._at_outcomes, self._outcomes_due = False, time.monotonic() + _OUTCOMES_S
 
     async def _check(self, table: str, relation: str, index: str | None, links: str) -> None:
         """Reads the relation, and follows those of the index's links into it that may lead nowhere."""

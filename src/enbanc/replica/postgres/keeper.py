@@ -131,14 +131,20 @@ class Keeper:
     def _condemn(self, cause: str) -> None:
         self._disk.keep_followed()
         log.error("the database is damaged", cause=cause, set_aside_as=str(self._disk.set_aside))
-        self._member.damaged = True
+        self._member.damaged, self._member.reprieved = True, False
+        self._member.mendable = isinstance(cause, pages.LostPage)
 
     async def _obtain(self) -> None:
         """Only when all three nodes say they have never had a database is a new one created."""
         if self._member.damaged:
             self._disk.keep_followed()  # it went on replaying until it had stopped
         self._member.empty = True
-        while self._member.working_primary() is None and not self._may_create():  # noqa: ASYNC110
+        while self._member.working_primary() is None and not self._may_create():
+            if self._member.needs_reprieve:
+                log.warning("starting the damaged database again, since no election can do without it")
+                self._member.empty, self._member.damaged, self._member.reprieved = False, False, True
+                self._member.distrust_disk()
+                return
             await asyncio.sleep(POLL_S)
         create = self._may_create()
         self._member.empty = False

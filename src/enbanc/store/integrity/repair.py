@@ -48,6 +48,20 @@ async def check_database(database: Reader) -> list[Loss]:
     return await checking.losses(database)
 
 
+async def lost_in(scratch: Database, wanted: set[Loss]) -> set[Loss]:
+    """Those that a scratch copy lacks too: all, if it cannot be checked.
+
+    An index that leads past the end of its table stops the check, and so is rebuilt.
+    """
+    found = await checking.losses(scratch)
+    if any(loss.kind == "database" for loss in found):
+        for table in _TABLES:
+            with contextlib.suppress(StoreError):
+                await scratch.reindex(table)
+        found = await checking.losses(scratch)
+    return wanted if any(loss.kind == "database" for loss in found) else wanted.intersection(found)
+
+
 async def merge(address: str | Path, copy: str | Path | None) -> Merged:
     """`copy` is a full backup or another store. With none, it mends what the store itself still knows."""
     async with await open_store(address, few=True, upgrading=False) as store:

@@ -52,6 +52,16 @@ _SNAPSHOT_PATIENCE_S = 120.0
 _REINDEX_PATIENCE_S = 3600.0
 _OWN_SCHEMA = "DO $$ BEGIN IF to_regnamespace('enbanc') IS NULL THEN CREATE SCHEMA enbanc; END IF; END $$"
 """IF NOT EXISTS would need the right to create schemas even when an administrator has made this one."""
+FORBID_TRUNCATION = """
+    DO $$ DECLARE one regclass; BEGIN
+        FOREACH one IN ARRAY ARRAY(
+            SELECT oid FROM pg_class WHERE relkind = 'r' AND relnamespace = to_regnamespace('{}')
+            AND pg_has_role(relowner, 'USAGE') AND 'vacuum_truncate=off' <> ALL (coalesce(reloptions, '{{}}'))
+        ) LOOP
+            EXECUTE format('ALTER TABLE %s SET (vacuum_truncate = off, toast.vacuum_truncate = off)', one);
+        END LOOP;
+    END $$"""
+"""For a schema's tables. Vacuum takes a blank last page for unused, and would cut it off on each standby."""
 
 _Work = Callable[[Connection], Awaitable[Sequence[Row]]]
 
@@ -95,7 +105,7 @@ class PostgresDatabase:
                         await connection.execute(";".join(script))
                         script.clear()
                     await self._fetch(connection, _query(each.sql, each.arguments, each.batch))
-                await connection.execute(";".join([*script, "COMMIT"]))
+                await connection.execute(";".join([*script, FORBID_TRUNCATION.format("enbanc"), "COMMIT"]))
             except asyncpg.PostgresError as error:
                 if not _is_loss(error):
                     await connection.execute("ROLLBACK")
