@@ -46,5 +46,5 @@ In one run of `test_a_page_that_vacuum_cut_off_on_every_node_comes_back`, on a s
 
 ## Two full archives
 
-In the same run `test_an_archive_keeps_to_its_size_and_its_failure_stops_no_commit` timed out. The guess was a full disk, but it failed again in two of three runs by itself, with both standbys at `archive_gb` for good.
+In the same run `test_an_archive_keeps_to_its_size_and_its_failure_stops_no_commit` timed out. The guess was a full disk, but it failed again in two of four runs by itself, with both standbys at `archive_gb` for good.
 A node asked the others in the order in which it had first heard them, and gave up at the first lack of room. Two full standbys that asked each other first never reached the primary, whose newer backup would have freed the room. The node with the newest backup is now asked first.

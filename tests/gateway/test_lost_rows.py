@@ -189,7 +189,8 @@ async def test_a_check_that_a_repair_overtakes_records_nothing(
     rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def overtaken(database: Database, rest: float) -> list[Loss]:
-        assert (found := await checking.losses(database))
+        found = await checking.losses(database)
+        assert found
         await repair.merge(tmp_path / "store.db", tmp_path / "backup")
         return found
 
