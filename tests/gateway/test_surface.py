@@ -43,6 +43,7 @@ BODIES = {
         "stream": True,
         "input": [{"role": "user", "content": [{"type": "input_text", "text": "The"}]}],
     },
+    "/v1/batches": {"input_file_id": "f", "endpoint": "/v1/responses", "completion_window": "24h"},
     "/v1/keys": {"label": "a"},
     "/v1/sign-in/{firm}/finish": {"code": "c", "verifier": "v" * 43},
     "/v1/admin/users": {"name": "Ada", "firm": "f"},
@@ -96,7 +97,7 @@ async def test_no_body_breaks_a_route(rig: Rig, monkeypatch: pytest.MonkeyPatch)
     takers = {
         path: (method, each["requestBody"])
         for (method, path), each in OPERATIONS.items()
-        if "requestBody" in each
+        if "application/json" in each.get("requestBody", {}).get("content", ())
     }
     assert takers.keys() == BODIES.keys()
     for path, good in BODIES.items():

@@ -6,6 +6,7 @@ from aiohttp.typedefs import Handler
 
 from enbanc.domain.request import RequestError
 from enbanc.gateway import page
+from enbanc.gateway.batches import routes as batches
 from enbanc.gateway.cluster.isolation import Interrupted
 from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
@@ -39,7 +40,7 @@ def build(gateway: Gateway) -> web.Application:
     )
     app[GATEWAY] = gateway
     operators = admin, always, rosters, evaluations, monitoring, status
-    for module in (native, openai, keys, precedents, *operators, openapi):
+    for module in (native, openai, batches, keys, precedents, *operators, openapi):
         app.add_routes(module.routes)
     page.mount(app)
     sign_in.mount(app, providers.load(gateway.config.providers))

@@ -27,7 +27,7 @@ from enbanc.gateway.starting.intake import Asker, Intake
 from enbanc.store import Store, User
 from enbanc.store.tables.accounts import key_id
 
-_MAX_BODY, _LIGHT_BODY = 1 << 20, 1 << 16
+MAX_BODY, _LIGHT_BODY = 1 << 20, 1 << 16
 _MOST_BRACKETS = 50_000
 """In a body of the usual limit. Parsing 1 MB of empty lists holds the loop for 0.1 s, in one step."""
 ID = "{id:[0-9A-Za-z_-]+}"
@@ -84,7 +84,7 @@ async def caller(request: web.Request, *, light: bool = False) -> User:
 
     A route is `light` if it does little and holds little unless its body is large.
     """
-    light &= not request.body_exists or (request.content_length or _MAX_BODY) <= _LIGHT_BODY
+    light &= not request.body_exists or (request.content_length or MAX_BODY) <= _LIGHT_BODY
     user = await _authenticate(request)
     if not user.admin:
         async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
@@ -156,17 +156,22 @@ async def upload(request: web.Request, limit: int) -> bytes:
     raise ApiError(413, "body_too_large", f"the body is over {limit:,} bytes; shorten the prompt", "prompt")
 
 
-async def fields(request: web.Request, limit: int = _MAX_BODY) -> dict[str, object]:
+async def fields(request: web.Request, limit: int = MAX_BODY) -> dict[str, object]:
     """The body's JSON object."""
     content = await upload(request, limit)
-    if limit == _MAX_BODY and content.count(b"[") + content.count(b"{") > _MOST_BRACKETS:
-        raise RequestError(f"the body has over {_MOST_BRACKETS:,} opening brackets", code="invalid_json")
+    if limit == MAX_BODY:
+        require_few_brackets(content)
     await visit().pace()  # or all that she uploaded together would be parsed before the first was charged
     await _check_again(request)
     return parse_object(content)
 
 
-async def body(request: web.Request, kind: type[_Body], limit: int = _MAX_BODY) -> _Body:
+def require_few_brackets(content: bytes) -> None:
+    if content.count(b"[") + content.count(b"{") > _MOST_BRACKETS:
+        raise RequestError(f"the body has over {_MOST_BRACKETS:,} opening brackets", code="invalid_json")
+
+
+async def body(request: web.Request, kind: type[_Body], limit: int = MAX_BODY) -> _Body:
     return convert(await fields(request, limit), kind)
 
 

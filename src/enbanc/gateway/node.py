@@ -18,6 +18,7 @@ from aiohttp.typedefs import Handler
 from enbanc.chores import persist
 from enbanc.config import ConfigError, GatewayConfig
 from enbanc.gateway.app import build
+from enbanc.gateway.batches.runner import Runner, sweep
 from enbanc.gateway.context import Gateway
 from enbanc.gateway.http import https
 from enbanc.gateway.limits.metering import MeteredThreads
@@ -73,6 +74,8 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.damage.watch,
         partial(retention.count_minutes, store),
         partial(retention.enforce, store),
+        Runner(gateway).watch,
+        partial(sweep, store),
         return_freed_memory,
         collect_on_growth,
     ]

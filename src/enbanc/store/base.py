@@ -8,6 +8,9 @@ from typing import Self
 from enbanc.store.database import Database
 from enbanc.store.lanes import HistoryLane
 from enbanc.store.tables.accounts import Accounts
+from enbanc.store.tables.batches import Batches
+from enbanc.store.tables.erasures import Erasures
+from enbanc.store.tables.files import Files
 from enbanc.store.tables.ledger import Ledger
 from enbanc.store.tables.precedents import Precedents
 from enbanc.store.tables.queue import Queue
@@ -32,6 +35,9 @@ class Store:
         self.history = Sessions(self._history)
         """For reads that go through many sessions. Key checks, submits and commits never wait for these."""
         self.search = SearchIndex(self._history)
+        self.files = Files(self._history)
+        self.batches = Batches(self._history)
+        self.erasures = Erasures(self._history)
         self.ledger = Ledger(database, self.sessions)
         self.queue = Queue(database)
         self.precedents = Precedents(database)

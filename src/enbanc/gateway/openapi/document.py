@@ -56,7 +56,8 @@ def _describe(operation: Operation, schemas: dict[type, Json]) -> Json:
         },
     }
     if operation.takes:
-        described["requestBody"] = {"required": True, "content": {JSON: {"schema": schemas[operation.takes]}}}
+        content = {"multipart/form-data" if operation.form else JSON: {"schema": schemas[operation.takes]}}
+        described["requestBody"] = {"required": True, "content": content}
     if operation.public:
         described["security"] = []
     return described

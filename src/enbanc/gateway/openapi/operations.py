@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from enbanc.domain.evaluation import Evaluation
 from enbanc.domain.health import Report
 from enbanc.domain.request import SessionRequest
+from enbanc.gateway.batches import shapes as batches
+from enbanc.gateway.batches.routes import JSON_LINES
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
 from enbanc.gateway.masking.previews import Preview
 from enbanc.gateway.openai import shapes
@@ -39,6 +41,8 @@ class Operation:
     """Each parameter's JSON type and meaning."""
     headers: Mapping[str, tuple[str, str]] = field(default_factory=dict)
     public: bool = False
+    form: bool = False
+    """Whether it takes a form, and not JSON."""
 
 
 _SESSION = "/v1/sessions/{id}"
@@ -140,6 +144,49 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("DELETE /v1/responses/{id}", "Erase a response for good.", views.Deleted),
         Operation("GET /v1/models", "List the one model.", shapes.ModelList),
         Operation("GET /v1/models/{model}", "Describe the model `enbanc`.", shapes.ModelCard),
+    ],
+    "Files and batches": [
+        Operation(
+            "POST /v1/files", "Upload a file of requests.", batches.FileView, batches.NewFile, form=True
+        ),
+        Operation(
+            "GET /v1/files",
+            "List your files.",
+            batches.FileList,
+            query={
+                "limit": ("integer", "1 to 10,000. By default 10,000."),
+                "after": ("string", "The previous page's `last_id`."),
+                "order": ("string", "`asc` or `desc`. By default the newest comes first."),
+                "purpose": ("string", "`batch` or `batch_output`."),
+            },
+        ),
+        Operation("GET /v1/files/{id}", "Describe a file.", batches.FileView),
+        Operation("GET /v1/files/{id}/content", "Download a file.", media=JSON_LINES),
+        Operation(
+            "DELETE /v1/files/{id}",
+            "Erase a file for good. An input file's batches stop, and a result file's sessions go with it.",
+            batches.DeletedFile,
+        ),
+        Operation(
+            "POST /v1/batches",
+            "Run a file's requests as bulk work.",
+            batches.BatchView,
+            batches.NewBatch,
+            headers={"Idempotency-Key": ("string", "The same key and file give the same batch.")},
+        ),
+        Operation(
+            "GET /v1/batches",
+            "List your batches, newest first.",
+            batches.BatchList,
+            query={
+                "limit": ("integer", "1 to 100. By default 20."),
+                "after": ("string", "The previous page's `last_id`."),
+            },
+        ),
+        Operation("GET /v1/batches/{id}", "See how far a batch has got.", batches.BatchView),
+        Operation(
+            "POST /v1/batches/{id}/cancel", "Stop a batch. Its finished lines stay.", batches.BatchView
+        ),
     ],
     "Keys and signing in": [
         Operation("GET /v1/keys", "List every key that was made for you.", keys.Keys),

@@ -80,7 +80,8 @@ def _operation(route: str, operation: Json) -> Iterator[str]:
                 parameter["description"],
             )
     if "requestBody" in operation:
-        yield _row("body", _type(operation["requestBody"]["content"][JSON]["schema"]))
+        for media, body in operation["requestBody"]["content"].items():
+            yield _row("body" if media == JSON else "form", _type(body["schema"]))
     status, success = next(iter(operation["responses"].items()))
     answers = [_type(body["schema"]) if body else escape(media) for media, body in success["content"].items()]
     yield _row(status, " or ".join(answers))

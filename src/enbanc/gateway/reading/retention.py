@@ -44,6 +44,10 @@ async def expire(store: Store) -> int:
     ):
         total += deleted
         await asyncio.sleep(_BETWEEN_BATCHES_S)
+    while days := (await load(store)).days:
+        if not await store.erasures.erase_older(now - days * _DAY_MINUTES):
+            break
+        await asyncio.sleep(_BETWEEN_BATCHES_S)
     return total
 
 

@@ -35,6 +35,7 @@ from enbanc.gateway.starting import idempotency
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.store import RosterRetired, Store, StoreError, User
 from enbanc.store.errors import KeyRevoked
+from enbanc.store.tables.batches import BatchLine
 from enbanc.store.tables.queue import Open
 from enbanc.store.tables.scopes import Change
 from enbanc.store.tables.sessions import Conditions, Outdated, new_id, scopes_of
@@ -57,6 +58,8 @@ class Asker:
     idempotency_key: str | None = None
     deletions: int | None = None
     """How many sessions with that key had been deleted when it came."""
+    line: BatchLine | None = None
+    """The line of a batch that it stands for. That names its sessions, and is tried until all are saved."""
 
 
 @dataclass
@@ -169,7 +172,9 @@ class Intake:
                 self._metrics.start_seconds.observe(time.monotonic() - began)
                 began = time.monotonic()
         except BaseException as error:
-            if writes and not asker.idempotency_key:  # Nobody will ever ask for these sessions.
+            if writes and not (
+                asker.idempotency_key or asker.line
+            ):  # Nobody will ever ask for these sessions.
                 # All at once, since a gateway that stops can leave behind only what it has sent.
                 undoing = [self._errand(self._undo(write)) for write in reversed(writes.values())]
                 if isinstance(error, Exception) and not isinstance(error, StoreAway):
@@ -193,13 +198,14 @@ class Intake:
                 new.roster, self._config.admission_wait_s, affinity_of(ticket)
             )
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
-        session_id = draft.request.id_prefix + new_id()
+        session_id = draft.request.id_prefix + (asker.line.session(len(writes)) if asker.line else new_id())
+        guard = asker.line.guard if asker.line else None
         arrival = Open(session_id, new.roster, new.user, asker.user.firm, *ticket, owner=owner)
         async with self._admission.admit(arrival) as admitted, self._turn(new, change):
             self._coordinators.affinities.note_saved(new)
             while True:
                 new, change = await draft.finish()
-                conditions = Conditions(True, asker.key_id, asker.deletions, change)
+                conditions = Conditions(True, asker.key_id, asker.deletions, change, guard)
                 writes[session_id] = write = _Write(
                     session_id, replace(new, request_digest=digest), conditions
                 )

@@ -49,6 +49,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect, snapshot
 from enbanc.store.schema import migrate, version
 from enbanc.store.tables.accounts import revocation
+from enbanc.store.tables.erasures import Erasures
 from enbanc.store.tables.registry import Registry
 from enbanc.store.tables.scopes import Scopes
 
@@ -222,6 +223,7 @@ async def restore_from(
         in_doubt = await periods.keep_longer(backup.database, later.database, target)
         await refer_all_again(target)
         await Scopes(target).erase_orphans()
+        await Erasures(target).erase_due()
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )

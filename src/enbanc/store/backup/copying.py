@@ -47,6 +47,8 @@ _OUTSIDE_DIRECTORY = (
 )
 _GO_WITH_SESSIONS = ("scopes", "terms", "choice_versions")
 """Their rows go only with sessions, if ever. So a restore keeps one that a later state has lost."""
+_OF_BATCHES = ("files", "file_pieces", "batches", "batch_results", "erasures")
+"""A restore takes these from the same moment as the sessions, so that a batch runs again what is missing."""
 _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
 CUT_SHORT = ("cancelled", "failed", "roster_retired")
@@ -65,7 +67,7 @@ async def copy_all(source: Reader, target: Database, tables: Layout, progress: P
     await Uptime(target).advance((await source.read(MINUTES))[0][0])
     if entries := tables.get("inventory"):  # The target lists what it was given, but not what was lost.
         columns = list(entries.columns)
-        async for rows in lost_entries(source, ", ".join(columns)):
+        async for rows in lost_entries(source, ", ".join(columns), LISTED.keys() & tables):
             await _write(target, entries, columns, rows, ())
 
 
@@ -176,7 +178,10 @@ async def update_precedents(later: Reader, target: Database, tables: Layout, *, 
 async def update_private(later: Reader, target: Database, tables: Layout, *, replace: bool) -> None:
     """Takes what no record of removals may hold, such as matters' terms, from a later state."""
     for table in tables.values():
-        if table.name not in (*_OUTSIDE_DIRECTORY, *IN_A_RECORD) and SESSION_ID not in table.columns:
+        if (
+            table.name not in (*_OUTSIDE_DIRECTORY, *IN_A_RECORD, *_OF_BATCHES)
+            and SESSION_ID not in table.columns
+        ):
             if replace and table.name not in _GO_WITH_SESSIONS:
                 await target.write(f"DELETE FROM {table.name}")
             await _copy(later, target, table, overrule=table.columns)

@@ -36,6 +36,8 @@ _LONG = {
         "scopes", "user_id", "user_id || ' ' || scope", _OF_SCOPE, "checksum <> {checksum}(choices)"
     ),
     "precedents": _Long("precedents", "id", "id", "id = ?", "content < '' OR words < ''"),
+    "file_pieces": _Long("file_pieces", "id", "id", "id = ?", "checksum <> {checksum}(content)"),
+    **{table: _Long(table, "id", "id", "id = ?", _CONTENT) for table in ("batches", "batch_results")},
     "rosters": _Long("rosters", "id", "id", "id = ?", _CONTENT),
     "tokenizers": _Long("tokenizers", "fingerprint", "fingerprint", "fingerprint = ?", _CONTENT),
     "documents": _Long("documents", "name", "name", "name = ?", _CONTENT),

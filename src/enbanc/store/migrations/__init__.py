@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from enbanc.store.database import Migration
 from enbanc.store.migrations import (
+    batches,
     checksums,
     choices,
     initial,
@@ -30,6 +31,6 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
-    (*scopes.STEPS, *inventory.STEPS, *checksums.STEPS, *queue.STEPS, *undeleting.STEPS),
+    (*scopes.STEPS, *batches.STEPS, *inventory.STEPS, *checksums.STEPS, *queue.STEPS, *undeleting.STEPS),
     # The next one goes above this line.
 )

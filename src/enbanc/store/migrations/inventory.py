@@ -30,6 +30,10 @@ LISTED = {
     "choice_versions": Listing("user_id", ("version",)),
     "tombstones": Listing("id", ("number", "once", "deleted_at")),
     "sessions": Listing("id", ("user_id", "number", "once", "count", "dropped", "finish_reason", "failure")),
+    "files": Listing("id", ("user_id",)),
+    "file_pieces": Listing("id"),
+    "batches": Listing("id", ("user_id", "progress", "stop_reason", "stopped_at", "finish_reason")),
+    "batch_results": Listing("id"),
 }
 """By table. A later version that lists more must leave this one's steps as they are."""
 
@@ -83,7 +87,7 @@ STEPS: Migration = (
         count INTEGER, dropped FLOAT, finish_reason TEXT, failure TEXT, deleted_at FLOAT,
         name TEXT, firm TEXT, email TEXT, origin TEXT, expires_at FLOAT, revoked_at FLOAT,
         adopted INTEGER, retired_at FLOAT, created_at FLOAT, content {blob}, version BIGINT,
-        PRIMARY KEY (id, kind))""",
+        progress {blob}, stop_reason TEXT, stopped_at FLOAT, PRIMARY KEY (id, kind))""",
     *(step for table, listing in LISTED.items() for step in _listing(table, listing)),
     # A scope's sessions are its witnesses. Its entry is for a repair, which must know its last revision.
     f"{_SCOPE} SELECT 'scopes', user_id || ' ' || scope, revision, names FROM scopes",

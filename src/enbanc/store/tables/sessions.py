@@ -51,6 +51,8 @@ class Conditions(NamedTuple):
     """No more sessions with its idempotency key have been deleted than these."""
     change: terms.Change | None = None
     """The choices that it was masked by still stand. Its own scope is changed with it."""
+    guard: Statement | None = None
+    """It finds a row, or else the session counts as deleted."""
 
 
 _ALWAYS, _PLAIN = Conditions(), Ticket()
@@ -110,7 +112,9 @@ class Sessions:
             guard=True,
         )
         changes = terms.referring(session_id, new.user, scopes, conditions.change)
-        if await self._database.transact(insert, *changes, lock=lock_for(session_id, new.user, scopes, once)):
+        guards = [conditions.guard] if conditions.guard else []
+        lock = lock_for(session_id, new.user, scopes, once)
+        if await self._database.transact(*guards, insert, *changes, lock=lock):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
         proofs = lost_row("sessions"), lost_row("sessions", "$2", by="once")
@@ -123,7 +127,7 @@ class Sessions:
             [lost_row("keys", "$4"), lost_row("rosters", "$6")],
             *checked,
         )
-        if not unbarred:
+        if not unbarred or (guards and not await self._database.transact(*guards)):
             raise NoSuchSession(f"session {session_id} was deleted")
         if not valid:
             raise KeyRevoked("the key was revoked")
@@ -248,6 +252,13 @@ class Sessions:
         )
         await self._database.write(f"DELETE FROM expiries WHERE {same('id', '$1')}", session)
         return await self.deleted_at(session) is not None
+
+    async def delete_together(self, user: str, sessions: Sequence[str]) -> None:
+        """In one write. They must be this user's, and nothing may be able to `create` them any more."""
+        [buried] = await self._database.transact(*_burying(sessions), lock=terms.lock_of(user)) or [()]
+        if len(buried) < len(sessions):  # A row may be lost.
+            for session in sessions:
+                await self.delete(session)
 
     async def delete_older(self, minute: int, *, limit: int = 200) -> int:
         """Erases up to `limit` ended sessions that began before this minute of uptime, and says how many."""

@@ -1,0 +1,139 @@
+"""One line of an input file: what it asks for, and how its sessions start."""
+
+import contextlib
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+import structlog
+
+from enbanc.chores import describe
+from enbanc.domain.request import RequestError, parse_object
+from enbanc.gateway.batches.uploads import BLANK
+from enbanc.gateway.context import MAX_BODY, Gateway, require_few_brackets
+from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.openai import conversations, requests
+from enbanc.gateway.openai.shapes import ChatRequest, Delivery, ResponseRequest
+from enbanc.gateway.starting.intake import Ask, Asker
+from enbanc.store import Store, StoreError
+from enbanc.store.tables.batches import LineResult
+
+_LONGEST_ID = 512
+_NAMES = {
+    "/v1/completions": ("prompt", "max_tokens"),
+    "/v1/chat/completions": ("messages", "max_completion_tokens"),
+    "/v1/responses": ("input", "max_output_tokens"),
+}
+
+
+@dataclass
+class Line:
+    result: LineResult
+    """As far as it is known. It has a failure once the line is refused."""
+    content: bytearray = field(default_factory=bytearray)
+    body: requests.Fields = field(default_factory=dict)
+    delivery: Delivery | None = None
+
+    def check(self, endpoint: str) -> None:
+        """All that needs no roster and no store."""
+        with self._refusing():
+            if not self.content:
+                raise deleted()
+            if len(self.content) > MAX_BODY:
+                raise ApiError(413, "body_too_large", f"it is over {MAX_BODY:,} bytes; shorten the prompt")
+            require_few_brackets(content := bytes(self.content).rstrip(BLANK))
+            self._unwrap(parse_object(content), endpoint)
+            with requests.explained(self.body, *_NAMES[endpoint]):
+                if endpoint == "/v1/responses":
+                    self.delivery, choices, n = requests.response(self.body), 1, 1
+                elif endpoint == "/v1/chat/completions":
+                    self.delivery = chat = requests.chat(self.body)
+                    choices = n = chat.n
+                else:
+                    asked, completion = requests.completion(self.body)
+                    self.delivery, choices, n = completion, len(asked), completion.n
+            if self.delivery.stream:
+                raise RequestError("a batch cannot stream; leave stream out", "stream")
+            self.result = msgspec.structs.replace(self.result, choices=choices, n=n)
+
+    async def start(self, gateway: Gateway, asker: Asker, endpoint: str) -> None:
+        """Saves its sessions, unless they are there. It raises only what is no fault of the line's."""
+        with self._refusing(), requests.explained(self.body, *_NAMES[endpoint]):
+            await gateway.intake.start_all(asker, await self._ask(gateway, asker))
+
+    def refuse(self, error: ApiError) -> None:
+        self.result = failed(self.result, error)
+
+    async def _ask(self, gateway: Gateway, asker: Asker) -> Ask:
+        if isinstance(self.delivery, ResponseRequest):
+            conversation = await conversations.gather(gateway, asker.user, self.delivery)
+            return partial(requests.response_sessions, self.delivery, *conversation)
+        if isinstance(self.delivery, ChatRequest):
+            return partial(requests.chat_sessions, self.delivery)
+        return lambda _: requests.completion(self.body)[0]
+
+    def _unwrap(self, fields: requests.Fields, endpoint: str) -> None:
+        name, body = fields.pop("custom_id", None), fields.pop("body", None)
+        if not (isinstance(name, str) and 0 < len(name) <= _LONGEST_ID and name == _as_text(name)):
+            raise RequestError(f"custom_id must be text of 1 to {_LONGEST_ID} characters", "custom_id")
+        self.result = msgspec.structs.replace(self.result, custom_id=name)
+        if fields.pop("method", None) != "POST":
+            raise RequestError('method must be "POST"', "method")
+        if fields.pop("url", None) != endpoint:
+            raise RequestError(f"url must be the batch's endpoint, {endpoint}", "url", "mismatched_url")
+        if not isinstance(body, dict):
+            raise RequestError("body must be a JSON object", "body")
+        for other in fields:  # A misplaced `mask` must not be passed over.
+            other = _as_text(other[:64])
+            raise RequestError(f"{other} is no field of a line; parameters go in body", other)
+        self.body = {name: value for name, value in body.items() if value is not None}
+        self.body["service_tier"] = "flex"
+
+    @contextlib.contextmanager
+    def _refusing(self) -> Iterator[None]:
+        try:
+            yield
+        except RequestError as error:
+            self.refuse(ApiError(400, error.code, str(error), error.param))
+        except ApiError as error:
+            if error.status in (401, 429) or error.status >= 500:
+                raise
+            self.refuse(error)
+        except StoreError:
+            raise
+        except Exception as error:  # or one line would hold up its batch until it expires
+            structlog.get_logger().error("a line of a batch failed", error=describe(error))
+            self.refuse(ApiError(500, "internal_error", "the gateway failed; its log says why"))
+
+
+def deleted() -> ApiError:
+    return ApiError(410, "session_deleted", "a session of this line was deleted, and the line with it")
+
+
+def failed(result: LineResult, error: ApiError) -> LineResult:
+    problem = error.body.error
+    return msgspec.structs.replace(
+        result, failure=(error.status, problem.code, problem.message, problem.param)
+    )
+
+
+async def read(store: Store, file: str, count: int) -> AsyncIterator[Line]:
+    """Each of a file's `count` requests. An erased one is empty, and an overlong one is cut short."""
+    line = Line(LineResult(1, None, None))
+    async for pieces in store.files.pieces(file):
+        for piece in pieces:
+            while line.result.place < piece.place:
+                yield line
+                line = Line(LineResult(line.result.place + 1, None, None))
+            if piece.place and len(line.content) <= MAX_BODY:
+                line.result = LineResult(piece.place, piece.line, None)
+                line.content += piece.content
+    yield line
+    for place in range(line.result.place + 1, count + 1):
+        yield Line(LineResult(place, None, None))
+
+
+def _as_text(value: str) -> str:
+    """JSON can spell half of a surrogate pair."""
+    return value.encode(errors="replace").decode()

@@ -1,0 +1,206 @@
+"""Batches, and the result of each of their lines. A result names sessions, and holds none of their text."""
+
+import time
+from collections.abc import AsyncIterator, Sequence
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from enbanc.store.database import Batch, Database, Row, Statement, same
+from enbanc.store.integrity.inventory import lost, lost_row, read_whole
+from enbanc.store.tables import batch_ids, files
+from enbanc.store.tables.uptime import MINUTES
+
+StopReason = Literal["cancelled", "expired", "file_deleted", "key_revoked"]
+
+MOST_OPEN = 100
+"""Of one user's batches."""
+_RESULTS_AT_ONCE = 256
+_COLUMNS = "id, user_id, created_at, minute, beats, stop_reason, stopped_at, finish_reason, content, progress"
+_OPEN = f"{same('id', '$1')} AND finish_reason IS NULL"
+
+
+class BatchOrder(msgspec.Struct, frozen=True):
+    """What was asked for, and with which key."""
+
+    key_id: str
+    endpoint: str
+    requests: int
+    window_s: int
+    output_lifetime_s: int | None
+    metadata: dict[str, str] | None
+
+
+class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
+    place: int
+    line: int | None
+    custom_id: str | None
+    """Neither is known of a line that was erased before it was read."""
+    choices: int = 0
+    """How many sessions it has."""
+    n: int = 1
+    failure: tuple[int, str, str, str | None] | None = None
+    """The status, code, message and parameter of its error."""
+    size: int = 0
+    """Of its line in the result file."""
+    tokens: tuple[int, int, int] = (0, 0, 0)
+    """Read, cached and written."""
+
+
+class BatchProgress(msgspec.Struct):
+    """The sums of a batch's results."""
+
+    completed: int = 0
+    failed: int = 0
+    output_size: int = 0
+    errors_size: int = 0
+    tokens: tuple[int, ...] = (0, 0, 0)
+    finished_at: float | None = None
+
+    def add(self, result: LineResult) -> None:
+        if result.failure:
+            self.failed += 1
+            self.errors_size += result.size
+        else:
+            self.completed += 1
+            self.output_size += result.size
+        self.tokens = tuple(map(sum, zip(self.tokens, result.tokens, strict=True)))
+
+
+class BatchRecord(NamedTuple):
+    id: str
+    user: str
+    created_at: float
+    minute: int
+    """Of uptime, when it was made."""
+    beats: int
+    """It grows while a gateway runs the batch."""
+    stop_reason: StopReason | None
+    stopped_at: float | None
+    finish_reason: StopReason | Literal["completed"] | None
+    order: BatchOrder
+    progress: BatchProgress
+
+
+class BatchLine(NamedTuple):
+    """Where a session comes from."""
+
+    batch: str
+    place: int
+
+    def session(self, choice: int) -> str:
+        return batch_ids.session(self.batch, self.place, choice)
+
+    @property
+    def guard(self) -> Statement:
+        """Finds a row while the line may start. Whoever stops the batch waits for the guarded write."""
+        sql = f"""SELECT 1 FROM batches WHERE {_OPEN} AND stop_reason IS NULL
+                  AND EXISTS (SELECT 1 FROM file_pieces WHERE {same("id", "$2")}) {{for_share}}"""
+        first = batch_ids.piece(batch_ids.input_file(self.batch), self.place, 0)
+        return Statement(sql, (self.batch, first), guard=True)
+
+
+class Batches:
+    """Nothing here checks who is asking: compare `BatchRecord.user` before showing a batch."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def create(self, batch: str, user: str, order: BatchOrder) -> BatchRecord | None:
+        """The batch with this id, new or not. None if its file is gone, or she has `MOST_OPEN`."""
+        file = f"SELECT 1 FROM files WHERE {same('id', '$1')} {{for_share}}"
+        insert = f"""INSERT INTO batches (id, user_id, created_at, content, progress, minute)
+                     SELECT $1, $2, $3, $4, $5, ({MINUTES})
+                     WHERE {MOST_OPEN} > (SELECT count(*) FROM batches
+                                          WHERE user_id = $2 AND finish_reason IS NULL)
+                     AND NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1) ON CONFLICT DO NOTHING"""
+        await self._database.transact(
+            Statement(file, (batch_ids.input_file(batch),), guard=True),
+            Statement(insert, (batch, user, time.time(), _encode(order), _encode(BatchProgress()))),
+            lock=f"batches of {user}",
+        )
+        return await self.get(batch)
+
+    async def get(self, batch: str) -> BatchRecord | None:
+        sql = f"SELECT {_COLUMNS} FROM batches WHERE {same('id', '$1')}"
+        return next(map(_batch, await read_whole(self._database, sql, [lost_row("batches")], batch)), None)
+
+    async def of_user(self, user: str, limit: int, after: BatchRecord | None) -> list[BatchRecord]:
+        """The newest first."""
+        sql = f"""SELECT {_COLUMNS} FROM batches WHERE {same("user_id", "$1")} AND (created_at, id) < ($2, $3)
+                  ORDER BY created_at DESC, id DESC LIMIT $4"""
+        last = (after.created_at, after.id) if after else (float("inf"), "")
+        proofs = [lost("batches", "i.user_id = $1")]
+        rows = await read_whole(self._database, sql, proofs, user, *last, limit, order="3 DESC, 1 DESC")
+        return list(map(_batch, rows))
+
+    async def open(self) -> Sequence[Row]:
+        """Each one's id, user, beats and stop reason, the oldest first. A lost one waits for its repair."""
+        sql = "SELECT id, user_id, beats, stop_reason, created_at FROM batches WHERE finish_reason IS NULL"
+        return [row[:-1] for row in sorted(await self._database.read(sql), key=lambda row: row[-1])]
+
+    async def beat(self, batch: str, beats: int, progress: BatchProgress | None = None) -> BatchRecord | None:
+        """Takes or keeps a batch. None if it has ended, or another gateway has beaten since."""
+        rows = await self._database.write(
+            f"""UPDATE batches SET beats = beats + 1, progress = coalesce($3, progress)
+                WHERE {_OPEN} AND beats = $2 RETURNING {_COLUMNS}""",
+            *(batch, beats, _encode(progress) if progress else None),
+        )
+        return next(map(_batch, rows), None)
+
+    async def cancel(self, batch: str) -> None:
+        await self._database.transact(files.tombstone(batch))
+
+    async def stop(self, batch: str, reason: Literal["expired", "key_revoked"]) -> None:
+        """For the reasons that a restored store would find again by itself."""
+        sql = f"UPDATE batches SET stop_reason = $2, stopped_at = $3 WHERE {_OPEN} AND stop_reason IS NULL"
+        await self._database.write(sql, batch, reason, time.time())
+
+    async def finish(self, batch: BatchRecord, progress: BatchProgress) -> None:
+        """Ends a batch of which every line has a result, and makes its result files."""
+        now, lifetime_s = time.time(), batch.order.output_lifetime_s
+        end = f"""UPDATE batches SET finish_reason = coalesce(stop_reason, 'completed'), progress = $2
+                  WHERE {_OPEN} RETURNING 1"""
+        final = _encode(msgspec.structs.replace(progress, finished_at=now))
+        statements = [Statement(end, (batch.id, final), guard=True)]
+        for failed, size, count in (
+            (False, progress.output_size, progress.completed),
+            (True, progress.errors_size, progress.failed),
+        ):
+            file = batch_ids.result_file(batch.id, failed=failed)
+            name = f"{batch.id}_{file.rpartition('-')[2]}.jsonl"
+            record = files.FileRecord(file, batch.user, now, "batch_output", name, size, count, lifetime_s)
+            statements += [files.adding(record)] * bool(count)
+        await self._database.transact(*statements)
+
+    async def record(self, batch: str, results: Sequence[LineResult]) -> None:
+        """A line's first result stands."""
+        rows = [(batch_ids.result(batch, each.place), _encode(each)) for each in results]
+        await self._database.write(
+            "INSERT INTO batch_results SELECT * FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING RETURNING 1",
+            batch=Batch("id TEXT, content {blob}", rows),
+        )
+
+    async def results(self, batch: str) -> AsyncIterator[list[LineResult]]:
+        """In the order of their lines."""
+        after, end = batch_ids.results(batch)
+        while rows := await batch_ids.read_range(
+            self._database, "batch_results", "content", (after, end), _RESULTS_AT_ONCE
+        ):
+            after = rows[-1][0]
+            yield [_result(content) for _, content in rows]
+
+    async def open_sessions(self, batch: str, prefix: str) -> dict[str, str | None]:
+        """Each with its owner. It is a cheap hint, which proves nothing of the others."""
+        ends = (prefix + batch_ids.session(batch, place, 0) for place in (0, batch_ids.LAST_PLACE))
+        rows = await self._database.read(f"SELECT id, owner FROM live WHERE {batch_ids.IN_RANGE}", *ends)
+        return {row[0]: row[1] for row in rows}
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_result = msgspec.msgpack.Decoder(LineResult).decode
+
+
+def _batch(row: Row) -> BatchRecord:
+    order = msgspec.msgpack.decode(row[-2], type=BatchOrder)
+    return BatchRecord._make((*row[:-2], order, msgspec.msgpack.decode(row[-1], type=BatchProgress)))

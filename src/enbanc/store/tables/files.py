@@ -1,0 +1,122 @@
+"""Users' files. An input file is held in pieces of lines. A result file holds nothing: see `batches.py`."""
+
+import time
+from collections.abc import AsyncIterator, Sequence
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, same
+from enbanc.store.integrity.inventory import Loss, lost, lost_row, read_whole
+from enbanc.store.tables import batch_ids
+from enbanc.store.tables.uptime import MINUTES
+
+Purpose = Literal["batch", "batch_output"]
+
+LARGEST_PIECE = 1 << 15
+_PIECES_AT_ONCE = 64
+_UPLOAD_MINUTES = 10
+"""An upload that has saved nothing for so long has lost its gateway."""
+_COLUMNS = "id, user_id, created_at, purpose, content"
+_NOT_DELETED = "NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1)"
+_PIECE = "line, CASE WHEN checksum = {checksum}(content) THEN content END"
+
+
+class FileRecord(msgspec.Struct, frozen=True):
+    id: str
+    user: str
+    created_at: float
+    purpose: Purpose
+    name: str
+    size: int
+    requests: int
+    lifetime_s: int | None
+
+
+class Piece(NamedTuple):
+    """Bytes of one request's line, or of the blanks after it. Those before the first have place 0."""
+
+    place: int
+    part: int
+    line: int
+    """As an editor counts them."""
+    content: bytes
+
+
+class Files:
+    """Nothing here checks who is asking: compare `FileRecord.user` before showing a file."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def add_pieces(self, file: str, pieces: Sequence[Piece]) -> None:
+        """A part of an upload. It is erased again unless `add` follows."""
+        insert = "INSERT INTO file_pieces (id, line, content) SELECT * FROM {batch} WHERE TRUE"
+        rows = [(batch_ids.piece(file, each.place, each.part), each.line, each.content) for each in pieces]
+        await self._database.transact(
+            Statement(
+                f"""INSERT INTO erasures SELECT $1, ({MINUTES}) + {_UPLOAD_MINUTES} WHERE {_NOT_DELETED}
+                    ON CONFLICT (id) DO UPDATE SET due = excluded.due RETURNING 1""",
+                (file,),
+                guard=True,
+            ),
+            Statement(
+                f"{insert} ON CONFLICT DO NOTHING", batch=Batch("id TEXT, line INTEGER, content {blob}", rows)
+            ),
+            lock=file,
+        )
+
+    async def add(self, file: FileRecord) -> bool:
+        """Completes an upload. False if it was given up."""
+        unfinished = Statement(f"SELECT 1 WHERE {_NOT_DELETED}", (file.id,), guard=True)
+        keep = Statement(f"DELETE FROM erasures WHERE {same('id', '$1')}", (file.id,))
+        return bool(await self._database.transact(unfinished, adding(file), keep, lock=file.id))
+
+    async def get(self, file: str) -> FileRecord | None:
+        sql = f"SELECT {_COLUMNS} FROM files WHERE {same('id', '$1')}"
+        return next(map(_file, await read_whole(self._database, sql, [lost_row("files")], file)), None)
+
+    async def of_user(self, user: str) -> list[FileRecord]:
+        """The newest first."""
+        sql = f"SELECT {_COLUMNS} FROM files WHERE {same('user_id', '$1')}"
+        proof = lost("files", "i.user_id = $1", gone="i.id NOT IN (SELECT id FROM found)")
+        return list(map(_file, await read_whole(self._database, sql, [proof], user, order="3 DESC, 1")))
+
+    async def pieces(self, file: str) -> AsyncIterator[list[Piece]]:
+        """An input file in order, without the lines whose sessions were deleted."""
+        after, end = batch_ids.pieces(file)
+        while rows := await batch_ids.read_range(
+            self._database, "file_pieces", _PIECE, (after, end), _PIECES_AT_ONCE
+        ):
+            for after, _, content in rows:
+                if content is None:
+                    raise Loss("file_pieces", after).error()
+            yield [Piece(int(name[-9:-4]), int(name[-4:]), line, content) for name, line, content in rows]
+
+    async def is_erased(self, file: str, place: int) -> bool:
+        sql, first = f"SELECT 1 FROM file_pieces WHERE {same('id', '$1')}", batch_ids.piece(file, place, 0)
+        return not await read_whole(self._database, sql, [lost_row("file_pieces")], first)
+
+    async def delete(self, file: str) -> None:
+        """It can no longer be read, and its batches stop. `Erasures` removes what it held."""
+        await self._database.transact(tombstone(file), lock=file)
+
+
+def adding(file: FileRecord) -> Statement:
+    minutes = file.lifetime_s and -(-file.lifetime_s // 60) + 1  # The present one may be nearly over.
+    content = msgspec.msgpack.encode((file.name, file.size, file.requests, file.lifetime_s))
+    return Statement(
+        f"""INSERT INTO files ({_COLUMNS}, minute, due)
+            SELECT $1, $2, $3, $4, $5, ({MINUTES}), ({MINUTES}) + $6 WHERE {_NOT_DELETED}
+            ON CONFLICT DO NOTHING""",
+        (file.id, file.user, file.created_at, file.purpose, content, minutes),
+    )
+
+
+def tombstone(name: str) -> Statement:
+    sql = "INSERT INTO tombstones (id, number, deleted_at) VALUES ($1, 0, $2) ON CONFLICT DO NOTHING"
+    return Statement(f"{sql} {EVEN_IF_LATE}", (name, time.time()))
+
+
+def _file(row: Row) -> FileRecord:
+    return FileRecord(*row[:-1], *msgspec.msgpack.decode(row[-1]))
