@@ -11,7 +11,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from enbanc.client.errors import ClientError, Unreachable
-from enbanc.client.shapes import Options, Prompt, Session, Span, Summary
+from enbanc.client.shapes import Batch, Options, Prompt, Session, Span, Summary
 from enbanc.client.sse import EventReader
 from enbanc.client.transport import Patience, Transport
 from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
@@ -34,6 +34,10 @@ class _Provenance(msgspec.Struct):
 
 class _Masks(msgspec.Struct):
     version: int
+
+
+class _File(msgspec.Struct):
+    id: str
 
 
 class Client:
@@ -150,6 +154,31 @@ class Client:
             if page.next is None:
                 return
             query["before"] = page.next
+
+    def upload(self, name: str, requests: bytes) -> str:
+        """Save a file of requests in OpenAI's JSON Lines, and give its id. A retry may leave a spare copy."""
+        boundary = secrets.token_hex(16)
+        field = f"--{boundary}\r\nContent-Disposition: form-data; name="
+        head = f'{field}"purpose"\r\n\r\nbatch\r\n{field}"file"; '
+        head += f"filename*=UTF-8''{quote(name, safe='')}\r\n\r\n"
+        form = b"".join((head.encode(), requests, f"\r\n--{boundary}--\r\n".encode()))
+        headers = {"Content-Type": f"multipart/form-data; boundary={boundary}"}
+        return _decode(self._retried("POST", "/v1/files", form, headers), _File).id
+
+    def download(self, file: str) -> bytes:
+        return self._retried("GET", f"/v1/files/{quote(file, safe='')}/content")
+
+    def start_batch(self, file: str, endpoint: str, *, idempotency_key: str | None = None) -> Batch:
+        """Run an uploaded file as bulk work. However often the request is retried, it makes one batch."""
+        body = msgspec.json.encode({"input_file_id": file, "endpoint": endpoint, "completion_window": "24h"})
+        headers = {"Idempotency-Key": idempotency_key or secrets.token_hex(16)}
+        return _decode(self._retried("POST", "/v1/batches", body, headers), Batch)
+
+    def get_batch(self, batch: str) -> Batch:
+        return self.call("GET", f"/v1/batches/{quote(batch, safe='')}", Batch)
+
+    def cancel_batch(self, batch: str) -> Batch:
+        return _decode(self._retried("POST", f"/v1/batches/{quote(batch, safe='')}/cancel"), Batch)
 
     def call(self, method: str, path: str, shape: type[_Shape], body: object = None) -> _Shape:
         """Ask any route, and decode its JSON as `shape`. A POST is tried once: it may not be safe twice."""

@@ -95,3 +95,19 @@ class Span(msgspec.Struct, frozen=True):
     start: int
     count: int
     workers: list[Worker]
+
+
+class RequestCounts(msgspec.Struct, frozen=True):
+    total: int
+    completed: int
+    failed: int
+
+
+class Batch(msgspec.Struct, frozen=True):
+    """It has its result files once its `status` is completed, expired or cancelled."""
+
+    id: str
+    status: str
+    request_counts: RequestCounts
+    output_file_id: str | None
+    error_file_id: str | None

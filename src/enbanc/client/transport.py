@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import io
 import os
 import random
 import re
@@ -20,6 +21,7 @@ from enbanc.client.errors import ApiError, ClientError, Unreachable
 
 _PASSING = {408, 429, 502, 503, 504}
 _FIRST_DELAY_S, _LONGEST_DELAY_S = 0.1, 3.0
+_LONG_BODY = 2 << 20
 _PATH = re.compile("[!-~]*")
 _LOOPBACK = {"localhost", "127.0.0.1", "::1"}
 
@@ -96,9 +98,10 @@ class Transport:
         headers: Mapping[str, str] | None,
         timeout_s: float,
     ) -> Iterator[IO[bytes]]:
-        request = urllib.request.Request(
-            url + path, body, {**self._headers, **(headers or {})}, method=method
-        )
+        sent = {**self._headers, **(headers or {})} | ({"Content-Length": str(len(body))} if body else {})
+        # Given as a file, a long body has the timeout for each block, and not for the whole.
+        data = io.BytesIO(body) if body and len(body) > _LONG_BODY else body
+        request = urllib.request.Request(url + path, data, sent, method=method)
         try:
             with self._opener.open(request, timeout=timeout_s) as response:
                 yield response
