@@ -74,7 +74,7 @@ def _split(path: Path, text: str, split: Split | None) -> list[str]:
     )
     if split is None and 1 < len(paragraphs) < len(lines):
         raise PromptFileError(
-            f"{path} may be {len(lines):,} prompts, one a line, or {len(paragraphs):,} with blank lines between; "
+            f"{path} may be {len(lines):,} prompts, one a line, or {len(paragraphs):,} between blank lines; "
             "say which with --split lines or --split paragraphs"
         )
     return paragraphs if split is Split.PARAGRAPHS else lines
