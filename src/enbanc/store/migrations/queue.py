@@ -1,6 +1,6 @@
 """Part of version 7: an open session with no owner waits in the queue."""
 
-from enbanc.store.database import DropTrigger, Migration, Trigger
+from enbanc.store.database import DropTrigger, Migration, Trigger, same
 
 _TICKET = *(f"{name} INTEGER NOT NULL DEFAULT 0" for name in ("tier", "warm", "unread")), "tag BIGINT"
 
@@ -11,6 +11,13 @@ STEPS: Migration = (
     "CREATE INDEX live_running ON live (number) WHERE owner IS NOT NULL",
     "CREATE INDEX live_waiting ON live (number) WHERE owner IS NULL",
     "CREATE INDEX live_by_roster ON live (roster)",
+    DropTrigger("retire_roster"),
+    Trigger(
+        "retire_roster",
+        after="UPDATE OF retired_at ON rosters",
+        when="NEW.retired_at IS NOT NULL",
+        body=f"UPDATE live SET finish_reason = 'roster_retired' WHERE {same('roster', 'NEW.id')};",
+    ),
     DropTrigger("open_session"),
     Trigger(
         "open_session",
