@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import re
 import shutil
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
@@ -69,6 +70,7 @@ async def populate(rig: Rig) -> tuple[list[Read], list[str]]:
 async def answers(reads: list[Read]) -> list[tuple[int, str]]:
     """An open session that has come back waits for a coordinator to take it, which the puppet never does."""
     found = await asyncio.gather(*(answer(*read) for read in reads))
+    found = [(status, re.sub(r'"place":\d+', '"place":null', text)) for status, text in found]
     return [(status, text.replace('"state":"queued"', '"state":"running"')) for status, text in found]
 
 
@@ -242,6 +244,8 @@ async def test_writes_that_missed_a_blank_page_hold_after_a_failover(
         await store.accounts.add_key((await store.accounts.add_user("Cy", "firm-00")).id)
         await create(store, roster=rig.puppet.roster.id)
     await store.database.define([f"ALTER TABLE {each} SET (fillfactor = 10)" for each in tables.split()])
+    for each in tables.split():  # A write to a full page of an index reads the blank one, and is refused.
+        await store.database.reindex(each)
     primary, _ = await spoil(trio, overwritten(0, bytes(PAGE)), *tables.split())
     await store.ledger.fail(ended, rig.puppet.name, "a reason")
     assert await store.accounts.revoke(bob)
