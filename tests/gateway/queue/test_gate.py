@@ -36,9 +36,21 @@ def test_nobody_waits_on_a_cluster_that_has_room_even_after_a_stall() -> None:
 
 def test_a_cluster_that_is_below_the_floor_when_idle_still_serves_many_at_once() -> None:
     model = Model(idle_s=0.2, session_s=2e-3)
-    model.run(500, 1)
-    assert len(model.running()) > 25
-    assert statistics.mean(model.run(60, 1)) > 2.5
+    model.run(200, 0.5)
+    before = model.written
+    assert statistics.mean(model.run(500, 0.5)) > 2.5
+    assert (model.written - before) / 500 > 15 / model.idle_s
+
+
+def test_a_slowness_that_is_not_from_load_does_not_empty_the_cluster() -> None:
+    model = Model()
+    model.run(60, 10)
+    before, model.idle_s = len(model.running()), 0.2
+    for _ in range(30):
+        model.run(10, 2)
+        assert len(model.running()) > before / 4
+    model.idle_s = 0.02
+    assert statistics.mean(model.run(150, 10)[-120:]) > 12
 
 
 def test_admission_follows_a_cluster_that_loses_half_of_its_servers_and_gets_them_back() -> None:

@@ -12,6 +12,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from enbanc.gateway.queue.aim import Aim
+
 LEAST_SESSIONS = 4
 """So many may always run."""
 _PAST_S, _AHEAD_S = 1.5, 1.0
@@ -25,10 +27,6 @@ _DOUBT_S, _PROOF_S = 2.0, 10.0
 """Low speed is taken for a stall until it has lasted the first, and for a limit after the second."""
 _FIRST_SESSIONS, _WRITTEN_COST = 750, 5
 """Until then: the most sessions that it is taken to bear, and a written token's cost in tokens read."""
-_OF_IDLE = 2 / 3
-"""The aim is never more than this share of an idle cluster's speed."""
-_DOUBLING_S = 600.0
-"""What is known of that speed doubles in this time, so that it is measured again."""
 _USUAL_LENGTH, _USUAL_SESSIONS = 400, 10
 """What is assumed of sessions' lengths, and how many measured ones that is worth."""
 
@@ -47,11 +45,11 @@ class Reader(NamedTuple):
 class Forecast:
     def __init__(self, aim: float) -> None:
         """`aim` is the mean speed that sessions should keep."""
-        self._wanted, self._idle_speed, self._idle_s = aim, math.inf, 0.0
+        self._aim = Aim(aim)
         self._output: float | None = None
         """As measured since the cluster was last unpressed."""
         self._best_output, self._pressed_s, self._proven = 0.0, 0.0, False
-        self._tokens = self._writing_s = self._sessions_s = 0.0
+        self._tokens = self._writing_s = self._sessions_s = self._time_s = 0.0
         """These sums fade with time, as do the next three."""
         self._written = self._ended = 0.0
         self._read_s: dict[str, float] = {}
@@ -61,7 +59,7 @@ class Forecast:
 
     @property
     def aim(self) -> float:
-        return min(self._wanted, _OF_IDLE * self._idle_speed)
+        return self._aim.speed
 
     @property
     def speed(self) -> float | None:
@@ -77,7 +75,7 @@ class Forecast:
     def output(self) -> float:
         if self._output is not None:
             return self._output
-        guess = min(self._most_output, _FIRST_SESSIONS * max(self._wanted, 1))
+        guess = min(self._most_output, _FIRST_SESSIONS * max(self._aim.wanted, 1))
         return max(0 if self._proven else guess, self._best_output)
 
     @property
@@ -118,16 +116,13 @@ class Forecast:
         """So many sessions were under way for `passed_s`. `idle` says that they were held to the fewest."""
         fading = math.exp(-passed_s / _OUTPUT_S)
         self._tokens = self._tokens * fading + tokens
+        self._time_s = self._time_s * fading + passed_s
         self._sessions_s = self._sessions_s * fading + sessions * passed_s
         self._writing_s = self._writing_s * fading + max(1 - self.reading(unread), 0.1) * passed_s
         if (speed := self.speed) is None:
             return
         output = self._tokens / self._writing_s
-        self._idle_s = (self._idle_s + passed_s) * idle
-        if self._idle_s >= _OUTPUT_S:
-            self._idle_speed = speed * _OUTPUT_S / self._writing_s
-        else:
-            self._idle_speed = max(self._idle_speed * 2 ** (passed_s / _DOUBLING_S), speed)
+        self._aim.note(self._sessions_s / self._time_s, speed, output, passed_s, fewest=idle)
         if speed < _PRESSED * self.aim:
             self._pressed_s += passed_s
             self._output = output if self._pressed_s >= _DOUBT_S else self._output
