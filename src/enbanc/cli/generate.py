@@ -75,6 +75,7 @@ def generate(
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Write on past the end of a text.")] = False,
     matter: Annotated[str | None, Option(help="A label for your history.")] = None,
     mask: Annotated[bool, Option("--mask", help="Hide names, addresses and amounts from firms.")] = False,
+    service_tier: Annotated[str | None, Option(help="flex uses only what the lawyers leave.")] = None,
     tidy: Annotated[bool, Option(help="Drop the blank lines around the prompt.")] = True,
     as_json: Annotated[bool, Option("--json", help="Print the whole session at its end instead.")] = False,
     docx: Annotated[Path | None, Option(help="Also save a Word file with a provenance note.")] = None,
@@ -124,6 +125,7 @@ def generate(
             ignore_eos=ignore_eos,
             matter=matter,
             mask=mask or None,
+            service_tier=service_tier,
         )
         session = _start(start, interrupted, canceller)
     try:

@@ -7,7 +7,7 @@ import msgspec
 
 from enbanc.domain.masks import Masking
 from enbanc.domain.search import Match
-from enbanc.domain.session import FinishReason, State
+from enbanc.domain.session import FinishReason, ServiceTier, State
 from enbanc.domain.turn import Turn
 
 Prompt = str | Sequence[int] | Sequence[Turn | Mapping[str, str]]
@@ -35,6 +35,7 @@ class Options(TypedDict, total=False):
     roster: str | None
     mask: bool | Mapping[str, Sequence[str] | int | Mapping[str, int]] | None
     preview: str | None
+    service_tier: str | None
 
 
 class _Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,6 +47,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
     count: int
     created_at: float
     roster: str
+    service_tier: ServiceTier = "default"
     matter: str
     parent: str | None
     clause_start: int

@@ -77,8 +77,8 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
     mask: bool | AskedTerms | None = None
     """Whether to hide names from the firms, perhaps with terms of one's own. None follows the parent."""
-    service_tier: Literal["auto", "default", "flex"] = "auto"
-    """`flex` is bulk work, which uses only what the lawyers leave."""
+    service_tier: Literal["auto", "default", "flex", "scale", "priority", "fast", "ultrafast"] = "auto"
+    """`flex` is bulk work, which uses only what the lawyers leave. The others are all `default`."""
 
 
 class SessionRequest(Sampling, frozen=True, kw_only=True):

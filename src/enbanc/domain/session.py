@@ -9,6 +9,7 @@ from enbanc.domain.settings import Settings
 from enbanc.domain.turn import Turn
 
 FinishReason = Literal["stop", "length", "cancelled", "roster_retired", "failed"]
+ServiceTier = Literal["default", "flex"]
 State = Literal["queued", "running", "paused", "finished", "cancelled", "failed"]
 
 
@@ -41,6 +42,10 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     """Whether every server that could answer for it is in the store's register. Release 0.1 kept none."""
     bulk: bool = False
     """Whether it was asked for as bulk work, which gives way to all other sessions."""
+
+    @property
+    def service_tier(self) -> ServiceTier:
+        return "flex" if self.bulk else "default"
 
 
 class Session(NewSession, frozen=True, kw_only=True):

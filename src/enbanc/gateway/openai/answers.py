@@ -94,9 +94,8 @@ class Answer:
                 own = self._sessions[choice.index]
                 choice.session, choice.seed = own.id, own.settings.seed
         first = self._sessions[0]
-        return Completion(
-            first.id, kind, int(first.created_at), first.roster, first.settings.seed, choices, usage
-        )
+        created, seed = int(first.created_at), first.settings.seed
+        return Completion(first.id, kind, created, first.roster, seed, first.service_tier, choices, usage)
 
     def _usage(self) -> Usage:
         """A prompt counts once, however many choices it has, and is as cached as the least cached of them."""

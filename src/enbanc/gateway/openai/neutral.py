@@ -28,7 +28,6 @@ _OPENAI: dict[str, Neutral] = {
     "reasoning": {"effort": ("none",)},
     "reasoning_effort": ("none",),
     "response_format": _PLAIN_TEXT,
-    "service_tier": ("auto", "default"),
     "store": (True,),
     "suffix": ("",),
     "text": {"format": _PLAIN_TEXT, "verbosity": ("medium",)},

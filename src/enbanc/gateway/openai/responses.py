@@ -11,7 +11,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from enbanc.domain.events import Commit, Done
-from enbanc.domain.session import FinishReason, Session
+from enbanc.domain.session import FinishReason, ServiceTier, Session
 from enbanc.domain.text import TextStream
 from enbanc.gateway.http import sse
 from enbanc.gateway.http.replies import ApiError
@@ -72,6 +72,7 @@ class Response(msgspec.Struct, kw_only=True):
     max_output_tokens: int
     temperature: float
     top_p: float
+    service_tier: ServiceTier
     seed: int
     roster: str
     unknown_placeholders: list[str] | UnsetType = UNSET
@@ -91,6 +92,7 @@ def begun(session: Session, background: bool | None = None) -> Response:
         max_output_tokens=settings.max_tokens,
         temperature=settings.temperature,
         top_p=settings.top_p,
+        service_tier=session.service_tier,
         seed=settings.seed,
         roster=session.roster,
     )

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from enbanc.domain.request import Id, Sampling
+from enbanc.domain.session import ServiceTier
 
 MODEL = "enbanc"
 MAX_CHOICES = 128
@@ -120,6 +121,7 @@ class Completion(msgspec.Struct, gc=False):
     created: int
     system_fingerprint: str
     seed: int
+    service_tier: ServiceTier
     choices: list[Choice]
     usage: Usage | UnsetType | None = UNSET
     model: str = MODEL

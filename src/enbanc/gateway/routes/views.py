@@ -11,7 +11,7 @@ from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
 from enbanc.domain.search import Match
-from enbanc.domain.session import FinishReason, Session, Span, State
+from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, State
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.turn import Turn
 
@@ -27,6 +27,7 @@ class Overview(msgspec.Struct, kw_only=True):
     count: int
     created_at: float
     roster: str
+    service_tier: ServiceTier
     matter: str
     parent: str | None
     clause_start: int
@@ -186,6 +187,7 @@ def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
         "count": session.count,
         "created_at": session.created_at,
         "roster": session.roster,
+        "service_tier": session.service_tier,
         "matter": session.matter,
         "parent": session.parent,
         "clause_start": session.clause_start,

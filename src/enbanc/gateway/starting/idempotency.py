@@ -50,6 +50,7 @@ def _wordings(request: SessionRequest, earlier: NewSession) -> Iterator[SessionR
     alike: dict[str, list[object]] = {
         "max_tokens": [None, defaults.max_tokens],
         "k": [None, defaults.k],
+        "service_tier": ["auto", "default"],
         "roster": [None, earlier.roster],
         "stop": [used.stop, *used.stop[: len(used.stop) == 1]],
         # A session can be masked unasked, by its parent. But to drop `mask` may ask for another thing.
@@ -69,6 +70,7 @@ def _fits(request: SessionRequest, earlier: NewSession) -> bool:
     """A session stored by version 0.1 has no digest, so the request is compared with what it became."""
     became = msgspec.structs.asdict(earlier) | msgspec.structs.asdict(earlier.settings)
     asked = msgspec.structs.asdict(request) | {"matter": request.matter.strip()}
+    asked["bulk"] = asked.pop("service_tier") == "flex"
     if isinstance(request.stop, str):
         asked["stop"] = (request.stop,)
     prompt = asked.pop("prompt")
