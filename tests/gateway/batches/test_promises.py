@@ -16,6 +16,7 @@ from enbanc.store.backup import backups
 from enbanc.store.integrity import checking, repair
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.tables import batch_ids
 from enbanc.store.tables.accounts import key_id
 from enbanc.store.tables.batches import Batches, BatchLine
 from enbanc.store.tables.files import Piece
@@ -227,7 +228,9 @@ async def test_a_restored_batch_goes_on_and_later_removals_are_repeated(
     unused = await desk.upload([line("a", prompt="The heron")])
     later = await desk.upload([line("b", prompt="The heron"), line("c")])
     ended = await desk.run([line("heron", prompt="The heron")])
-    going, cancelled = [await desk.submit(map(line, range(5))) for _ in range(2)]
+    going, cancelled = [
+        await desk.submit([*map(line, range(5)), line(f"ibises {n}", RESPONSES)]) for n in range(2)
+    ]
     await desk.open_sessions(4)
     await backups.back_up(address, tmp_path / "backup")
 
@@ -238,7 +241,7 @@ async def test_a_restored_batch_goes_on_and_later_removals_are_repeated(
     ]
     first, _ = await desk.records((await desk.ended(await desk.create(later))).output_file_id)
     await desk.user.call("DELETE", f"/v1/sessions/{first['response']['body']['id']}")
-    for file in unused, ended.output_file_id:
+    for file in unused, ended.output_file_id, (await desk.ended(going)).error_file_id:
         await desk.api.files.delete(file)
     await backups.back_up(address, tmp_path / "removals", removals_only=removals_only)
 
@@ -252,6 +255,8 @@ async def test_a_restored_batch_goes_on_and_later_removals_are_repeated(
         assert (await new.ended(cancelled, writing=False)).status == "cancelled"
         records = await new.records((await new.ended(going)).output_file_id)
         assert [each["response"]["body"].get("id") for each in records] == right
+        await new.api.files.delete(going.input_file_id)
+        await erased(rig.store, "ibises 0")
 
 
 @on_both_databases
@@ -285,3 +290,11 @@ async def test_a_download_that_meets_a_loss_does_not_pass_for_whole(desk: Desk, 
     await lose(desk.rig.store, address, "file_pieces", "line = 3000")
     with pytest.raises(openai.APIConnectionError):
         await desk.content(file)
+
+
+async def test_a_line_of_which_a_part_was_written_off_does_not_run(desk: Desk, address: str) -> None:
+    file = await desk.upload([line("a", prompt="word " * 20_000), line("b")])
+    await lose(desk.rig.store, address, "file_pieces", "id = $1", batch_ids.piece(file, 1, 1))
+    await repair.write_off(address)
+    batch = await desk.ended(await desk.create(file))
+    assert (batch.request_counts.completed, await desk.failures(batch)) == (1, [(None, "invalid_json")])

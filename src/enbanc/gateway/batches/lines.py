@@ -18,6 +18,7 @@ from enbanc.gateway.openai.shapes import ChatRequest, Delivery, ResponseRequest
 from enbanc.gateway.starting.intake import Ask, Asker
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.batches import LineResult
+from enbanc.store.tables.files import LARGEST_PIECE
 
 _LONGEST_ID = 512
 _NAMES = {
@@ -126,7 +127,8 @@ async def read(store: Store, file: str, count: int) -> AsyncIterator[Line]:
             while line.result.place < piece.place:
                 yield line
                 line = Line(LineResult(line.result.place + 1, None, None))
-            if piece.place and len(line.content) <= MAX_BODY:
+            # A line of which a piece was given up as lost must not run without it.
+            if piece.place and len(line.content) == piece.part * LARGEST_PIECE <= MAX_BODY:
                 line.result = LineResult(piece.place, piece.line, None)
                 line.content += piece.content
     yield line

@@ -194,14 +194,12 @@ class Run:
         if not self._started:
             return
         owners = {} if self._batch.stop_reason else await self._open_sessions()
-        running = set(owners)
+        running, self._waiting = set(owners), sum(owner is None for owner in owners.values())
         doubtful = [each for each in self._started.values() if running.isdisjoint(each[1])]
         ids = [session for _, sessions in doubtful for session in sessions]
         for at in range(0, len(ids), _IDS_AT_ONCE):
             progress = await self._store.history.progress(ids[at : at + _IDS_AT_ONCE])
             running.update(session for session, (_, reason) in progress.items() if reason is None)
-        ours = (session for _, sessions in self._started.values() for session in sessions)
-        self._waiting = sum(session in running and not owners.get(session) for session in ours)
         if self._batch.stop_reason:
             await self._cancel(running)
         await self._record([result for result, sessions in doubtful if running.isdisjoint(sessions)])

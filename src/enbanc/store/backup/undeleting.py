@@ -19,6 +19,7 @@ from enbanc.store.integrity.inventory import ranges, unlisting
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import open_store
+from enbanc.store.tables.batch_ids import IS_SESSION
 from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, referring
 from enbanc.store.tables.sessions import Sessions, lock_for
 from enbanc.store.tables.uptime import Uptime
@@ -129,7 +130,7 @@ class Undeleter:
                 if selection.after <= at <= selection.before and (expired or not selection.expired)
             ]
 
-        select = f"SELECT id, deleted_at, {_EXPIRED} FROM tombstones WHERE"
+        select = f"SELECT id, deleted_at, {_EXPIRED} FROM tombstones WHERE {IS_SESSION} AND"
         for name in dict.fromkeys(selection.sessions):
             yield chosen(await self._store.read(f"{select} {same('id', '$1')}", name))
         if not selection.sessions:

@@ -18,6 +18,8 @@ from enbanc.store.integrity.inventory import read_whole
 
 LAST_PLACE = 99_999
 IN_RANGE = rechecked("id > $1 AND id <= $2")
+IS_SESSION = "substr(id, 1, 5) NOT IN ('file-', 'batch')"
+"""Of a tombstone."""
 Range = tuple[str, str]
 """It holds its end, and not its start."""
 

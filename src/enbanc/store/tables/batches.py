@@ -18,6 +18,9 @@ MOST_OPEN = 100
 _RESULTS_AT_ONCE = 256
 _COLUMNS = "id, user_id, created_at, minute, beats, stop_reason, stopped_at, finish_reason, content, progress"
 _OPEN = f"{same('id', '$1')} AND finish_reason IS NULL"
+_ERASE_IF_DELETED = f"""INSERT INTO erasures SELECT id, 0 FROM tombstones WHERE {same("id", "$1")}
+                        ON CONFLICT DO NOTHING"""
+"""A restored batch may end again, with a result file that was deleted after the backup."""
 
 
 class BatchOrder(msgspec.Struct, frozen=True):
@@ -170,7 +173,7 @@ class Batches:
             file = batch_ids.result_file(batch.id, failed=failed)
             name = f"{batch.id}_{file.rpartition('-')[2]}.jsonl"
             record = files.FileRecord(file, batch.user, now, "batch_output", name, size, count, lifetime_s)
-            statements += [files.adding(record)] * bool(count)
+            statements += [files.adding(record), Statement(_ERASE_IF_DELETED, (file,))] * bool(count)
         await self._database.transact(*statements)
 
     async def record(self, batch: str, results: Sequence[LineResult]) -> None:
