@@ -140,7 +140,8 @@ def _of_lines(file: Path) -> _Job:
                 return _Job(content, endpoint, [])
         except (ValueError, RecursionError):
             continue
-    raise ClientError(f"no line of {file} is a JSON object in UTF-8 whose url is {' or '.join(_ENDPOINTS)}")
+    urls = " or ".join(_ENDPOINTS)
+    raise ClientError(f"{file} must be UTF-8 with one JSON object a line (LF or CRLF), whose url is {urls}")
 
 
 def _begin(client: Client, job: _Job, name: str, path: Path) -> Batch:

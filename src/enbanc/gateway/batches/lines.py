@@ -9,7 +9,7 @@ import msgspec
 import structlog
 
 from enbanc.chores import describe
-from enbanc.domain.request import RequestError, parse_object
+from enbanc.domain.request import RequestError, SessionRequest, parse_object
 from enbanc.gateway.batches.uploads import BLANK
 from enbanc.gateway.context import MAX_BODY, Gateway, require_few_brackets
 from enbanc.gateway.http.replies import ApiError
@@ -35,6 +35,7 @@ class Line:
     content: bytearray = field(default_factory=bytearray)
     body: requests.Fields = field(default_factory=dict)
     delivery: Delivery | None = None
+    _completions: list[SessionRequest] = field(default_factory=list)
 
     def check(self, endpoint: str) -> None:
         """All that needs no roster and no store."""
@@ -43,8 +44,7 @@ class Line:
                 raise deleted()
             if len(self.content) > MAX_BODY:
                 raise ApiError(413, "body_too_large", f"it is over {MAX_BODY:,} bytes; shorten the prompt")
-            require_few_brackets(content := bytes(self.content).rstrip(BLANK))
-            self._unwrap(parse_object(content), endpoint)
+            self._unwrap(_parsed(bytes(self.content).rstrip(BLANK)), endpoint)
             with requests.explained(self.body, *_NAMES[endpoint]):
                 if endpoint == "/v1/responses":
                     self.delivery, choices, n = requests.response(self.body), 1, 1
@@ -52,8 +52,8 @@ class Line:
                     self.delivery = chat = requests.chat(self.body)
                     choices = n = chat.n
                 else:
-                    asked, completion = requests.completion(self.body)
-                    self.delivery, choices, n = completion, len(asked), completion.n
+                    self._completions, completion = requests.completion(self.body)
+                    self.delivery, choices, n = completion, len(self._completions), completion.n
             if self.delivery.stream:
                 raise RequestError("a batch cannot stream; leave stream out", "stream")
             self.result = msgspec.structs.replace(self.result, choices=choices, n=n)
@@ -72,7 +72,7 @@ class Line:
             return partial(requests.response_sessions, self.delivery, *conversation)
         if isinstance(self.delivery, ChatRequest):
             return partial(requests.chat_sessions, self.delivery)
-        return lambda _: requests.completion(self.body)[0]
+        return lambda _: self._completions
 
     def _unwrap(self, fields: requests.Fields, endpoint: str) -> None:
         name, body = fields.pop("custom_id", None), fields.pop("body", None)
@@ -134,6 +134,15 @@ async def read(store: Store, file: str, count: int) -> AsyncIterator[Line]:
     yield line
     for place in range(line.result.place + 1, count + 1):
         yield Line(LineResult(place, None, None))
+
+
+def _parsed(content: bytes) -> requests.Fields:
+    try:
+        require_few_brackets(content)
+        return parse_object(content)
+    except RequestError as error:
+        message = str(error).replace("the body", "it").replace("line 1 column", "column")
+        raise RequestError(message, code=error.code) from None
 
 
 def _as_text(value: str) -> str:

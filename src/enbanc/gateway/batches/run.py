@@ -24,13 +24,22 @@ WAITING = 500
 """The sessions of a batch that are kept in the queue. Those that run do not count."""
 _REST_S = 0.5
 _LINES_A_WAVE, _BYTES_A_WAVE = 64, 1 << 16
-"""Lines that start side by side. Her own long prompts wait behind a wave for the tokenizer."""
+"""Lines that share their reads of the store, and may start in any order."""
 _IDS_AT_ONCE, _CANCELS_AT_ONCE = 256, 32
 
 
+class Turns:
+    """All of a gateway's batches share these, so their number costs the lawyers nothing."""
+
+    def __init__(self) -> None:
+        self.waves = asyncio.Semaphore(3)
+        self.starts = asyncio.Semaphore(8)
+        """Fewer than the store has connections for writing, so no other write waits for one."""
+
+
 class Run:
-    def __init__(self, gateway: Gateway, batch: BatchRecord, waves: asyncio.Semaphore) -> None:
-        self._gateway, self._store, self._batch, self._waves = gateway, gateway.store, batch, waves
+    def __init__(self, gateway: Gateway, batch: BatchRecord, turns: Turns) -> None:
+        self._gateway, self._store, self._batch, self._turns = gateway, gateway.store, batch, turns
         self._progress: BatchProgress | None = None
         self._settled: set[int] = set()
         self._names: dict[bytes, int] = {}
@@ -114,7 +123,7 @@ class Run:
         """Takes one wave of lines. False if there is nothing to do just now."""
         if not (self._ahead or self._wave) or not (self._batch.stop_reason or self._waiting < WAITING):
             return False
-        async with self._waves:
+        async with self._turns.waves:
             return await self._take_wave()
 
     async def _take_wave(self) -> bool:
@@ -173,7 +182,8 @@ class Run:
         async def start(line: Line) -> bool:
             asker = Asker(user, batch.order.key_id, line=BatchLine(batch.id, line.result.place))
             try:
-                await line.start(self._gateway, asker, batch.order.endpoint)
+                async with self._turns.starts:
+                    await line.start(self._gateway, asker, batch.order.endpoint)
             except NoSuchSession:
                 if not await self._store.files.is_erased(batch_ids.input_file(batch.id), line.result.place):
                     return False  # The batch has been stopped, as the next beat will tell.
@@ -182,11 +192,8 @@ class Run:
                 return False
             return True
 
-        tasks = []
         async with asyncio.TaskGroup() as group:
-            for line in wave:
-                tasks.append(group.create_task(start(line)))
-                await asyncio.sleep(0)  # One turn of the loop tokenizes one line.
+            tasks = [group.create_task(start(line)) for line in wave]
         return [line for line, task in zip(wave, tasks, strict=True) if not task.result()]
 
     async def _settle(self) -> None:

@@ -9,13 +9,11 @@ from typing import NoReturn
 import structlog
 
 from enbanc.chores import describe
-from enbanc.gateway.batches.run import BEAT_S, Run
+from enbanc.gateway.batches.run import BEAT_S, Run, Turns
 from enbanc.gateway.context import Gateway
 from enbanc.gateway.http.replies import ApiError
 from enbanc.store import Damaged, Store, Unavailable
 
-_WAVES_AT_ONCE = 3
-"""Of all batches together, so that their number does not lengthen the wait of other writes."""
 _AT_ONCE = 4
 """Of one user's batches. The others wait for these."""
 _POLL_S = 0.5
@@ -29,7 +27,7 @@ class Runner:
         self._runs: dict[str, asyncio.Task[None]] = {}
         self._heard: dict[tuple[str, int], float] = {}
         """When each open batch was first seen with its present count of beats."""
-        self._waves = asyncio.Semaphore(_WAVES_AT_ONCE)
+        self._turns = Turns()
 
     async def watch(self) -> NoReturn:
         try:
@@ -66,7 +64,7 @@ class Runner:
         gateway = self._gateway
         try:
             if record := await gateway.store.batches.beat(batch, beats):
-                await Run(gateway, record, self._waves).run()
+                await Run(gateway, record, self._turns).run()
         except Exception as failure:
             error = failure.exceptions[0] if isinstance(failure, ExceptionGroup) else failure
             if isinstance(error, Damaged):
