@@ -79,10 +79,10 @@ async def index(store: Store, words: list[str]) -> None:
         await store.search.add([(each, words[(each.number - 1) % SEEDS]) for each in unread])
 
 
-async def fill(store: Store, folder: Path, tokens: int) -> None:
+async def fill(store: Store, folder: Path, tokens: int, keep_free: int = KEEP_FREE) -> None:
     (each, words), copies = await seed(store), 1
     await index(store, words)
-    while copies * each < tokens and shutil.disk_usage(folder).free > KEEP_FREE:
+    while copies * each < tokens and shutil.disk_usage(folder).free > keep_free:
         await store.database.write(COPY.replace("$1", "$1::bigint"), copies * SEEDS, time.time())
         await index(store, words)
         copies += 1

@@ -21,13 +21,15 @@ from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.timelines import SEGMENT, History, file_name
 from enbanc.replica.health.status import survey
 from enbanc.store import Unavailable, open_store
-from enbanc.store.postgres.servers import parse_address
+from enbanc.store.postgres.servers import dial, parse_address
 from enbanc.wire.identity.authority import Authority, archive_key
 from enbanc.wire.identity.credentials import Role
 from tests.replica.bucket import bucket
 from tests.replica.test_archive import command, fill_log
 from tests.replica.trio import Trio, until
 from tests.store.samples import ROSTER, append, create
+
+_UNCONFIRMED = "SET synchronous_commit = local; INSERT INTO documents VALUES ('unconfirmed', 'x')"
 
 
 class Writer:
@@ -76,10 +78,12 @@ async def writing(address: str, count: int = 50) -> AsyncIterator[Writer]:
         task.cancel()
 
 
-async def shipped(store: str, condition: Callable[[OffsiteState], bool] | None = None) -> None:
+async def shipped(
+    store: str, condition: Callable[[OffsiteState], bool] | None = None, patience_s: float = 120
+) -> None:
     """By default, it waits until all that has been committed can be restored."""
     now = time.time()
-    async with asyncio.timeout(120):
+    async with asyncio.timeout(patience_s):
         while True:
             for state in [each.offsite for each in await survey(*parse_address(store)) if each]:
                 if state and (condition(state) if condition else state.since and state.until > now):
@@ -137,7 +141,11 @@ async def test_a_folder_catches_up_and_a_restore_passes_no_hole_in_silence(tmp_p
     with Trio(tmp_path, offsite=str(folder)) as trio:
         async with writing(trio.address) as writer:
             await trio.archived()
+            await until(lambda: _last_backup(folder) >= _last_backup(trio.folder(0) / "archive"))
             await shipped(trio.address)
+            await fill_log(trio, 1)
+            await writer.advance(30)
+            await fill_log(trio, 1)
             folder.rename(away)
             await shipped(trio.address, lambda state: "folder is missing" in state.failure)
             primary = (await trio.healthy())[0]
@@ -151,19 +159,32 @@ async def test_a_folder_catches_up_and_a_restore_passes_no_hole_in_silence(tmp_p
             away.rename(folder)
             await shipped(trio.address)
             lost_at = time.time()
+            for standby in {0, 1, 2} - {primary}:
+                await trio.stop_intake(standby)
+            owner = await dial(trio.nodes[primary], trio.identity)
+            await owner.execute(_UNCONFIRMED)
+            owner.terminate()
+            await shipped(trio.address, lambda state: state.behind_s > 5)
             trio.kill()
 
         assert {file.read_bytes()[:8] for file in folder.rglob("*") if _is_whole(file)} == {b"Salted__"}
         assert (await restore(trio, folder, tmp_path / "whole.db"))[0] == 0
         assert await writer.first_lost_at(str(tmp_path / "whole.db")) > lost_at - 10
+        async with await open_store(tmp_path / "whole.db") as store:
+            assert await store.registry.get("unconfirmed") is None
         for moment, answer in ("2020-01-01", "goes back only to"), ("2100-01-01", "log does not reach"):
             status, shown = await restore(trio, folder, tmp_path / "none.db", "--at", moment)
             assert status == 1 and answer in shown
 
-        [recalled] = folder.glob(f"archive/**/{name}-*.zst")
-        recalled.write_bytes(recalled.read_bytes()[:1000])
-        status, shown = await restore(trio, folder, tmp_path / "short.db")
-        assert status == 1 and "cannot be read beyond" in shown
+        for file in max(folder.rglob("*.part")), *folder.rglob(f"{name}-*.zst"):
+            os.truncate(file, 40)
+            status, shown = await restore(trio, folder, tmp_path / "short.db")
+            assert status == 1 and (advice := re.search("cannot be read beyond (.*?),", shown))
+        assert (await restore(trio, folder, tmp_path / "short.db", "--at", advice[1]))[0] == 0
+
+
+def _last_backup(repository: Path) -> str:
+    return max((file.parent.name for file in repository.glob("backup/*/*F/backup.manifest")), default="")
 
 
 def _is_whole(file: Path) -> bool:

@@ -34,6 +34,7 @@ from enbanc.store import StoreError, open_store
 from enbanc.store.address import is_postgres
 from enbanc.store.backup.backups import Restored
 from enbanc.store.backup.stamps import when
+from enbanc.wire.identity.authority import archive_key
 
 _PATIENCE_S = 20.0
 _FOUNDING_S = 120.0
@@ -97,6 +98,8 @@ def running(
     with contextlib.ExitStack() as stack:
         lock = stack.enter_context(home.lock())
         manifest_path(home.root).unlink(missing_ok=True)
+        if options.restore and not archive_key(home.root / "authority"):
+            raise ClusterError(f"first copy the lost cluster's folder `authority` into {home.root}")
         conditions = home.settle_firms(conditions, len(options.models) or None)
         if is_postgres(address := options.store or home.identity().store or ""):
             check_database(home, address)

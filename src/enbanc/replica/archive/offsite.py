@@ -59,6 +59,12 @@ class Part(NamedTuple):
         return folder / self.name
 
 
+class Tail(NamedTuple):
+    content: bytes = b""
+    is_cut: bool = False
+    """Whether a further part could not be read."""
+
+
 class Offsite(BackRest):
     def __init__(self, programs: Programs, scratch: Path, location: Location) -> None:
         super().__init__(programs, scratch / "offsite.conf")
@@ -99,20 +105,23 @@ class Offsite(BackRest):
             history = History(timeline := int(name[:8], 16), forks(self._scratch, timeline))
         return Holdings(sorted(map(_backup, stanza["backup"])), history, stanza["archive"][-1]["max"])
 
-    async def tail(self, history: History, lsn: int) -> bytes:
+    async def tail(self, history: History, lsn: int) -> Tail:
         """The log from the end of the whole files. The last primary may not have come to ship any."""
         for timeline, end in reversed([*history.forks.items(), (history.timeline, lsn + SEGMENT)]):
-            if end > lsn and (content := await self._parts(file_name(timeline, lsn))):
-                return content[: end - lsn]
-        return b""
+            if end > lsn and (found := await self._parts(file_name(timeline, lsn))) != Tail():
+                return found._replace(content=found.content[: end - lsn])
+        return Tail()
 
-    async def _parts(self, file: str) -> bytes:
+    async def _parts(self, file: str) -> Tail:
         content, fetched = b"", self._scratch / "part"
         while True:
             path = f"{self._log}/{file[:16]}/{Part(file, len(content)).name}"
-            if not await self._found("repo-get", "--ignore-missing", path, into=fetched):
-                return content
-            content += zlib.decompress(fetched.read_bytes())
+            try:
+                if not await self._found("repo-get", "--ignore-missing", path, into=fetched):
+                    return Tail(content)
+                content += zlib.decompress(fetched.read_bytes())
+            except (ProgramFailed, zlib.error):
+                return Tail(content, is_cut=True)
 
 
 def _backup(facts: dict[str, Any]) -> Backup:

@@ -101,7 +101,7 @@ async def _unpack(offsite: Offsite, data: Path, at: float | None, node: Path | N
     if not ((history := held.history) and (whole := held.whole_until(history))):
         raise Hindrance("there is no archive")
     name = history.file(whole)
-    tail = await offsite.tail(history, whole)
+    tail, is_cut = await offsite.tail(history, whole)
     usable = [
         each
         for each in held.backups
@@ -109,22 +109,28 @@ async def _unpack(offsite: Offsite, data: Path, at: float | None, node: Path | N
     ]
     if not usable:
         raise Hindrance("its first backup was never completed")
-    if not (backup := max((each for each in usable if at is None or each.ended_by <= at), default=None)):
+    if not (earlier := [each for each in usable if at is None or each.ended_by <= at]):
         raise Hindrance(f"it goes back only to {when(usable[0].ended_by)}")
-    if backup.restored_size > spare(data.parent):
+    if earlier[-1].restored_size > spare(data.parent):
         raise NoRoom
     options = ["--process-max=4"]
     if at is not None:
         moment = datetime.fromtimestamp(at, UTC).strftime("%Y-%m-%d %H:%M:%S.%f+00")
         options += "--type=time", f"--target={moment}", "--target-action=promote"
-    await offsite.unpack(backup, history.timeline, data, *options)
+    for backup in reversed(earlier):
+        try:
+            await offsite.unpack(backup, history.timeline, data, *options)
+            break
+        except ProgramFailed:  # The log leads to the same place from an older one.
+            if backup is earlier[0]:
+                raise
     end = whole + len(tail) if tail else whole - SEGMENT + 1  # A whole file may end within a record.
     if node:
         with contextlib.suppress(FileNotFoundError):
             tail = (node / data.name / "pg_wal" / name).read_bytes()
     if tail:
         (data / "pg_wal" / name).write_bytes(tail.ljust(SEGMENT, b"\0"))
-    return backup, end
+    return backup, whole + SEGMENT if is_cut else end
 
 
 @contextlib.contextmanager
