@@ -151,3 +151,18 @@ def test_a_restart_keeps_an_admins_roster_and_outlives_her_first_key(start_clust
     assert "admin key of this directory is revoked" in (home.root / "up.log").read_text()
     seats = [(member.firm, member.weight) for member in home.current_roster().members]
     assert seats == [("firm-00", 3), ("firm-01", 1)]
+
+
+@pytest.mark.heavy
+def test_bench_counts_a_batch_apart_from_the_lawyers(shared_cluster: Cluster, tmp_path: Path) -> None:
+    def bench(*arguments: object) -> dict:
+        done = enbanc("bench", *arguments, "--dir", shared_cluster.directory, "--json", tmp_path / "r")
+        assert done.returncode == 0, done.stderr
+        return json.loads((tmp_path / "r").read_text())
+
+    alone = bench("batch", "--batch", 3, "--warm-up", 0, "--seed", 1)["batch"]
+    assert (alone["completed"], alone["failed"], alone["compared"], alone["wrong"]) == (3, 0, 3, [])
+    assert alone["tokens"] >= 300
+    (tmp_path / "w.jsonl").write_text('{"prompt": "The", "max_tokens": 9, "ignore_eos": true, "at_s": 6}')
+    both = bench(tmp_path / "w.jsonl", "--batch", 3, "--seed", 1)
+    assert both["total_tokens_s"] < 2 < both["batch"]["tokens"] / both["batch"]["seconds"]

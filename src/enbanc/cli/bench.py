@@ -13,16 +13,16 @@ from typer import Argument, Option
 
 from enbanc.cli.console import messages, orderly
 from enbanc.domain.settings import Reconstruction
-from enbanc.lab.bench import heavy, overload
+from enbanc.lab.bench import batch, heavy, overload
 from enbanc.lab.bench.builtin import NAMES
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.report import lines
-from enbanc.lab.bench.run import Plan, run, run_heavy
+from enbanc.lab.bench.run import Plan, run, run_batch, run_heavy
 from enbanc.lab.conditions import load_conditions
 
 app = typer.Typer()
 _TO_THE_END = Timing(0, math.inf, math.inf)
-_TIMINGS = dict.fromkeys(NAMES, Timing()) | overload.TIMINGS
+_TIMINGS = dict.fromkeys((*NAMES, batch.NAME), Timing()) | overload.TIMINGS
 
 
 @app.command()
@@ -61,6 +61,9 @@ def bench(
         float | None,
         Option(min=0.01, help="Visits a second, for overload and burst.", show_default="measured"),
     ] = None,
+    batch_requests: Annotated[
+        int | None, Option("--batch", min=1, help="Another user runs a batch of so many requests meanwhile.")
+    ] = None,
     plot: Annotated[Path | None, Option(help="Draw overload's steps in this image file.")] = None,
 ) -> None:
     """Measure a workload, and check its tokens against the reference.
@@ -92,6 +95,7 @@ def bench(
             options=shlex.split(up),
             kill=kill,
             capacity=capacity,
+            batch=batch_requests,
         )
         if kind == "heavy":
             outcomes = []
@@ -101,6 +105,12 @@ def bench(
             if json is not None:
                 json.write_bytes(msgspec.json.encode(outcomes) + b"\n")
             return
+        if workload == batch.NAME:
+            alone, usage = run_batch(plan, messages.print)
+            print(*batch.lines(alone), sep="\n", flush=True)
+            if json is not None:
+                json.write_bytes(msgspec.json.encode({"batch": alone, "usage": usage}) + b"\n")
+            raise typer.Exit(bool(alone.wrong))
         report = run(plan, messages.print)
         print(*lines(report), sep="\n", flush=True)
         if json is not None:
@@ -109,5 +119,5 @@ def bench(
             from enbanc.lab.bench.plot import plot as draw
 
             draw({"enbanc": report.curve.steps}, plot)
-    if report.wrong:
+    if report.wrong or (report.batch and report.batch.wrong):
         raise typer.Exit(1)

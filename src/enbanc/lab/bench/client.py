@@ -16,7 +16,7 @@ MARK_EVERY = 100
 _RETRY_S = 0.25
 _CANCEL_S = 30
 _LEAST_WRITING_S = 3
-_USED = "seed", "k", "reconstruction", "roster", "max_tokens"
+USED = "seed", "k", "reconstruction", "roster", "max_tokens"
 
 
 class Attempt(msgspec.Struct, kw_only=True):
@@ -161,7 +161,7 @@ class Client:
                 return
             session = await response.json()
         record.id, record.queued = session["id"], session.get("state") == "queued"
-        record.body = {name: session[name] for name in _USED} | record.body
+        record.body = {name: session[name] for name in USED} | record.body
 
     async def _follow(
         self, record: Attempt, headers: dict[str, str], show: Callable[[str], None] | None

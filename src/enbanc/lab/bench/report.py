@@ -9,6 +9,8 @@ import msgspec
 import numpy as np
 
 from enbanc.lab.bench import overload
+from enbanc.lab.bench.batch import BatchReport
+from enbanc.lab.bench.batch import lines as batch_lines
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
@@ -83,6 +85,8 @@ class BenchReport(msgspec.Struct, frozen=True, kw_only=True):
     memory_mb: list[dict[str, float]]
     sessions: list[SessionResult]
     curve: overload.Curve | None = None
+    batch: BatchReport | None = None
+    """Its tokens count in the costs for each token, and in none of the speeds above."""
 
 
 def summarize(record: Attempt) -> SessionResult:
@@ -112,13 +116,20 @@ def summarize(record: Attempt) -> SessionResult:
 
 
 def assemble(
-    setup: dict[str, Any], firms: int, played: Played, usage: Usage, compared: int, wrong: list[str]
+    setup: dict[str, Any],
+    firms: int,
+    played: Played,
+    usage: Usage,
+    compared: int,
+    wrong: list[str],
+    batch: BatchReport | None = None,
 ) -> BenchReport:
     sessions = [summarize(record) for record in played.records]
     bands: dict[str, list[SessionResult]] = {band: [] for band in _LENGTHS}
     for session in sessions:
         bands[next(band for band, limit in _LENGTHS.items() if session.length < limit)].append(session)
-    tokens, totals = sum(record.in_window for record in played.records), dict(usage.totals)
+    received, totals = sum(record.in_window for record in played.records), dict(usage.totals)
+    tokens = received + (batch.tokens if batch else 0)
     overall = _speeds([each.speed for each in sessions])
     writing = [speed for each in played.records if (speed := each.writing_speed) is not None]
     return BenchReport(
@@ -129,7 +140,7 @@ def assemble(
         by_length={band: _speeds([x.speed for x in members]) for band, members in bands.items() if members},
         writing=_speeds(writing) if writing else Speeds(0, 0, 0),
         queued=sum(record.queued for record in played.records),
-        total_tokens_s=_ratio(tokens, usage.seconds),
+        total_tokens_s=_ratio(received, usage.seconds),
         first_token_s=_spread([session.first_token for session in sessions]),
         longest_pause_s=_spread([session.longest_pause for session in sessions]),
         bytes_per_token=_ratio(totals.get("link_up", totals.get("server_bytes_in")), tokens),
@@ -155,6 +166,7 @@ def assemble(
         counters=totals,
         memory_mb=usage.memory,
         sessions=sessions,
+        batch=batch,
     )
 
 
@@ -189,6 +201,7 @@ def lines(report: BenchReport) -> Iterator[str]:
     cores = {**report.cpu_cores, "busiest load generator": report.load_generator_cores}
     yield "CPU cores: " + ", ".join(f"{role} {used:.2f}" for role, used in cores.items())
     yield from overload.lines(report.curve) if report.curve else ()
+    yield from batch_lines(report.batch) if report.batch else ()
     yield from (f"WRONG: {line}" for line in report.wrong[:20])
     yield f"compared with the reference: {report.compared} sessions, {len(report.wrong)} wrong"
     yield f"median: {report.median:.2f} tokens/s"

@@ -9,6 +9,7 @@ import signal
 import tempfile
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -16,10 +17,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from enbanc.client import Client
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.lab.bench import builtin, gauges, heavy, overload, verify
+from enbanc.lab.bench import batch, builtin, gauges, heavy, overload, verify
+from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Load, Timing, enrol, play
 from enbanc.lab.bench.publishing import published
 from enbanc.lab.bench.report import BenchReport, assemble
@@ -54,6 +57,8 @@ class Plan:
     """Nodes to SIGKILL a third of the way through the window, with commas between."""
     capacity: float | None = None
     """In visits a second, for the workloads of `overload.py`. None measures it."""
+    batch: int | None = None
+    """The requests of a batch that runs beside the workload."""
 
 
 def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
@@ -69,21 +74,18 @@ def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
         keys = asyncio.run(enrol(manifest.url, manifest.admin_key, workload.users))
         say(f"Playing {plan.workload} in {workload.lanes:,} lanes with seed {plan.seed}")
         load = Load(workload, plan.timing, manifest.urls or [manifest.url], keys, plan.overrides, plan.blind)
-        if unknown := plan.kill and set(plan.kill.split(",")) - {node.name for node in manifest.processes}:
-            raise WorkloadError(f"--kill: this cluster has no process named {min(unknown)}")
-        with (
-            published(cluster, workload.templates, tokenizer, say)
-            if plan.publish
-            else contextlib.nullcontext()
-        ):
-            played, usage = play(load, partial(_watch, plan, cluster))
-        cluster.stop()
+        _check_victims(plan, cluster)
+        with contextlib.ExitStack() as stack:
+            if plan.publish:
+                stack.enter_context(published(cluster, workload.templates, tokenizer, say))
+            bulk = stack.enter_context(_batch(plan, cluster, plan.batch, say)) if plan.batch else None
+            played, usage = play(load, partial(_watch, plan, cluster, bulk))
+        beside = bulk.report(plan.seed, plan.sample, partial(_compare, cluster, say)) if bulk else None
         if not played.records:
             raise WorkloadError("no session was alive in the window")
         written = [record for record in played.records if record.tokens]
         size = len(written) if plan.sample is None else min(plan.sample, len(written))
-        say(f"Comparing {size} sessions with the reference")
-        wrong = verify.compare(directory, random.Random(plan.seed).sample(written, size)) if size else []
+        wrong = _compare(cluster, say, random.Random(plan.seed).sample(written, size))
         roster = home.current_roster()
     setup = {
         "workload": plan.workload,
@@ -98,10 +100,41 @@ def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
         "killed": plan.kill,
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",
     }
-    report = assemble(setup, len(roster.members), played, usage, size, wrong)
+    report = assemble(setup, len(roster.members), played, usage, size, wrong, beside)
     return replace(
         report, curve=overload.curve(plan.workload, capacity, played.records) if capacity else None
     )
+
+
+def run_batch(plan: Plan, say: Callable[[str], None]) -> tuple[batch.BatchReport, gauges.Usage]:
+    with _cluster(plan, say) as (cluster, _):
+        _check_victims(plan, cluster)
+        with _batch(plan, cluster, plan.batch or batch.REQUESTS, say) as bulk:
+            usage = _watch(plan, cluster, bulk, lambda: bulk.ended)
+        return bulk.report(plan.seed, plan.sample, partial(_compare, cluster, say)), usage
+
+
+def _batch(
+    plan: Plan, cluster: Cluster, count: int, say: Callable[[str], None]
+) -> contextlib.closing[batch.BatchLoad]:
+    say(f"Uploading a batch of {count:,} requests with seed {plan.seed}")
+    manifest, tokenizer = cluster.manifest, Home(cluster.directory).tokenizer.read_bytes()
+    precedents = Precedents(held_out_documents(), Tokenizer.from_bytes(tokenizer))
+    key = asyncio.run(enrol(manifest.url, manifest.admin_key, [batch.USER]))[batch.USER]
+    bodies = batch.draw(plan.seed, precedents, count, plan.overrides)
+    return contextlib.closing(batch.BatchLoad(Client(manifest.urls or manifest.url, key), bodies))
+
+
+def _compare(cluster: Cluster, say: Callable[[str], None], records: Sequence[Attempt]) -> list[str]:
+    cluster.stop()
+    say(f"Comparing {len(records)} sessions with the reference")
+    return verify.compare(cluster.directory, records) if records else []
+
+
+def _check_victims(plan: Plan, cluster: Cluster) -> None:
+    names = {node.name for node in cluster.manifest.processes}
+    if unknown := plan.kill and set(plan.kill.split(",")) - names:
+        raise WorkloadError(f"--kill: this cluster has no process named {min(unknown)}")
 
 
 def _capacity(plan: Plan, cluster: Cluster, tokenizer: Tokenizer, say: Callable[[str], None]) -> float:
@@ -145,17 +178,25 @@ def _cluster(plan: Plan, say: Callable[[str], None]) -> Iterator[tuple[Cluster, 
         yield cluster, own
 
 
-def _watch(plan: Plan, cluster: Cluster, over: Callable[[], bool]) -> gauges.Usage:
+def _watch(
+    plan: Plan, cluster: Cluster, bulk: batch.BatchLoad | None, over: Callable[[], bool]
+) -> gauges.Usage:
     delay = min(plan.timing.warm_up_s + plan.timing.window_s / 3, threading.TIMEOUT_MAX)
     victims = plan.kill.split(",") if plan.kill else ()
     killers = [threading.Timer(delay, cluster.signal, [name, signal.SIGKILL]) for name in victims]
     for killer in killers:
         killer.start()
-    try:
-        return gauges.watch(cluster, plan.timing, over)
-    finally:
-        for killer in killers:
-            killer.cancel()
+    left = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        usage = pool.submit(gauges.watch, cluster, plan.timing, lambda: over() or left.is_set())
+        try:
+            if bulk:
+                bulk.play(plan.timing, over)
+            return usage.result()
+        finally:
+            left.set()
+            for killer in killers:
+                killer.cancel()
 
 
 def _is_running(cluster: Cluster) -> bool:
