@@ -26,7 +26,7 @@ ENBANC = [sys.executable, "-m", "enbanc"]
         ([["gateway-0", "coordinator-0", "worker-1"]], "'worker-1' is not like"),
         ([["gateway-0", "coordinator-0", "firm-00/0"], ["firm-00/0"]], "firm-00/0 is listed twice"),
         ([["coordinator-0", "firm-00/0"]], "needs a gateway"),
-        ([["gateway-0", "coordinator-0", "store-0"]], "store-0, store-1 and store-2"),
+        ([["gateway-0", "coordinator-0", "store-0"]], "store-0 to store-2 or store-4"),
         ([["gateway-0"], ["coordinator-0", "firm-00/0"]], "share one host"),
     ],
 )

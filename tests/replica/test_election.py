@@ -1,12 +1,19 @@
-"""The rule that picks a primary, against a model of three logs."""
+"""The rule that picks a primary, against a model of the nodes' logs."""
+
+from functools import partial
 
 import pytest
 
 from enbanc.replica.election import rules as election
-from enbanc.replica.election.rules import EMPTY, Position, Term, Vote, all_empty, winners
-from tests.replica.model import Rules, first_fault
+from enbanc.replica.election.members import Members
+from enbanc.replica.election.rules import EMPTY, Position, Term, Vote
+from tests.replica.model import Model, Rules, Shape
 
 RECESS = Term("now", True, appointee=0)
+winners, all_empty, too_much_damage = (
+    partial(rule, members=Members.of(["a", "b", "c"]))
+    for rule in (election.winners, election.all_empty, election.too_much_damage)
+)
 
 
 def vote(timeline: int, lsn: int, *, proven: bool = True, recess: str = "now", system: str = "a") -> Vote:
@@ -54,8 +61,8 @@ def test_a_damaged_standby_holds_back_only_logs_shorter_than_it_had_replayed() -
     damaged = Vote("now", EMPTY, proven=False, damaged=True, followed=Position(2, 20))
     behind = vote(2, 10, proven=False)
     assert not winners(RECESS, old := {0: damaged, 1: behind, 2: vote(2, 19, proven=False)})
-    assert election.too_much_damage(RECESS, old)
-    assert not election.too_much_damage(RECESS, {0: damaged, 1: behind, 2: None})
+    assert too_much_damage(RECESS, old)
+    assert not too_much_damage(RECESS, {0: damaged, 1: behind, 2: None})
     for enough in vote(2, 20, proven=False), vote(3, 5, proven=False):
         assert winners(RECESS, {0: damaged, 1: behind, 2: enough}) == {2}
 
@@ -68,10 +75,17 @@ def test_a_database_that_was_given_up_is_no_lost_disk_and_no_new_one() -> None:
 
 
 SEEDS = range(3000)
+FIVE, CHANGING = Shape(5, 5), Shape(3, 6)
 
 
-def test_no_schedule_loses_a_commit_or_fails_to_heal() -> None:
-    assert {first_fault(seed, Rules()) for seed in SEEDS} == {None}
+@pytest.mark.parametrize(("shape", "seeds"), [(Shape(), 3000), (FIVE, 1000), (CHANGING, 400)])
+def test_no_schedule_loses_a_commit_or_fails_to_heal(shape: Shape, seeds: int) -> None:
+    changes = 0
+    for seed in range(seeds):
+        model = Model(seed, Rules(), shape)
+        assert model.play() is None, seed
+        changes += model.changes
+    assert changes > seeds / 2 if shape == CHANGING else not changes
 
 
 @pytest.mark.parametrize(
@@ -88,4 +102,21 @@ def test_no_schedule_loses_a_commit_or_fails_to_heal() -> None:
     ids=str,
 )
 def test_the_model_catches_a_weaker_rule(rules: Rules, fault: str) -> None:
-    assert any(first_fault(seed, rules) == fault for seed in SEEDS)
+    assert any(Model(seed, rules, Shape()).play() == fault for seed in SEEDS)
+
+
+@pytest.mark.parametrize(
+    ("rules", "shape"),
+    [
+        (Rules(one_confirms=True), FIVE),
+        (Rules(trusts_restarted=True), FIVE),
+        (Rules(skips_joint=True), CHANGING),
+        (Rules(joint_commits=False), CHANGING),
+        (Rules(steps_wait_for_disks=False), CHANGING),
+        (Rules(steps_wait_for_log=False), CHANGING),
+        (Rules(votes_name_members=False), CHANGING),
+    ],
+    ids=str,
+)
+def test_the_model_catches_a_weaker_rule_for_more_nodes(rules: Rules, shape: Shape) -> None:
+    assert any(Model(seed, rules, shape).play() == "a commit is lost" for seed in SEEDS)

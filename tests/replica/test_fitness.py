@@ -61,10 +61,10 @@ def test_only_the_node_at_fault_ails(case: str) -> None:
 
 @pytest.mark.parametrize(("disk", "replaced"), [("full", True), ("stuck", True), ("damaged", False)])
 def test_a_standby_with_a_bad_page_helps_to_replace_a_primary_with_worse(disk: str, replaced: bool) -> None:
-    config = MagicMock(index=1, failover_after_s=600)
+    config = MagicMock(failover_after_s=600)
     peers = MagicMock(nodes={}, current=lambda: nodes({"disk": disk, "leads": "reign"}, None, {}))
     peers.led_at.return_value = 0.0
-    member = Member(config, MagicMock(edition="spoilt"), MagicMock(), peers)
+    member = Member(config, 1, MagicMock(edition="spoilt"), MagicMock(), peers)
     member.term, member.bad_editions, member._proven = Term("reign", False, 0), {"spoilt"}, True
     assert (member.status().disk, bool(member.status().suspects)) == ("damaged", replaced)
 

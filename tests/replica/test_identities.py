@@ -79,7 +79,7 @@ async def test_a_node_stops_when_its_certificate_expires(trio: Trio) -> None:
     """It could no longer log in to its own database, to read the list or to throw anybody out."""
     _, standby, _ = await trio.healthy()
     name, since = member_name(standby), len(trio.log(standby))
-    folder, started = trio.root / "identities" / name, "waiting for both other store nodes"
+    folder, started = trio.root / "identities" / name, "waiting for the other store nodes"
     trio.kill(standby)
     for seconds in 6, 24, 96:  # a certificate that expires before the node has started shows nothing
         trio.authority.issue(Role.STORE, name, folder, hosts=[HOST], days=seconds / 86400)

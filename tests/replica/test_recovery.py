@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from enbanc.replica.election.member import Member
+from enbanc.replica.election.members import Members
 from enbanc.replica.election.rules import Position, Term, Vote
 from enbanc.replica.postgres import keeper
 
@@ -17,7 +18,8 @@ async def test_a_database_that_is_slow_to_open_is_not_stopped_while_a_node_is_aw
     monkeypatch.setattr(keeper, "_MUTE_S", -1)
     config, disk = MagicMock(failover_after_s=1.5, node="db:1"), MagicMock(diverged=False, surplus=False)
     heard = MagicMock(nodes={}, current=lambda: dict.fromkeys(range(peers), MagicMock()))
-    member = Member(config, disk, MagicMock(), heard)
+    heard.members = Members.of(["a", "b", "c"])
+    member = Member(config, 2, disk, MagicMock(), heard)
     member.term = Term("recess", in_recess=True)
     monkeypatch.setattr(member, "duty", lambda: "standby")
     patroni = MagicMock(poll=iter([None, None, 0]).__next__)
@@ -25,7 +27,7 @@ async def test_a_database_that_is_slow_to_open_is_not_stopped_while_a_node_is_aw
 
 
 async def test_a_new_primary_covers_a_torn_record_that_its_vote_left_out() -> None:
-    member, probe = Member(MagicMock(failover_after_s=1.5), *[MagicMock(nodes={})] * 3), AsyncMock()
+    member, probe = Member(MagicMock(failover_after_s=1.5), 0, *[MagicMock(nodes={})] * 3), AsyncMock()
     member._vote = Vote("recess", Position(6, 0x58B01D8), proven=False)
     member.reading = MagicMock(primary=True, lsn=0x58B0208, received=0x6000000)
     await member._cover_torn_record(probe)

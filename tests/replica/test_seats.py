@@ -9,6 +9,7 @@ import pytest
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import PORTS, Port, StoreConfig, endpoint
 from enbanc.replica.election.etcd import Etcd, OtherNodes
+from enbanc.replica.election.members import Members
 from enbanc.replica.health import fitness
 from enbanc.replica.health.status import Status, https
 from enbanc.wire.identity.credentials import Role
@@ -18,7 +19,10 @@ from tests.replica.trio import HOST, Trio, until
 
 def test_nodes_with_different_lists_are_named() -> None:
     lists = ("a", "b", "c"), (), ("a", "b", "d")
-    statuses = {index: Status(name="", nodes=nodes) for index, nodes in enumerate(lists)}
+    statuses = {
+        index: Status(name="", members=Members.of(nodes) if nodes else None)
+        for index, nodes in enumerate(lists)
+    }
     assert fitness.OTHER_NODES in fitness.problems(statuses)
     del statuses[2]
     assert fitness.OTHER_NODES not in fitness.problems(statuses)
@@ -28,7 +32,7 @@ def test_a_fourth_seat_is_a_problem() -> None:
     statuses = {index: Status(name="", role="standby" if index else "primary") for index in range(3)}
     assert fitness.problems(statuses) == []
     [problem] = fitness.problems(statuses | {1: Status(name="", role="standby", stray_seats=1)})
-    assert "none of the three nodes" in problem
+    assert "none of the store's nodes" in problem
 
 
 @pytest.mark.heavy
@@ -49,15 +53,15 @@ async def test_a_node_with_another_list_gets_no_seat_and_keeps_none(trio: Trio, 
             stray.terminate()
             stray.wait(60)
         with pytest.raises(OtherNodes):  # as beside nodes of an earlier release, which publish no list
-            await etcd.take_seat(through=0)
-        assert len(await etcd._seats(0)) == 3
+            await etcd.take_seat(nodes[0], nodes, nodes[:2])
+        assert len(await etcd.seats(nodes[0])) == 3
 
         seat = f"https://{endpoint(config.node, Port.ETCD_PEERS)}"
-        await etcd._call("cluster/member/add", {"peerURLs": [seat]}, 0)  # as such a node would
+        await etcd._call("cluster/member/add", {"peerURLs": [seat]}, nodes[0])  # as such a node would
         await until(lambda: "removing a member of etcd" in trio.logs())
         for node in range(3):
             await reports(trio, node, lambda status: not status.stray_seats)
-        assert seat not in await etcd._seats(0)
+        assert config.node not in await etcd.seats(nodes[0])
     ports.close()
     primary, *_ = await trio.healthy()
     trio.kill(primary)

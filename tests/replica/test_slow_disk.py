@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from enbanc.lab.chaos.machine import Shim
-from enbanc.replica.config import NODES
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import dial
 from tests.replica.load import loaded
@@ -24,7 +23,7 @@ BACKLOG = 3 << 20
 
 @pytest.fixture
 def slowable(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[tuple[Trio, list[Shim]]]:
-    disks, trio = [Shim(tmp_path, str(index), "flushes") for index in range(NODES)], Trio(tmp_path)
+    disks, trio = [Shim(tmp_path, str(index), "flushes") for index in range(3)], Trio(tmp_path)
     with contextlib.ExitStack() as stack:
         stack.push(trio)
         for index, disk in enumerate(disks):

@@ -15,6 +15,7 @@ from tests.replica.trio import Trio, until
 
 async def test_a_node_that_is_stopped_as_a_program_fails_does_not_start_afresh() -> None:
     disk, stop = MagicMock(shut_down=AsyncMock()), asyncio.Event()
+    disk.members.read_bytes.side_effect = FileNotFoundError
     node = Node(MagicMock(), "", disk, MagicMock(), MagicMock())
 
     async def fail() -> None:

@@ -1,4 +1,4 @@
-"""Three real store nodes on loopback, and the things that can happen to them."""
+"""Real store nodes on loopback, three unless more are asked for, and the things that can happen to them."""
 
 import asyncio
 import contextlib
@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self
 
@@ -14,7 +14,7 @@ import psutil
 
 from enbanc.lab import processes
 from enbanc.lab.ports import Ports
-from enbanc.replica.config import NODES, PORTS, StoreConfig, member_name
+from enbanc.replica.config import PORTS, StoreConfig, member_name
 from enbanc.replica.health.status import Status, survey
 from enbanc.replica.postgres.installed import require_programs
 from enbanc.store import Store
@@ -33,25 +33,41 @@ async def until(reached: Callable[[], object], every_s: float = 0.02) -> None:
 
 
 class Trio:
-    def __init__(self, root: Path, **settings: Any) -> None:
+    def __init__(self, root: Path, size: int = 3, **settings: Any) -> None:
         require_programs()
         self.root = root
         self._ports = Ports()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.nodes = [f"{HOST}:{self._ports.reserve_run(PORTS)}" for _ in range(NODES)]
+        self.nodes = [f"{HOST}:{self._ports.reserve_run(PORTS)}" for _ in range(size)]
+        self.members = list(range(size))
+        """Those of `nodes` that should be in service."""
+        self._settings = {"cache_mb": 64} | settings
         self.authority = Authority.create(root / "authority")
         self.identity = self.issue(Role.COORDINATOR, "coordinator-0")
         self.address = postgres_address(self.nodes, self.identity)
-        for index in range(NODES):
-            identity = self.issue(Role.STORE, member_name(index))
-            config = StoreConfig(
-                nodes=self.nodes,
-                index=index,
-                data_dir=str(self.folder(index)),
-                identity=str(identity),
-                **{"cache_mb": 64} | settings,
-            )
-            (root / f"{index}.toml").write_text(config.toml())
+        for index in self.members:
+            self.configure(index, self.members)
+
+    def configure(self, index: int, members: list[int]) -> None:
+        identity = self.root / "identities" / member_name(index)
+        config = StoreConfig(
+            nodes=[self.nodes[member] for member in members],
+            index=members.index(index),
+            data_dir=str(self.folder(index)),
+            identity=str(identity if identity.exists() else self.issue(Role.STORE, identity.name)),
+            **self._settings,
+        )
+        (self.root / f"{index}.toml").write_text(config.toml())
+
+    def recruit(self, staying: Iterable[int], count: int = 1) -> list[int]:
+        """Starts new nodes, which are to be the members together with those that stay."""
+        new = list(range(len(self.nodes), len(self.nodes) + count))
+        self.nodes += [f"{HOST}:{self._ports.reserve_run(PORTS)}" for _ in new]
+        self.members = [*staying, *new]
+        for index in new:
+            self.configure(index, self.members)
+        self.start(*new)
+        return new
 
     def issue(self, role: Role, name: str) -> Path:
         return self.authority.issue(role, name, self.root / "identities" / name, hosts=[HOST])
@@ -66,7 +82,7 @@ class Trio:
         return (self.root / f"{index}.log").read_text(errors="replace")
 
     def start(self, *indexes: int) -> None:
-        for index in indexes or range(NODES):
+        for index in indexes or self.members:
             command = sys.executable, "-m", "enbanc", "store", "node", "--config", self.root / f"{index}.toml"
             with (self.root / f"{index}.log").open("ab") as log:
                 self._processes[index] = subprocess.Popen(command, stdout=log, stderr=log)
@@ -109,7 +125,7 @@ class Trio:
             node.wait()
 
     def revive(self) -> None:
-        for index in range(NODES):
+        for index in self.members:
             if index in self._processes:
                 self.signal(index, signal.SIGCONT)
             else:
@@ -174,11 +190,10 @@ class Trio:
         await until(lambda: words in self.log(index)[since:])
 
     async def healthy(self) -> tuple[int, ...]:
-        """Waits for a primary and two standbys that have caught up, and returns them in that order."""
-        roles = await self.wait_for(
-            lambda roles: sorted(map(str, roles)) == ["primary", "standby", "standby"]
-        )
-        return tuple(sorted(range(NODES), key=roles.__getitem__))
+        """Waits for a primary and standbys that have all caught up, and returns them in that order."""
+        wanted = ["primary"] + ["standby"] * (len(self.members) - 1)
+        roles = await self.wait_for(lambda roles: sorted(str(roles[n]) for n in self.members) == wanted)
+        return tuple(sorted(self.members, key=roles.__getitem__))
 
     async def archived(self, after: float = 0) -> None:
         """Waits until each node can restore the same last backup, and none from that moment or before."""

@@ -249,7 +249,7 @@ async def test_waiting_for_a_shared_connection_starts_no_search(monkeypatch: pyt
     """A search dials, and so takes a coordinator's place. The connection's holder shows if it is slow."""
     monkeypatch.setattr("enbanc.store.postgres.pool._SLOW_S", 0)
     monkeypatch.setattr(Pool, "_suspect", suspect := Mock())
-    pool, done = Pool(Mock(reuse_s=math.inf), yielding=True), asyncio.Event()
+    pool, done = Pool(Mock(reuse_s=math.inf, follow_s=math.inf), yielding=True), asyncio.Event()
     pool.primary, pool._idle, pool._crowded_until = Mock(), {Mock(): 0.0}, math.inf
 
     async def borrow() -> None:

@@ -13,9 +13,10 @@ from enbanc.cli.store_options import Address, counting, moment, tidily
 from enbanc.cli.undelete import undelete
 from enbanc.replica.archive import restoring
 from enbanc.replica.archive.requests import repair_from_archive
-from enbanc.replica.config import StoreConfig
+from enbanc.replica.config import StoreConfig, member_name
+from enbanc.replica.election import changes
 from enbanc.replica.health.fitness import problems
-from enbanc.replica.health.status import Status, survey
+from enbanc.replica.health.status import Status, discover
 from enbanc.replica.integrity import outcomes
 from enbanc.replica.node import run
 from enbanc.store import StoreError
@@ -24,7 +25,6 @@ from enbanc.store.backup import backups
 from enbanc.store.backup.stamps import when
 from enbanc.store.integrity import repair
 from enbanc.store.integrity.inventory import Loss
-from enbanc.store.postgres.servers import parse_address
 
 app = typer.Typer(
     no_args_is_help=True, help="Run a node of the replicated store; back up, repair, restore or move a store."
@@ -36,7 +36,7 @@ _RENEW_DAYS = 14
 @app.command("node")
 @configured(StoreConfig)
 def node(config: StoreConfig) -> None:
-    """Run one of the three nodes of the replicated store: PostgreSQL, Patroni and etcd."""
+    """Run one of the nodes of the replicated store: PostgreSQL, Patroni and etcd."""
     log.configure(config.name)
     serve(lambda stop: run(config, stop))
 
@@ -58,30 +58,44 @@ def trust(config: StoreConfig) -> None:
 
 @app.command()
 def status(store: Address) -> None:
-    """Show each store node. Exits with 1 unless all three are in service and their certificates will last."""
+    """Show each store node. Exits with 1 unless all are in service and their certificates will last."""
     if not is_replicated(store):
         raise StoreError("only the replicated store has nodes to show; for any store, see `enbanc status`")
-    nodes, identity = parse_address(store)
-    statuses = asyncio.run(survey(nodes, identity))
-    heard = {index: each for index, each in enumerate(statuses) if each}
+    members, heard = asyncio.run(discover(store))
     newest = max((each.position.lsn for each in heard.values()), default=0)
-    for address, each in zip(nodes, statuses, strict=True):
-        if each is None:
-            typer.echo(f"{address}  no answer")
+    for index, address in members.nodes.items():
+        if (each := heard.get(index)) is None:
+            typer.echo(f"{address}  no answer; {member_name(index)}")
             continue
         lag = f", {newest - each.position.lsn:,} bytes behind" if each.role == "standby" else ""
         archive = "no archive yet"
         if each.archive and each.archive.since:
             archive = f"archive of {each.archive.size / 1e6:,.0f} MB since {when(each.archive.since)}"
-        typer.echo(
-            f"{address}  {each.role}{lag}; certificate good for {_days_left(each):.0f} days; {archive}"
-        )
+        certificate = f"certificate good for {_days_left(each):.0f} days"
+        typer.echo(f"{address}  {each.role}{lag}; {certificate}; {archive}; {member_name(index)}")
     for offsite in (each.offsite for each in heard.values() if each.offsite and each.offsite.since):
         typer.echo(f"Off site: from {when(offsite.since)} to {when(offsite.until)}.")
     for problem in (found := problems(heard)):
         typer.echo(problem)
     if found or min(map(_days_left, heard.values())) < _RENEW_DAYS:
         raise typer.Exit(1)
+
+
+@app.command("members")
+def members_(
+    nodes: Annotated[list[str], typer.Argument(help="The host:port of all three or five that are wanted.")],
+    store: Address,
+    force: Annotated[
+        bool, typer.Option("--force", help="If no primary can be chosen, count the silent nodes as lost.")
+    ] = False,
+) -> None:
+    """Replace, add or remove store nodes while the store serves. Start the new ones first."""
+    if not is_replicated(store):
+        raise StoreError("only the replicated store has members")
+    wanted = " ".join(nodes).replace(",", " ").split()
+    tidily(changes.change(store, wanted, typer.echo, force=force))
+    typer.echo(f"The members are {', '.join(wanted)}. Stop any other node, and empty its data_dir.")
+    typer.echo("Put this list in each node's `nodes` and in the store's address. Nothing needs a restart.")
 
 
 @app.command()

@@ -16,6 +16,7 @@ from enbanc.lab.home import Home
 from enbanc.lab.spread import running_host
 from enbanc.lab.topology import default_coordinators
 from enbanc.lab.up import Options, running
+from enbanc.replica.config import SIZES
 from enbanc.store.address import is_postgres
 
 app = typer.Typer()
@@ -52,6 +53,9 @@ def up(
     restore: Annotated[
         str | None, Option(metavar="ARCHIVE", help="First fill the empty store from this off-site archive.")
     ] = None,
+    store_nodes: Annotated[
+        int | None, Option(metavar="3|5", help="It implies --store postgres.", show_default="3")
+    ] = None,
     models: flags.Models = None,
     draft_tokens: flags.DraftTokens = None,
     drafter: flags.Drafter = None,
@@ -62,13 +66,16 @@ def up(
     parent: Annotated[int | None, Option(hidden=True, help="Stop when this parent process ends.")] = None,
 ) -> None:
     """Run a whole cluster on this machine, restarting any node that dies, until Ctrl-C."""
+    if store_nodes is not None and (store_nodes not in SIZES or store not in (None, Store.POSTGRES.value)):
+        raise typer.BadParameter("expected 3 or 5, with --store postgres", param_hint="--store-nodes")
     home = Home(directory.resolve())
     options = Options(
         port=port,
         coordinators=coordinators or default_coordinators(),
         gateways=gateways,
         servers_per_firm=servers_per_firm,
-        store=store,
+        store=Store.POSTGRES.value if store_nodes else store,
+        store_nodes=store_nodes,
         models=models or (),
         drafting=Drafting(draft_tokens, drafter),
         max_entries=max_entries,

@@ -36,6 +36,7 @@ class Identity(msgspec.Struct, frozen=True, kw_only=True):
     ports: dict[str, int] = {}
     store: str | None = None
     """`sqlite`, `postgres` for store nodes of its own, or the address of a database."""
+    store_nodes: int = 3
     roster: Roster | None = None
     """The last roster that was made from the conditions and put in the store."""
 
@@ -129,6 +130,17 @@ class Home:
             raise ClusterError(f"{self.store_settings} is for store nodes, which need --store postgres")
         self.remember(msgspec.structs.replace(identity, store=store))
         return store
+
+    def settle_store_nodes(self, asked: int | None) -> int:
+        """A directory that has served keeps its number of store nodes too."""
+        identity = self.identity()
+        if asked and asked != identity.store_nodes:
+            if identity.roster:
+                raise ClusterError(
+                    f"{self.root} has {identity.store_nodes} store nodes; choose another --dir for {asked}"
+                )
+            self.remember(msgspec.structs.replace(identity, store_nodes=asked))
+        return asked or identity.store_nodes
 
     def install(self, firms: int, own: Sequence[Path], progress: Progress | None) -> None:
         """Seat the `own` models in order, and stand-ins for the rest. What has served stays as it is."""

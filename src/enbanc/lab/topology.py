@@ -12,8 +12,8 @@ import msgspec
 
 from enbanc.errors import Explained
 from enbanc.lab.conditions import firm_name, read_json
+from enbanc.replica.config import SIZES
 
-STORE_NODES = 3
 StoreKind = Literal["sqlite", "postgres"]
 _NAME = re.compile(r"(gateway|coordinator|store)-\d+|firm-\d+/\d+")
 
@@ -42,10 +42,15 @@ def seat_of(worker: str) -> tuple[int, int]:
 
 
 def node_names(
-    servers: Sequence[int], *, coordinators: int = 1, gateways: int = 1, store: str = "sqlite"
+    servers: Sequence[int],
+    *,
+    coordinators: int = 1,
+    gateways: int = 1,
+    store: str = "sqlite",
+    store_nodes: int = SIZES[0],
 ) -> list[str]:
     """`servers` is how many each firm runs."""
-    counts = {"store": STORE_NODES * (store == "postgres"), "coordinator": coordinators, "gateway": gateways}
+    counts = {"store": store_nodes * (store == "postgres"), "coordinator": coordinators, "gateway": gateways}
     names = [f"{role}-{number}" for role, count in counts.items() for number in range(count)]
     return names + [f"{firm_name(firm)}/{at}" for firm, count in enumerate(servers) for at in range(count)]
 
@@ -62,7 +67,7 @@ class Host(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A hosts file. With `store-0` to `store-2` the store is PostgreSQL, and with none it is SQLite."""
+    """A hosts file. With `store-0` to `store-2` or `store-4` the store is PostgreSQL, with none SQLite."""
 
     hosts: list[Host]
 
@@ -76,8 +81,8 @@ class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if not (of_role("gateway", self.nodes) and of_role("coordinator", self.nodes)):
             raise TopologyError("a cluster needs a gateway and a coordinator")
         stores = of_role("store", self.nodes)
-        if stores and stores != [f"store-{number}" for number in range(STORE_NODES)]:
-            raise TopologyError("the store's nodes are store-0, store-1 and store-2, or none for SQLite")
+        if stores not in ([f"store-{number}" for number in range(size)] for size in (0, *SIZES)):
+            raise TopologyError("the store's nodes are store-0 to store-2 or store-4, or none for SQLite")
         if not stores and sum(set(map(role_of, host.nodes)) - {"worker"} != set() for host in self.hosts) > 1:
             raise TopologyError("with SQLite, all gateways and coordinators must share one host")
 

@@ -53,6 +53,7 @@ class Options:
     servers_per_firm: int = 1
     store: str | None = None
     """`sqlite`, `postgres` or an address. By default the directory's own, or SQLite in a new one."""
+    store_nodes: int | None = None
     models: Sequence[Path] = ()
     drafting: Drafting = field(default_factory=Drafting)
     max_entries: int = DEFAULT_MAX_ENTRIES
@@ -108,6 +109,7 @@ def running(
             coordinators=options.coordinators,
             gateways=options.gateways,
             store=home.settle_store(options.store),
+            store_nodes=home.settle_store_nodes(options.store_nodes),
         )
         ports = stack.enter_context(contextlib.closing(Ports()))
         addresses = _addresses(home, names, ports, options)

@@ -1,1 +1,1 @@
-"""One of the three nodes of the replicated store: PostgreSQL, Patroni, etcd and their guard."""
+"""One of the nodes of the replicated store: PostgreSQL, Patroni, etcd and their guard."""

@@ -1,5 +1,6 @@
 """A store node's settings."""
 
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Annotated
 
@@ -9,7 +10,8 @@ from enbanc.config import Config, ConfigError
 from enbanc.replica.archive.location import locate
 from enbanc.wire import address
 
-NODES = 3
+SIZES = 3, 5
+"""How many nodes a store may have. The first is the default."""
 
 
 class Port(IntEnum):
@@ -33,17 +35,28 @@ def member_name(index: int) -> str:
     return f"store-{index}"
 
 
+def check_nodes(nodes: Sequence[str]) -> None:
+    if len(nodes) not in SIZES:
+        raise ConfigError(f"nodes: a store has three nodes or five, not {len(nodes)}")
+    try:
+        places = [endpoint(node, port) for node in nodes for port in Port]
+    except ValueError as error:
+        raise ConfigError(f"nodes: {error}") from None
+    if len(set(places)) < len(places) or not all(0 < address.split(n)[1] <= 65536 - PORTS for n in nodes):
+        raise ConfigError(f"nodes: each store node needs {PORTS} ports of its own, from the one given")
+
+
 class StoreConfig(Config, frozen=True, kw_only=True):
     nodes: Annotated[
         list[str],
         Meta(
-            description="A list of the three store nodes' host:port, in the same order on each.",
-            min_length=NODES,
-            max_length=NODES,
+            description="The three or five store nodes' host:port, in the same order on each.",
+            min_length=min(SIZES),
+            max_length=max(SIZES),
             extra={"kind": "address"},
         ),
     ]
-    index: Annotated[int, Meta(description="Which of the nodes this is: 0, 1 or 2.", ge=0, lt=NODES)]
+    index: Annotated[int, Meta(description="Which of the nodes this is, from 0.", ge=0)]
     data_dir: Annotated[str, Meta(description="The folder for this node's data.", extra={"kind": "path"})]
     identity: Annotated[str, Meta(description="The folder of its certificate.", extra={"kind": "path"})]
     bind: Annotated[str | None, Meta(description="The IP address to listen on, if not its host's.")] = None
@@ -73,11 +86,9 @@ class StoreConfig(Config, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.offsite is not None:
             locate(self.offsite)
-        places = [endpoint(node, port) for node in self.nodes for port in Port]
-        if len(set(places)) < len(places) or not all(
-            0 < address.split(node)[1] <= 65536 - PORTS for node in self.nodes
-        ):
-            raise ConfigError(f"nodes: each store node needs {PORTS} ports of its own, from the one given")
+        check_nodes(self.nodes)
+        if self.index >= len(self.nodes):
+            raise ConfigError(f"index: with {len(self.nodes)} nodes it is at most {len(self.nodes) - 1}")
 
     @property
     def name(self) -> str:

@@ -5,9 +5,11 @@ from typing import NoReturn
 
 import structlog
 
+from enbanc.replica.election.members import Members
 from enbanc.replica.health.fitness import problems
-from enbanc.replica.health.status import Peers, https
+from enbanc.replica.health.status import Peers, https, newest_members
 from enbanc.store.address import is_replicated
+from enbanc.store.postgres import moves
 from enbanc.store.postgres.servers import parse_address
 
 _POLL_S = 0.5
@@ -32,7 +34,7 @@ class StoreWatch:
             return
         addresses, identity = parse_address(self._address)
         async with https(identity, _STALE_S) as client:
-            nodes = Peers(client, identity, dict(enumerate(addresses)), _STALE_S)
+            nodes = Peers(client, identity, Members.of(moves.recall(addresses, identity)), _STALE_S)
             nodes.every_s = _POLL_S
             await asyncio.gather(nodes.poll(), self._log_changes(nodes))
 
@@ -40,6 +42,9 @@ class StoreWatch:
         known: list[str] = []
         while True:
             await asyncio.sleep(_POLL_S)
+            if (members := newest_members(nodes.current().values(), nodes.members)) != nodes.members:
+                nodes.follow(members)
+                continue
             self._nodes = nodes  # only now has each had time to answer
             found = self.problems()
             if known != (known := [problem.partition(":")[0] for problem in found]):  # figures follow colons

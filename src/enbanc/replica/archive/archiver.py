@@ -164,7 +164,7 @@ class Archiver:
     def _sources(self) -> list[str]:
         """The node with the newest backup first. A full archive gets no further until it has that."""
         newest = {index: peer.archive.newest for index, peer in self._peers.current().items() if peer.archive}
-        return [self._config.nodes[index] for index in sorted(newest, key=newest.__getitem__, reverse=True)]
+        return [self._peers.nodes[index] for index in sorted(newest, key=newest.__getitem__, reverse=True)]
 
     def _in_service(self) -> Place:
         if not (place := self.place):

@@ -3,11 +3,10 @@
 import asyncio
 import secrets
 
-from enbanc.replica.health.status import survey
+from enbanc.replica.health.status import discover
 from enbanc.store import StoreError
 from enbanc.store.database import closing
 from enbanc.store.opening import connect
-from enbanc.store.postgres.servers import parse_address
 
 CHANNEL = "enbanc_repair"
 _POLL_S = 0.5
@@ -15,14 +14,13 @@ _POLL_S = 0.5
 
 async def repair_from_archive(store: str) -> None:
     """The request is repeated until it has been carried out, since the primary may change meanwhile."""
-    nodes, identity = parse_address(store)
     request = secrets.token_hex(8)
     async with closing(connect(store, few=True)) as database:
         while True:
             await database.read("SELECT pg_notify($1, $2)", CHANNEL, request)
             await asyncio.sleep(_POLL_S)
-            for status in await survey(nodes, identity):
-                if status and status.role == "primary":
+            for status in (await discover(store))[1].values():
+                if status.role == "primary":
                     if not status.archive:
                         raise StoreError("the primary runs an earlier release, which keeps no archive")
                     if request in status.archive.answered:

@@ -1,26 +1,27 @@
 """The node's etcd member, and the terms that it records.
 
-etcd holds nothing that must outlive it. A member's disk is never read again: each start joins as a new
-member, or founds a new cluster with both other nodes. So an old disk cannot turn back etcd's votes.
+etcd holds nothing that must outlive it. Unless a node was parked, each start joins as a new member, or founds
+a new cluster with all other voters. So an old disk cannot turn back etcd's votes. To tell them from the
+store's members, etcd's are called seats.
 """
 
 import base64
 import hashlib
 import json
 import secrets
-import shutil
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
 
-from enbanc.replica.config import NODES, Port, StoreConfig, endpoint, member_name
+from enbanc.replica.config import Port, StoreConfig, endpoint, member_name
 from enbanc.replica.election.rules import Term
 from enbanc.replica.postgres import patroni
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.installed import version
-from enbanc.replica.postgres.programs import Process, Programs
+from enbanc.replica.postgres.programs import Process
+from enbanc.wire import address
 
 _LEADER = f"{patroni.KEYS}/leader"
 _TERM = "/enbanc/term"
@@ -47,42 +48,39 @@ class Etcd:
         self._bind = bind
         self._client = client
 
-    async def take_seat(self, through: int) -> None:
-        """Replaces this node's old member with a new one. It needs both other members."""
-        url = _seat(self._config.node)
+    async def take_seat(self, through: str, nodes: Collection[str], running: Collection[str]) -> set[str]:
+        """Replaces this node's old seat with a new one, and returns all that have one.
+
+        Those that are running must be a majority even then, in case this node never takes it up.
+        """
+        node = self._config.node
         await self._call("kv/range", {"key": _encode(_TERM)}, through)
-        seats = await self._seats(through)
-        if self._strays(seats):
+        seats = await self.seats(through)
+        if seats.keys() - nodes:
             raise OtherNodes
-        if url in seats:
-            await self._call("cluster/member/remove", {"ID": seats[url]}, through)
-        await self._call("cluster/member/add", {"peerURLs": [url]}, through)
+        if 2 * len(seats.keys() & running) <= len({node, *seats}):
+            raise EtcdError("too few of its members are running")
+        if node in seats:
+            await self.unseat(seats[node], through)
+        return set(_seats(await self._call("cluster/member/add", {"peerURLs": [_url(node)]}, through)))
 
-    async def strays(self) -> list[str]:
-        """Members that are none of the three nodes. With one, the loss of a node leaves no majority."""
-        return self._strays(await self._seats())
+    async def unseat(self, seat: str, through: str | None = None) -> None:
+        await self._call("cluster/member/remove", {"ID": seat}, through)
 
-    async def unseat(self, member: str) -> None:
-        await self._call("cluster/member/remove", {"ID": member})
+    async def seats(self, through: str | None = None) -> dict[str, str]:
+        """The identifier of each seat, by the address of its node."""
+        return _seats(await self._call("cluster/member/list", {}, through))
 
-    async def _seats(self, through: int | None = None) -> dict[str, str]:
-        members = (await self._call("cluster/member/list", {}, through))["members"]
-        return {member["peerURLs"][0]: member["ID"] for member in members}
-
-    def _strays(self, seats: dict[str, str]) -> list[str]:
-        return [member for url, member in seats.items() if url not in map(_seat, self._config.nodes)]
-
-    def start(self, programs: Programs, disk: Disk, founders: Sequence[str]) -> Process:
-        shutil.rmtree(disk.etcd, ignore_errors=True)
-        node, nodes = self._config.node, enumerate(self._config.nodes)
+    def start(self, disk: Disk, seats: Collection[str], founders: Sequence[str]) -> Process:
+        node, programs = self._config.node, disk.programs
         settings = {
-            "name": self._config.name,
+            "name": node,
             "data_dir": str(disk.etcd),
             "listen_client_urls": f"https://{endpoint(node, Port.ETCD, self._bind)}",
             "advertise_client_urls": f"https://{endpoint(node, Port.ETCD)}",
             "listen_peer_urls": f"https://{endpoint(node, Port.ETCD_PEERS, self._bind)}",
-            "initial_advertise_peer_urls": _seat(node),
-            "initial_cluster": ",".join(f"{member_name(index)}={_seat(each)}" for index, each in nodes),
+            "initial_advertise_peer_urls": _url(node),
+            "initial_cluster": ",".join(f"{each}={_url(each)}" for each in sorted(seats)),
             "initial_cluster_state": "new" if founders else "existing",
             "initial_cluster_token": hashlib.sha256("".join(founders).encode()).hexdigest(),
             "heartbeat_interval": str(round(self._config.failover_after_s * 1000 / 30)),
@@ -136,23 +134,23 @@ class Etcd:
             values[f"{patroni.KEYS}/config"] = json.dumps(patroni.SHARED_SETTINGS)
         unchanged = {"key": _encode(_TERM), "target": "MOD", "mod_revision": after.revision}
         puts = [{"request_put": {"key": _encode(k), "value": _encode(v)}} for k, v in values.items()]
-        ends = [{"request_delete_range": {"key": _relay_key(index)}} for index in range(NODES)]
+        ends = [{"request_delete_range": {"key": _relay_key(0), "range_end": _relay_key(99)}}]
         await self._call("kv/txn", {"compare": [unchanged], "success": ends + puts})
 
-    async def offer_relay(self, term: Term, disk: Disk) -> None:
+    async def offer_relay(self, index: int, term: Term, disk: Disk) -> None:
         """Only during the term, so that no node that has joined a later recess can be led out of it."""
         lasts = {"key": _encode(_TERM), "target": "VALUE", "value": _encode(_text(term))}
         put = {
-            "key": _relay_key(self._config.index),
+            "key": _relay_key(index),
             "value": _encode(json.dumps(patroni.relay_member(disk))),
         }
         await self._call("kv/txn", {"compare": [lasts], "success": [{"request_put": put}]})
 
-    async def withdraw_relay(self) -> None:
-        await self._call("kv/deleterange", {"key": _relay_key(self._config.index)})
+    async def withdraw_relay(self, index: int) -> None:
+        await self._call("kv/deleterange", {"key": _relay_key(index)})
 
-    async def _call(self, method: str, request: object, through: int | None = None) -> Any:
-        node = self._config.node if through is None else self._config.nodes[through]
+    async def _call(self, method: str, request: object, through: str | None = None) -> Any:
+        node = through or self._config.node
         # A request that was passed to a frozen etcd leader must be given up by the time an election is due.
         timeout = (
             aiohttp.ClientTimeout(self._config.failover_after_s) if through is None else self._client.timeout
@@ -167,7 +165,12 @@ class Etcd:
             raise EtcdError(str(error) or "no answer") from None
 
 
-def _seat(node: str) -> str:
+def _seats(answer: Any) -> dict[str, str]:
+    places = {each["ID"]: address.split(each["peerURLs"][0].partition("//")[2]) for each in answer["members"]}
+    return {address.join(host, port - Port.ETCD_PEERS): seat for seat, (host, port) in places.items()}
+
+
+def _url(node: str) -> str:
     return f"https://{endpoint(node, Port.ETCD_PEERS)}"
 
 

@@ -8,15 +8,16 @@ from collections.abc import Iterable
 import structlog
 from msgspec.structs import replace
 
-from enbanc.replica.config import NODES, StoreConfig, member_name
+from enbanc.replica.config import StoreConfig, member_name
 from enbanc.replica.election import rules as election
-from enbanc.replica.election import witnesses
 from enbanc.replica.election.etcd import Etcd, EtcdError, TermRecord
+from enbanc.replica.election.members import Members
 from enbanc.replica.election.rules import EMPTY, Position, Term, Vote
+from enbanc.replica.election.witnesses import Witnesses
 from enbanc.replica.health import fitness
 from enbanc.replica.health.losses import Losses
 from enbanc.replica.health.pulse import Pulse
-from enbanc.replica.health.status import POLL_S, Peers, Role, Status
+from enbanc.replica.health.status import POLL_S, Peers, Role, Status, newest_members
 from enbanc.replica.integrity.verification import Verification
 from enbanc.replica.postgres import relay
 from enbanc.replica.postgres.disk import Disk, Lineage
@@ -43,7 +44,11 @@ class Estranged(Exception):
 class Member:
     """It lasts as long as one etcd member, and so never across a restart that might have swapped the disk."""
 
-    def __init__(self, config: StoreConfig, disk: Disk, etcd: Etcd, peers: Peers) -> None:
+    def __init__(self, config: StoreConfig, index: int, disk: Disk, etcd: Etcd, peers: Peers) -> None:
+        self.index = index
+        self.witnesses = Witnesses(index, peers)
+        self.resumed_at: int | None = None
+        """If the node has resumed from parking, how far its log must reach for its vote to be proven."""
         self.term: Term | None = None
         self.reading: Reading | None = None
         self.empty = False
@@ -64,7 +69,7 @@ class Member:
         self.released_in: Term | None = None
         """Set by the keeper as it lets Patroni start, which will therefore never see an earlier term."""
         self._config = config
-        self._name = disk.witness(config.name)
+        self._name = disk.witness(member_name(index))
         self._disk = disk
         self._etcd = etcd
         self._peers = peers
@@ -101,7 +106,22 @@ class Member:
             callers=tuple(reading.callers) if reading else None,
             seekers=tuple(reading.seekers) if reading else (),
             vote=self._vote,
+            members=self.members,
         )
+
+    @property
+    def members(self) -> Members:
+        return self._peers.members
+
+    @property
+    def proven_to(self) -> int | None:
+        """A place that its log has reached, if it is known to have all that it ever confirmed."""
+        return self.reading.lsn if self._proven and self.reading else self.resumed_at
+
+    @property
+    def source(self) -> str | None:
+        """The address of the working primary."""
+        return None if (primary := self.working_primary()) is None else self._peers.nodes[primary]
 
     def working_primary(self) -> int | None:
         """Another node that says it is primary in the present term."""
@@ -133,7 +153,7 @@ class Member:
     @property
     def needs_reprieve(self) -> bool:
         able = self.damaged and self.mendable and self._disk.whole
-        return bool(able and self.term and election.too_much_damage(self.term, self._ballots()))
+        return bool(able and self.term and election.too_much_damage(self.term, self._ballots(), self.members))
 
     async def primarys_lineage(self) -> Lineage | None:
         """It waits until the primary, if there is one, has checked its pages."""
@@ -155,32 +175,39 @@ class Member:
         except EtcdError:
             return False
 
-    async def others_hold_everything(self) -> bool:
-        """Asks both other databases, after this one has stopped. So of two that ask, one is refused.
+    async def other_holders(self) -> list[str]:
+        """Standbys that have all that the primary has, and make a quorum with it. Otherwise none.
 
-        It waits a little for a third node that is catching up.
+        It asks their databases after this one has stopped, so two that ask cannot rely on each other.
+        It waits a little for those that are catching up.
         """
-        term, primary = self.term, self.working_primary()
-        if primary is None:
-            return False
-        [third] = self._peers.nodes.keys() - {primary}
-        goal, until = await self._read(primary), time.monotonic() + _CATCHING_UP_S
+        term, primary, source = self.term, self.working_primary(), self.source
+        if primary is None or source is None:
+            return []
+        goal, until = await self._read(source), time.monotonic() + _CATCHING_UP_S
         while goal and goal.primary and self.term == term and time.monotonic() < until:
-            if not (peer := self._peers.current().get(third)):
+            if not self.members.quorum(heard := self._peers.current()):
                 break
-            theirs = await self._read(third) if peer.role == "standby" else None
-            if theirs and election.others_suffice(goal.position, theirs.position):
-                return True
+            standbys = {n: self._peers.nodes[n] for n, peer in heard.items() if peer.role == "standby"}
+            readings = zip(standbys, await asyncio.gather(*map(self._read, standbys.values())), strict=True)
+            holders = election.holders(goal.position, {n: each.position for n, each in readings if each})
+            if self._up_to_date and self.members.quorum({primary, *holders}):
+                return [standbys[node] for node in holders]
             await asyncio.sleep(POLL_S)
-        return False
+        return []
 
     @property
-    def hears_both(self) -> bool:
-        return len(self._peers.current()) == NODES - 1
+    def hears_all(self) -> bool:
+        return self.members.electorate <= {self.index, *self._peers.current()}
 
-    def edition_of(self, node: int) -> str:
-        peer = self._peers.current().get(node)
-        return peer.edition if peer else ""
+    @property
+    def _up_to_date(self) -> bool:
+        """Whether its disk has the latest members that it has heard of."""
+        return newest_members(self._peers.current().values(), self.members) == self.members
+
+    def edition_of(self, node: str) -> str:
+        heard = self._peers.current().items()
+        return next((peer.edition for index, peer in heard if self._peers.nodes[index] == node), "")
 
     @property
     def flawed(self) -> bool:
@@ -188,17 +215,18 @@ class Member:
         return self._config.check_pages and self._disk.edition in self.bad_editions
 
     def may_shed_flaw(self) -> bool:
-        """Only while both others are in service and well, or a shared flaw would go round for ever."""
-        others = sorted((peer.role, peer.disk) for peer in self._peers.current().values())
-        return self.flawed and others == [("primary", "sound"), ("standby", "sound")]
+        """Only while a quorum of others is in service and well, or a shared flaw would go round for ever."""
+        heard = self._peers.current().items()
+        well = {n for n, peer in heard if peer.role in ("primary", "standby") and peer.disk == "sound"}
+        return self.flawed and self.working_primary() in well and self.members.quorum(well)
 
     def duty(self) -> Duty:
         if self._leads():
             return "primary"
-        return "slow standby" if fitness.is_slow(self._config.index, self._statuses()) else "standby"
+        return "slow standby" if fitness.is_slow(self.index, self._statuses()) else "standby"
 
     def all_empty(self) -> bool:
-        return bool(self.term and election.all_empty(self.term, self._ballots()))
+        return bool(self.term and election.all_empty(self.term, self._ballots(), self.members))
 
     @property
     def disk_takes_writes(self) -> bool:
@@ -206,7 +234,7 @@ class Member:
 
     def distrust_disk(self) -> None:
         self._proven, self._target, self._vote, self._won = False, None, None, ""
-        self.released_in = self.reading = None
+        self.released_in = self.reading = self.resumed_at = None
         self._disk.permit.unlink(missing_ok=True)
 
     async def run(self) -> None:
@@ -225,7 +253,7 @@ class Member:
                 tasks.create_task(job())
 
     async def _observe(self) -> None:
-        with contextlib.closing(self._probe(self._config.index)) as probe:
+        with contextlib.closing(self._probe(self._config.node)) as probe:
             while True:
                 self.reading = await probe.read()
                 if self.reading and self._role() == "standby":
@@ -251,11 +279,11 @@ class Member:
                 await self._act(await self._etcd.read())
                 excused_at = time.monotonic()
             except EtcdError as error:
-                if len(self._peers.current()) < NODES - 1:
+                if not self.hears_all:
                     excused_at = time.monotonic()
                 if time.monotonic() - excused_at > _ESTRANGED_S:
                     raise Estranged(
-                        f"etcd has no majority although both other nodes answer ({error}); "
+                        f"etcd has no majority although all other nodes answer ({error}); "
                         "check that all four ports of each node are open to the others"
                     ) from None
             self._peers.every_s = self._poll_s
@@ -267,17 +295,17 @@ class Member:
             log.info("term", primary="none" if term.primary is None else member_name(term.primary))
             self.term, self._target = term, None
             self._primary_seen_at = self._term_began_at = time.monotonic()
-        if not (term and term.primary == self._config.index):
+        if not (term and term.primary == self.index):
             self._disk.permit.unlink(missing_ok=True)
         self._note_primary()
-        winners = election.winners(term, self._ballots()) if term else set()
+        winners = election.winners(term, self._ballots(), self.members) if term else set()
         timelines = self._disk.timelines
         taken = term and term.in_recess and not timelines.promise.allows(term)
         if term is None or not record.agreed or taken or self._deposed(term):
             promised = [timelines.promise.number, *(peer.promised for peer in self._peers.current().values())]
             await self._etcd.call_recess(record, max(promised))
-        elif self._vote and self._config.index in winners and self._may_claim(winners):
-            index, own = self._config.index, self._vote.position.timeline
+        elif self._vote and self.index in winners and self._may_claim(winners):
+            index, own = self.index, self._vote.position.timeline
             reign = Term(f"{term.id}+{index}", False, index, term.number)
             self._disk.skip_timelines(own, term.number)
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
@@ -286,7 +314,7 @@ class Member:
 
     async def _qualify(self) -> None:
         """Casts this node's vote in a recess, and otherwise checks that it has caught up."""
-        with contextlib.closing(self._probe(self._config.index)) as probe:
+        with contextlib.closing(self._probe(self._config.node)) as probe:
             while True:
                 term = self.term
                 if term and term.in_recess:
@@ -299,14 +327,14 @@ class Member:
                 await asyncio.sleep(POLL_S / 2)
 
     async def _admit(self) -> None:
-        with contextlib.closing(self._probe(self._config.index)) as probe:
-            await witnesses.admit(probe, lambda: self.reading, self._peers)
+        with contextlib.closing(self._probe(self._config.node)) as probe:
+            await self.witnesses.admit(probe, lambda: self.reading)
 
     async def _relay(self) -> None:
         """Takes the log through a relay while the disk is slow. A restart may have left an offer."""
         while True:
             try:
-                await self._etcd.withdraw_relay()
+                await self._etcd.withdraw_relay(self.index)
                 while not (self._role() == "standby" and self.duty() == "slow standby"):  # noqa: ASYNC110
                     await asyncio.sleep(POLL_S)
                 await self._relay_for(self.term)
@@ -314,22 +342,22 @@ class Member:
                 await asyncio.sleep(POLL_S)
 
     async def _relay_for(self, term: Term | None) -> None:
-        if term is None or term.primary is None:
+        if term is None or (source := self.source) is None:
             return
         slow_at = time.monotonic()
         async with contextlib.AsyncExitStack() as stack:
             try:
-                await stack.enter_async_context(relay.relaying(self._disk, self._config.nodes[term.primary]))
+                await stack.enter_async_context(relay.relaying(self._disk, source))
             except OSError as error:  # as when a socket's name would be too long
                 log.warning("a slow disk may fall behind, for want of a relay", reason=str(error))
             else:
-                await self._etcd.offer_relay(term, self._disk)
+                await self._etcd.offer_relay(self.index, term, self._disk)
                 log.info("taking the log through a relay, since the disk is slow")
             while self.term == term and time.monotonic() < slow_at + _MENDED_S:
                 if self.duty() == "slow standby":
                     slow_at = time.monotonic()
                 await asyncio.sleep(POLL_S)
-            await self._etcd.withdraw_relay()
+            await self._etcd.withdraw_relay(self.index)
             if self.term == term:
                 await asyncio.sleep(_HURRY_S)  # until Patroni has noticed
 
@@ -340,7 +368,7 @@ class Member:
         while True:
             await asyncio.sleep(5 * POLL_S)
             statuses = self._statuses()
-            for node in range(NODES):
+            for node in self.members.nodes:
                 kind, cause = fitness.ailment(node, statuses) or (None, "")
                 if kind == seen.get(node) != logged.get(node):
                     logged[node] = kind
@@ -364,34 +392,36 @@ class Member:
             surplus = self._disk.surplus
             damaged = self.damaged and not surplus
             followed = self._disk.followed if damaged else EMPTY
-            self._vote = Vote(recess.id, EMPTY, False, damaged=damaged, surplus=surplus, followed=followed)
+            vote = Vote(recess.id, EMPTY, False, damaged=damaged, surplus=surplus, followed=followed)
+            self._vote = replace(vote, members=self.members.version)
             if self.needs_reprieve:
                 return
-            if self._vote.damaged and election.too_much_damage(recess, self._ballots()):
+            if self._vote.damaged and election.too_much_damage(recess, self._ballots(), self.members):
                 await self._implore(
                     "another store node has lost its database too, or has an old one, "
                     "so the last commits may be only here; "
                     "bring the other's disk back, repair this one and restart it, "
                     "or give them up by emptying this one's data_dir"
                 )
-            elif surplus and election.all_lost(recess, self._ballots()):
+            elif surplus and election.all_lost(recess, self._ballots(), self.members):
                 await self._implore(
-                    "both nodes that held the database have lost it; bring one's disk back, "
+                    "all nodes that held the database have lost it; bring one's disk back, "
                     "or empty every data_dir and restore a backup"
                 )
         elif not self._fit_to_vote:
             return
         elif self._vote is None or self._vote.recess != recess.id:
             proven = [node for node, peer in self._peers.current().items() if peer.proven]
-            if len(proven) == NODES - 1 and self._yields_to(proven):
-                return  # those two can decide, and this node's log, perhaps the longest, would win
+            if self.members.quorum(proven) and self._yields_to(proven):
+                return  # those can decide, and this node's log, perhaps the longest, would win
             if found := await probe.final_position(recess.id, unled=self.released_in == recess):
-                self._vote = Vote(recess.id, found[1], self._proven, found[0])
-                log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=self._proven)
-        elif election.rival_databases(recess, self._ballots()):
+                sure = self._proven or (self.resumed_at is not None and found[1].lsn >= self.resumed_at)
+                self._vote = Vote(recess.id, found[1], sure, found[0], members=self.members.version)
+                log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=sure)
+        elif election.rival_databases(recess, self._ballots(), self.members):
             await self._implore(RIVALS)
         elif self.verification.lacking and time.monotonic() - self._term_began_at > _COMPARING_S:
-            await self._implore(fitness.unverified(self._config.index))
+            await self._implore(fitness.unverified(self.index))
 
     async def _implore(self, advice: str) -> None:
         """Says what only the operator can mend, and waits for 5 s or the next term."""
@@ -423,10 +453,11 @@ class Member:
         """
         if not self._fit_to_vote:
             return
-        primary = self.working_primary()
-        if self._target is None and primary is not None and self.streams_from_primary():
+        if self._target is None and (primary := self.source) and self.streams_from_primary():
             term, theirs = self.term, await self._read(primary)
-            if theirs and theirs.primary and f'"{self._name}"' in theirs.witnesses and term == self.term:
+            learner = self.index not in self.members.electorate
+            admitted = theirs and (learner or f'"{self._name}"' in theirs.witnesses)
+            if theirs and theirs.primary and admitted and term == self.term and self._up_to_date:
                 self._target = theirs.position
         ours, target = self.reading, self._target
         if ours and ours.primary and self._leads():
@@ -464,7 +495,7 @@ class Member:
             return "The primary is silent, or its PostgreSQL has stopped."
         primary, statuses = self.working_primary(), self._statuses()
         theirs = fitness.ailment(primary, statuses) if primary is not None else None
-        index = self._config.index
+        index = self.index
         if primary in statuses and statuses[primary].disk != "damaged" and not self.damaged:
             # A bad page is shed only under a sound primary, so it must not keep an unsound one in office.
             statuses[index] = replace(statuses[index], disk=self._pulse.state)
@@ -473,8 +504,9 @@ class Member:
         return theirs.sentence if able and theirs and theirs.stops_commits else ""
 
     def _deposed(self, term: Term) -> bool:
-        """It takes two, so that one node's bad link does not end a healthy reign."""
-        seconded = any(peer.suspects == term.id for peer in self._peers.current().values())
+        """It takes a quorum, so that one node's bad link does not end a healthy reign."""
+        others = {node for node, peer in self._peers.current().items() if peer.suspects == term.id}
+        seconded = self.members.quorum({self.index, *others})
         if complaint := seconded and self._complaint():
             log.warning("replacing the primary", cause=complaint)
         return bool(complaint)
@@ -496,17 +528,17 @@ class Member:
             return False
         statuses = self._statuses()
         fit = {node for node in statuses if not fitness.ailment(node, statuses)}
-        return self._config.index not in fit and not fit.isdisjoint(rivals)
+        return self.index not in fit and not fit.isdisjoint(rivals)
 
     def _logged(self) -> int:
         return self.reading.received if self.reading and self.reading.streaming else 0
 
     def _statuses(self) -> dict[int, Status]:
-        return self._peers.current() | {self._config.index: self._condition()}
+        return self._peers.current() | {self.index: self._condition()}
 
     def _ballots(self) -> dict[int, Vote | None]:
         theirs = {index: peer.vote for index, peer in self._peers.current().items()}
-        return theirs | {self._config.index: self._vote}
+        return theirs | {self.index: self._vote}
 
     def _role(self) -> Role:
         if self._leads():
@@ -515,9 +547,9 @@ class Member:
             return "voting"
         return "standby" if self._proven and self.streams_from_primary() else "catching up"
 
-    async def _read(self, index: int) -> Reading | None:
-        with contextlib.closing(self._probe(index)) as probe:
+    async def _read(self, node: str) -> Reading | None:
+        with contextlib.closing(self._probe(node)) as probe:
             return await probe.read()
 
-    def _probe(self, index: int) -> Probe:
-        return Probe(self._config.nodes[index], self._disk, self._config.failover_after_s)
+    def _probe(self, node: str) -> Probe:
+        return Probe(node, self._disk, self._config.failover_after_s)

@@ -1,8 +1,8 @@
 """Who may become primary. No clock decides it: timers only choose when to ask.
 
-A commit is acknowledged once the primary and either standby hold it, so any two nodes hold every
-acknowledged commit between them. A new primary is chosen in a *recess*: each voter first stops taking
-the old primary's log, and then says how far its own reaches. The longest log wins.
+A commit is acknowledged once a majority holds it, so any majority holds every acknowledged commit
+between them. A new primary is chosen in a *recess*: each voter first stops taking the old primary's log,
+and then says how far its own reaches. The longest log wins.
 """
 
 from collections.abc import Mapping
@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from enbanc.replica.config import NODES
+from enbanc.replica.election.members import CONFIGURED, Members, Version
 
 
 class Position(NamedTuple):
@@ -58,60 +58,71 @@ class Vote(msgspec.Struct, frozen=True):
     damaged: bool = False
     """Whether it votes as empty although it had a database, which may have held the last commits."""
     surplus: bool = False
-    """Whether it votes as empty because it gave its database up, having seen both others hold all of it."""
+    """Whether it votes as empty because it gave its database up, having seen a quorum hold all of it."""
     followed: Position = EMPTY
     """If it is damaged, how far it had replayed a primary's log. That primary's disk had as much."""
+    members: Version = CONFIGURED
+    """Of the members on its disk. Nobody who knows only earlier ones may count the votes."""
 
 
-def others_suffice(primary: Position, third: Position) -> bool:
-    """Whether a node that has stopped may give its database up, given what the others say after that.
+Ballots = Mapping[int, Vote | None]
 
-    Every acknowledged commit is then on both of them, and so is each later one until this node is back.
+
+def holders(goal: Position, positions: Mapping[int, Position]) -> set[int]:
+    """The nodes that have a primary's log up to `goal`.
+
+    A node that has stopped may give its database up once a quorum without it has all that the primary then
+    had. Every acknowledged commit is on those, and each later one on a quorum too.
     """
-    return third.timeline == primary.timeline and third.lsn >= primary.lsn
+    return {node for node, at in positions.items() if at.timeline == goal.timeline and at.lsn >= goal.lsn}
 
 
-def winners(recess: Term, ballots: Mapping[int, Vote | None]) -> set[int]:
+def winners(recess: Term, ballots: Ballots, members: Members) -> set[int]:
     """The nodes that are known to hold every acknowledged commit. Any one of them may take office."""
-    votes = _counted(recess, ballots)
-    if not votes or rival_databases(recess, ballots):
+    votes = _counted(recess, ballots, members)
+    if rival_databases(recess, ballots, members) or any(v.members > members.version for v in votes.values()):
+        return set()
+    proven = {node for node, vote in votes.items() if vote.proven}
+    if not all(group <= votes.keys() or 2 * len(group & proven) > len(group) for group in members.groups):
         return set()
     best = max(vote.position for vote in votes.values())
-    proven = sum(vote.proven for vote in votes.values())
-    if best == EMPTY or not (len(votes) == NODES or proven > NODES // 2):
-        return set()
-    return {node for node, vote in votes.items() if vote.position == best}
+    return {node for node, vote in votes.items() if vote.position == best != EMPTY}
 
 
-def all_empty(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
+def all_empty(recess: Term, ballots: Ballots, members: Members) -> bool:
     """Whether no node has ever had a database."""
-    votes = _cast(recess, ballots).values()
-    return [(vote.position, vote.damaged or vote.surplus) for vote in votes] == [(EMPTY, False)] * NODES
+    had_one = any(vote.damaged or vote.surplus for vote in _cast(recess, ballots, members).values())
+    return all_lost(recess, ballots, members) and not had_one and members.version == CONFIGURED
 
 
-def all_lost(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
-    return [vote.position for vote in _cast(recess, ballots).values()] == [EMPTY] * NODES
+def all_lost(recess: Term, ballots: Ballots, members: Members) -> bool:
+    votes = _cast(recess, ballots, members)
+    return {node for node, vote in votes.items() if vote.position == EMPTY} == members.electorate
 
 
-def rival_databases(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
-    return len({vote.system for vote in _counted(recess, ballots).values() if vote.system}) > 1
+def rival_databases(recess: Term, ballots: Ballots, members: Members) -> bool:
+    return len({vote.system for vote in _counted(recess, ballots, members).values() if vote.system}) > 1
 
 
-def too_much_damage(recess: Term, ballots: Mapping[int, Vote | None]) -> bool:
-    return _counted(recess, ballots) != _cast(recess, ballots)
+def too_much_damage(recess: Term, ballots: Ballots, members: Members) -> bool:
+    return _counted(recess, ballots, members) != _cast(recess, ballots, members)
 
 
-def _counted(recess: Term, ballots: Mapping[int, Vote | None]) -> dict[int, Vote]:
-    """A damaged disk counts as empty only if no other is lost, or shown to be old.
+def _counted(recess: Term, ballots: Ballots, members: Members) -> dict[int, Vote]:
+    """A damaged disk counts as empty only while a minority is lost, or shown to be old.
 
-    Giving up two is the operator's decision.
+    Giving up more is the operator's decision.
     """
-    votes = _cast(recess, ballots)
-    several = sum(vote.position == EMPTY and not vote.surplus for vote in votes.values()) > 1
-    if len(votes) == NODES:
-        several |= max(vote.followed for vote in votes.values()) > max(v.position for v in votes.values())
-    return {node: vote for node, vote in votes.items() if not (vote.damaged and several)}
+    votes = _cast(recess, ballots, members)
+    lost = {node for node, vote in votes.items() if vote.position == EMPTY and not vote.surplus}
+    old = votes.keys() == members.electorate and (
+        max(vote.followed for vote in votes.values()) > max(vote.position for vote in votes.values())
+    )
+    least = 2 * old  # the damaged disk, and that of the primary which it followed
+    too_many = any(2 * max(len(group & lost), least) > len(group) for group in members.groups)
+    return {node: vote for node, vote in votes.items() if not (vote.damaged and too_many)}
 
 
-def _cast(recess: Term, ballots: Mapping[int, Vote | None]) -> dict[int, Vote]:
-    return {node: vote for node, vote in ballots.items() if vote and vote.recess == recess.id}
+def _cast(recess: Term, ballots: Ballots, members: Members) -> dict[int, Vote]:
+    votes = {node: ballots.get(node) for node in members.electorate}
+    return {node: vote for node, vote in votes.items() if vote and vote.recess == recess.id}

@@ -4,11 +4,13 @@ Nothing here bears on safety. It only decides when to call an election, who had 
 what the operator is told.
 """
 
+import itertools
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
-from enbanc.replica.config import NODES, member_name
-from enbanc.replica.health.status import Status
+from enbanc.replica.config import SIZES, member_name
+from enbanc.replica.election.members import CONFIGURED, Members
+from enbanc.replica.health.status import Status, newest_members
 
 _LOSSY, _CLEAN = 0.07, 0.02
 """Shares of segments resent. The gap keeps a network that is bad everywhere from causing elections."""
@@ -18,15 +20,15 @@ _SLOWER = 4
 
 OTHER_NODES = (
     "The store nodes were not all started with the same `nodes`: "
-    "stop all three, make that list the same on each, and start them."
+    "correct that list, or take a new node in with `enbanc store members`."
 )
 TOO_OLD = (
     "A store node runs 0.2.0 or earlier, and an election beside it could lose commits: "
     "upgrade all three. The newer ones wait until then."
 )
 _STRAY_SEAT = (
-    "etcd has a member that is none of the three nodes, so the loss of one would stop the store: "
-    "stop the node that has another list of `nodes`. If this lasts, stop all three and start them."
+    "etcd has a member that is none of the store's nodes, so the loss of one could stop the store: "
+    "stop the node that has another list of `nodes`. If this lasts, stop all nodes and start them."
 )
 
 Statuses = Mapping[int, Status]
@@ -57,10 +59,9 @@ def ailment(node: int, statuses: Statuses) -> Ailment | None:
     sought = {role for other in others for role in other.seekers}
     if own.callers is not None and (roles := sorted(sought.difference(own.callers))):
         return Ailment("shut out", f"No {' or '.join(roles)} can reach {name}.")
-    if len(statuses) == NODES:
-        one, another = statuses.keys() - {node}
-        loss = min(_loss(statuses, node, one), _loss(statuses, node, another))
-        if loss > _LOSSY and _loss(statuses, one, another) < _CLEAN:
+    if len(rest := statuses.keys() - {node}) > 1:
+        loss = min(_loss(statuses, node, other) for other in rest)
+        if loss > _LOSSY and all(_loss(statuses, *pair) < _CLEAN for pair in itertools.combinations(rest, 2)):
             return Ailment("lossy", f"The network of {name} loses packets: {loss:.0%} are sent again.")
     if is_slow(node, statuses):
         return Ailment("slow", f"The disk of {name} is slow: a flush takes {own.flush_s * 1000:,.0f} ms.")
@@ -81,14 +82,19 @@ def unverified(node: int) -> str:
 
 
 def problems(statuses: Statuses) -> list[str]:
-    """What the operator must know, causes first. Empty if all three nodes are in service and well."""
+    """What the operator must know, causes first. Empty if all nodes are in service and well."""
     if not statuses:
         return ["No store node answers."]
-    causes = [OTHER_NODES] * (len({status.nodes for status in statuses.values()} - {()}) > 1)
+    lists = [status.members for status in statuses.values() if status.members]
+    members = newest_members(statuses.values(), lists[0] if lists else Members.of([""] * SIZES[0]))
+    configured = [status.members for index, status in statuses.items() if index in members.voters]
+    causes = [OTHER_NODES] * any(
+        each and each.version == CONFIGURED and each != members for each in configured
+    )
     causes += [TOO_OLD] * any(status.too_old for status in statuses.values())
     causes += [_STRAY_SEAT] * any(status.stray_seats for status in statuses.values())
     effects = []
-    for node in range(NODES):
+    for node in members.nodes:
         if found := ailment(node, statuses):
             causes.append(found.sentence)
         elif statuses[node].unverified:
@@ -97,8 +103,11 @@ def problems(statuses: Statuses) -> list[str]:
             causes.append(f"The database of {member_name(node)} has lost a page, and is being mended.")
         elif statuses[node].role not in ("primary", "standby"):
             effects.append(f"Not in service yet: {member_name(node)} is {statuses[node].role}.")
-    if not {"primary", "standby"} <= {status.role for status in statuses.values()}:
-        effects.append("Nothing can be saved without a primary and a standby.")
+    serving = {node: s.role for node, s in statuses.items() if s.role in ("primary", "standby")}
+    if not ("primary" in serving.values() and members.quorum(serving)):
+        needed = "a standby" if len(members.electorate) == SIZES[0] else "two standbys"
+        effects.append(f"Nothing can be saved without a primary and {needed}.")
+    effects += ["The store's members are being changed."] * members.changing
     for node, status in sorted(statuses.items()):
         effects += status.archive.problems(member_name(node)) if status.archive else []
         if status.offsite:

@@ -46,7 +46,7 @@ class Losses:
         """For each peer, the lower of the shares resent in two spans running, at its recent highest."""
         self._peers = peers
         self._span_s = span_s
-        self._hosts: dict[int, set[Host]] = {}
+        self._hosts: dict[str, set[Host]] = {}
         self._before: dict[int, Segments] | None = None
         self._samples: deque[tuple[Counter[Host], Counter[Host]]] = deque(maxlen=2 * _SAMPLES)
 
@@ -57,9 +57,10 @@ class Losses:
             await asyncio.sleep(self._span_s / _SAMPLES)
 
     def _measure(self) -> None:
-        for peer in self._peers.keys() - self._hosts.keys():
-            found = socket.getaddrinfo(*address.split(self._peers[peer]), type=socket.SOCK_STREAM)
-            self._hosts[peer] = {ipaddress.ip_address(each[4][0]) for each in found}
+        peers = dict(self._peers)  # they change in another thread
+        for node in peers.values() - self._hosts.keys():
+            found = socket.getaddrinfo(*address.split(node), type=socket.SOCK_STREAM)
+            self._hosts[node] = {ipaddress.ip_address(each[4][0]) for each in found}
         now = dict(connections())
         resent, sent = Counter[Host](), Counter[Host]()
         before = now if self._before is None else self._before
@@ -73,7 +74,7 @@ class Losses:
             peer: max(
                 min(self._share(hosts, 0), self._share(hosts, _SAMPLES)), _FADE * self.shares.get(peer, 0)
             )
-            for peer, hosts in self._hosts.items()
+            for peer, hosts in ((peer, self._hosts[node]) for peer, node in peers.items())
         }
 
     def _share(self, hosts: set[Host], first: int) -> float:

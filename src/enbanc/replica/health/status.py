@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -13,13 +13,16 @@ import msgspec
 from aiohttp import web
 from cryptography import x509
 
+from enbanc.config import ConfigError
 from enbanc.replica.archive.state import ArchiveState, OffsiteState
 from enbanc.replica.config import Port, endpoint
+from enbanc.replica.election.members import CONFIGURED, Members
 from enbanc.replica.election.rules import EMPTY, Position, Vote
 from enbanc.replica.health.pulse import DiskState
 from enbanc.replica.integrity.outcomes import Seal
 from enbanc.store import StoreError
-from enbanc.store.postgres.servers import tls
+from enbanc.store.postgres import moves
+from enbanc.store.postgres.servers import parse_address, tls
 from enbanc.wire.identity.certificates import Identity
 from enbanc.wire.identity.credentials import Credentials, folder_stamp
 
@@ -27,6 +30,8 @@ POLL_S = 0.1
 _IDENTITY_S = 0.5
 
 Role = Literal["starting", "waiting", "copying", "catching up", "standby", "voting", "promoting", "primary"]
+Action = Callable[[Identity, bytes], Awaitable[bool]]
+"""Takes a caller and its request, and says whether that was carried out."""
 
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):
@@ -39,11 +44,12 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     ticket: str = ""
     """New each time the node starts to wait for a place in etcd."""
     founders: tuple[str, ...] = ()
-    """All three tickets, if the node has helped to found an etcd cluster with this one."""
-    nodes: tuple[str, ...] = ()
-    """The list that it was started with."""
+    """Every voter's ticket, if the node has helped to found an etcd cluster with this one."""
+    address: str = ""
+    members: Members | None = None
+    """As its disk has them."""
     stray_seats: int = 0
-    """How many members of its etcd cluster are not in that list."""
+    """How many seats in its etcd cluster belong to none of those."""
     leads: str = ""
     """The term in which it is a working primary."""
     unchecked: bool = False
@@ -98,19 +104,54 @@ async def survey(nodes: Sequence[str], identity: Path) -> list[Status | None]:
         return await asyncio.gather(*(_ask(client, node) for node in nodes))
 
 
+def newest_members(statuses: Iterable[Status | None], known: Members) -> Members:
+    heard = (status.members for status in statuses if status and status.members)
+    return max([known, *heard], key=lambda members: members.version)
+
+
+async def discover(store: str) -> tuple[Members, dict[int, Status]]:
+    """The present members of the store with this address, and the status of each that answers."""
+    configured, identity = parse_address(store)
+    members = Members.of(moves.recall(configured, identity))
+    while True:
+        statuses = await survey(list(members.nodes.values()), identity)
+        if members == (members := newest_members(statuses, members)):
+            break
+    if members.version != CONFIGURED:
+        await asyncio.to_thread(moves.remember, configured, identity, list(members.nodes.values()))
+    return members, {index: each for index, each in zip(members.nodes, statuses, strict=True) if each}
+
+
 class Peers:
-    """The latest word from each of some nodes. One whose certificate is revoked is not heard."""
+    """The latest word from each member but `own`. One whose certificate is revoked is not heard."""
 
     def __init__(
-        self, client: aiohttp.ClientSession, identity: Path, nodes: dict[int, str], stale_after_s: float
+        self,
+        client: aiohttp.ClientSession,
+        identity: Path,
+        members: Members,
+        stale_after_s: float,
+        own: str = "",
     ) -> None:
-        self.nodes = nodes
+        self.members = members
+        self.nodes: dict[int, str] = {}
+        self._own = own
         self.every_s = POLL_S
         self._client = client
         self._identity = identity
         self._stamp, self._tls = folder_stamp(identity), tls(identity)
         self._stale_after_s = stale_after_s
         self._heard: dict[int, tuple[float, Status]] = {}
+        self.follow(members)
+
+    def follow(self, members: Members) -> None:
+        self._heard = {n: word for n, word in self._heard.items() if members.nodes.get(n) == self.nodes[n]}
+        self.members = members
+        self.nodes.clear()
+        self.nodes |= {index: node for index, node in members.nodes.items() if node != self._own}
+
+    async def tell(self, node: str, path: str, body: object) -> bool:
+        return await tell(self._client, node, path, body, self._tls)
 
     def current(self) -> dict[int, Status]:
         oldest = time.monotonic() - self._stale_after_s
@@ -122,7 +163,14 @@ class Peers:
         return at if status and status.leads == term else 0.0
 
     async def poll(self) -> None:
-        await asyncio.gather(self._follow_identity(), *map(self._poll, self.nodes))
+        polls: dict[tuple[int, str], asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_identity())
+            while True:
+                for peer in self.nodes.items():
+                    if peer not in polls or polls[peer].done():
+                        polls[peer] = tasks.create_task(self._poll(*peer))
+                await asyncio.sleep(POLL_S)
 
     async def _follow_identity(self) -> None:
         """A new context means new connections, which show our renewal and check theirs against the list."""
@@ -132,9 +180,12 @@ class Peers:
                 if (stamp := folder_stamp(self._identity)) != self._stamp:
                     self._stamp, self._tls = stamp, tls(self._identity)
 
-    async def _poll(self, index: int) -> None:
+    async def _poll(self, index: int, node: str) -> None:
         while True:
-            if status := await _ask(self._client, self.nodes[index], self._tls):
+            status = await _ask(self._client, node, self._tls)
+            if self.nodes.get(index) != node:
+                return
+            if status:
                 self._heard[index] = time.monotonic(), status
             else:
                 self._heard.pop(index, None)
@@ -143,13 +194,23 @@ class Peers:
 
 @contextlib.asynccontextmanager
 async def publishing(
-    status: Callable[[], Status], host: str, port: int, credentials: Credentials
+    status: Callable[[], Status],
+    host: str,
+    port: int,
+    credentials: Credentials,
+    actions: Mapping[str, Action] = {},
 ) -> AsyncIterator[None]:
     async def answer(request: web.BaseRequest) -> web.Response:
         link = request.get_extra_info("ssl_object")
         caller = link and Identity.of(x509.load_der_x509_certificate(link.getpeercert(binary_form=True)))
         if not caller or credentials.objection(caller):
             return web.Response(status=403)
+        if request.method == "POST":
+            try:
+                done = request.path in actions and await actions[request.path](caller, await request.read())
+            except (msgspec.DecodeError, ConfigError) as error:
+                return web.Response(status=400, text=str(error))
+            return web.Response(status=204 if done else 409)
         return web.Response(body=msgspec.json.encode(status()), content_type="application/json")
 
     runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=0.1)
@@ -160,6 +221,18 @@ async def publishing(
         yield
     finally:
         await runner.cleanup()
+
+
+async def tell(
+    client: aiohttp.ClientSession, node: str, path: str, body: object, context: ssl.SSLContext | bool = True
+) -> bool:
+    """Whether the node is known to have carried out the action."""
+    url = f"https://{endpoint(node, Port.STATUS)}{path}"
+    try:
+        async with client.post(url, data=msgspec.json.encode(body), ssl=context) as response:
+            return response.status == 204
+    except (aiohttp.ClientError, OSError):
+        return False
 
 
 async def _ask(

@@ -73,6 +73,8 @@ class Disk:
         """Patroni must remove this file to promote, and only winning an election creates it."""
         self.set_aside = folder / "postgres.damaged"
         """The last database that was found damaged. Nothing reads it again."""
+        self.members = folder / "members.json"
+        self.parked = folder / "parked.zip"
         self._incoming = folder / "postgres.new"
         self._complete = folder / "postgres.ready"
         self._rewinding = folder / "rewinding"

@@ -9,7 +9,7 @@ from typing import Literal
 
 import structlog
 
-from enbanc.replica.config import NODES, StoreConfig
+from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import RIVALS, Member
 from enbanc.replica.election.rules import Term
 from enbanc.replica.health.status import POLL_S
@@ -34,9 +34,9 @@ _Ending = Literal["restart", "diverged", "useless", "failed", "mute"]
 log = structlog.get_logger()
 
 
-async def recover(config: StoreConfig, bind: str, disk: Disk) -> Process:
+async def recover(config: StoreConfig, index: int, bind: str, disk: Disk) -> Process:
     """Starts the database as a standby that follows nobody. Returns a Patroni that waits to be released."""
-    process = patroni.load(config, disk)
+    process = patroni.load(index, disk)
     Settings(config, bind, disk).reset()
     if not disk.surplus:  # one that has just been rewound cannot open without the primary
         await disk.start_as_standby(config.node)
@@ -69,7 +69,8 @@ class Keeper:
                 if not usable or self._member.damaged:
                     await self._obtain()
                     continue
-                ending = await self._serve(begun or recover(self._config, self._bind, self._disk))
+                begun = begun or recover(self._config, self._member.index, self._bind, self._disk)
+                ending = await self._serve(begun)
                 if self._disk.surplus:
                     continue
                 if ending in ("failed", "mute"):
@@ -85,16 +86,16 @@ class Keeper:
         await self._inspector.run(self._condemn)
 
     async def _mend(self, ending: _Ending) -> bool:
-        """True if the database was rewound. It is changed in place only while both others hold all of it.
+        """True if the database was rewound. It is changed in place only while a quorum holds all of it.
 
         Otherwise it stays as it is, able to vote, until a complete copy is ready beside it.
         """
         term = self._member.term
         if ending == "diverged" and not self._member.flawed and await self._dispensable():
             self._disk.give_up()
-            if (primary := self._member.working_primary()) is not None and self._member.term == term:
-                log.info("rewinding the database", source=self._config.nodes[primary])
-                return await self._during(term, self._disk.rewind(self._config.nodes[primary], self._vet))
+            if (primary := self._member.source) and self._member.term == term:
+                log.info("rewinding the database", source=primary)
+                return await self._during(term, self._disk.rewind(primary, self._vet))
         elif ending in ("diverged", "useless"):
             await self._copy()
         elif ending == "failed":
@@ -105,12 +106,12 @@ class Keeper:
         return False
 
     async def _dispensable(self) -> bool:
-        return await self._sharing() == "behind" and await self._member.others_hold_everything()
+        return await self._sharing() == "behind" and bool(await self._member.other_holders())
 
     async def _sharing(self) -> Literal["behind", "ahead", "rival"] | None:
         """How this database stands to the primary's, if there is one. One that cannot say is behind.
 
-        It is ahead only if both other disks were lost or old, and the store went on without it.
+        It is ahead only if most other disks were lost or old, and the store went on without it.
         """
         ours, theirs = await self._disk.lineage(), await self._member.primarys_lineage()
         if not theirs:
@@ -135,7 +136,7 @@ class Keeper:
         self._member.mendable = isinstance(cause, pages.LostPage)
 
     async def _obtain(self) -> None:
-        """Only when all three nodes say they have never had a database is a new one created."""
+        """Only when all nodes say they have never had a database is a new one created."""
         if self._member.damaged:
             self._disk.keep_followed()  # it went on replaying until it had stopped
         self._member.empty = True
@@ -156,20 +157,20 @@ class Keeper:
             await self._copy()
 
     def _may_create(self) -> bool:
-        return self._config.index == 0 and not self._disk.data.exists() and self._member.all_empty()
+        return self._member.index == 0 and not self._disk.data.exists() and self._member.all_empty()
 
     async def _copy(self) -> None:
         """Replaces the database with the primary's. Short of room, it removes the old one if it may."""
         disk, member, term = self._disk, self._member, self._member.term
         if disk.surplus:
             await disk.clear()
-        sharing, primary = await self._sharing(), member.working_primary()
+        sharing, primary = await self._sharing(), member.source
         if sharing == "rival":
             log.error(RIVALS)
         if sharing in (None, "rival") or primary is None or not await member.term_lasts(term):
             await asyncio.sleep(1)
             return
-        log.info("copying the database", source=self._config.nodes[primary])
+        log.info("copying the database", source=primary)
         self.copying = True
         try:
             copy = self._copy_sound_pages(primary, keep=member.damaged or sharing == "ahead")
@@ -183,30 +184,28 @@ class Keeper:
         finally:
             self.copying = False
 
-    async def _copy_sound_pages(self, primary: int, *, keep: bool) -> None:
+    async def _copy_sound_pages(self, primary: str, *, keep: bool) -> None:
         """A copy reads more than the check of the pages does: every file, and none from a cache.
 
         So a primary may have a page that fails every copy, and it stays until this node is back.
-        The third node's database may be older than this one's, and so replaces it only as a rewind would.
+        A standby's database may be older than this one's, and so replaces it only as a rewind would.
         """
-        nodes = self._config.nodes
-        [third] = set(range(NODES)) - {primary, self._config.index}
         try:
             await self._copy_verified(primary, keep=keep)
         except BadSource as bad:
-            log.error("the primary's disk has bad pages", primary=nodes[primary], reason=str(bad))
-            if await self._dispensable():
-                log.info("copying the database", source=nodes[third])
+            log.error("the primary's disk has bad pages", primary=primary, reason=str(bad))
+            for standby in await self._member.other_holders() if await self._sharing() == "behind" else ():
+                log.info("copying the database", source=standby)
                 with contextlib.suppress(BadSource):
-                    return await self._copy_verified(third, keep=keep)
+                    return await self._copy_verified(standby, keep=keep)
             if not bad.harmless:
                 raise
-            await self._disk.copy(nodes[primary], self._vet, keep=keep, verify=False)
+            await self._disk.copy(primary, self._vet, keep=keep, verify=False)
 
-    async def _copy_verified(self, source: int, *, keep: bool) -> None:
+    async def _copy_verified(self, source: str, *, keep: bool) -> None:
         edition = self._member.edition_of(source)
         try:
-            await self._disk.copy(self._config.nodes[source], self._vet, keep=keep)
+            await self._disk.copy(source, self._vet, keep=keep)
         except BadSource:
             self._member.bad_editions |= {edition} - {""}
             raise
@@ -241,9 +240,9 @@ class Keeper:
             await self._stop()
             return "failed"
         self._copied, self._inspector.cut_short = False, 0
-        while not self._member.term or self._member.term.primary == self._config.index:  # noqa: ASYNC110
+        while not self._member.term or self._member.term.primary == self._member.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
-        patroni.release(self._config, self._bind, self._disk)
+        patroni.release(self._config, self._member.index, self._bind, self._disk)
         self._member.released_in = self._member.term
         ending = await self._watch(process)
         await self._stop()
@@ -269,7 +268,7 @@ class Keeper:
             if reading or not (term and term.in_recess) or term.id == self._examined_in:
                 excused_at = time.monotonic()
             # An examination ends this node's proof, and the election would then need the absent one.
-            elif time.monotonic() - excused_at > _MUTE_S and self._member.hears_both:
+            elif time.monotonic() - excused_at > _MUTE_S and self._member.hears_all:
                 return "mute"
             following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
             if following or self._member.working_primary() is None:
@@ -283,8 +282,9 @@ class Keeper:
         return "restart"
 
     async def _tune(self) -> None:
-        if (duty := self._member.duty()) != self._settings.duty:
-            self._settings.assume(duty)
+        wanted = self._member.duty(), self._member.members.announcement
+        if wanted != (self._settings.duty, self._settings.nodes):
+            self._settings.assume(*wanted)
             probe = Probe(self._config.node, self._disk, self._config.failover_after_s)
             with contextlib.closing(probe):
                 await probe.reload()

@@ -4,7 +4,7 @@ import json
 import shlex
 import sys
 
-from enbanc.replica.config import Port, StoreConfig, endpoint
+from enbanc.replica.config import Port, StoreConfig, endpoint, member_name
 from enbanc.replica.postgres import relay
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.programs import Process
@@ -69,14 +69,14 @@ def relay_member(disk: Disk) -> dict[str, object]:
     return {"conn_url": "postgres://relay", "conn_kwargs": {"host": str(disk.scratch), "port": relay.PORT}}
 
 
-def load(config: StoreConfig, disk: Disk) -> Process:
+def load(index: int, disk: Disk) -> Process:
     """Starts Patroni's imports, which take most of a second. It does nothing else until `release`."""
     (disk.run / _SETTINGS).unlink(missing_ok=True)
-    witness = {"WITNESS": disk.witness(config.name)}
+    witness = {"WITNESS": disk.witness(member_name(index))}
     return disk.programs.start(sys.executable, "-c", _LAUNCH, disk.run / _SETTINGS, env=witness)
 
 
-def release(config: StoreConfig, bind: str, disk: Disk) -> None:
+def release(config: StoreConfig, index: int, bind: str, disk: Disk) -> None:
     authority, certificate, key = (str(disk.identity / name) for name in ("ca.pem", "cert.pem", "key.pem"))
     login = {
         "username": "postgres",
@@ -88,9 +88,9 @@ def release(config: StoreConfig, bind: str, disk: Disk) -> None:
     settings = {
         "namespace": _NAMESPACE,
         "scope": SCOPE,
-        "name": config.name,
+        "name": member_name(index),
         "log": {"level": "WARNING", "traceback_level": "DEBUG"},
-        "tags": {"nofailover": True, "replicatefrom": relay_name(config.index)},
+        "tags": {"nofailover": True, "replicatefrom": relay_name(index)},
         "watchdog": {"mode": "off"},
         # Nothing uses the control port, but it cannot be turned off and checks no revocation list.
         # So it is local, and trusts only a root whose key is thrown away.

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
 from typing import NamedTuple
 
 from enbanc.replica.election.rules import Position
@@ -10,7 +9,7 @@ from enbanc.replica.election.timelines import parse_lsn
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.patroni import recess_socket
 from enbanc.replica.postgres.programs import ProgramFailed
-from enbanc.replica.postgres.settings import any_one_of
+from enbanc.replica.postgres.settings import NOBODY
 from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glance
 
 _REPLAY_RETRY_S = 0.15
@@ -98,7 +97,7 @@ class Probe:
         So it must be seen at the same place on both sides of one such pause.
         """
         before = await self.read()
-        if not (before and before.at_rest_in(recess, unled=unled)) or before.witnesses != any_one_of([]):
+        if not (before and before.at_rest_in(recess, unled=unled)) or before.witnesses != NOBODY:
             return None  # a winner must begin with no witnesses
         await asyncio.sleep(_REPLAY_RETRY_S)
         programs, login = self._disk.programs, f"{self._disk.login(self._node)} replication=true"
@@ -112,9 +111,9 @@ class Probe:
             return None
         return (system, position) if after.lsn == before.lsn and after.received <= position.lsn else None
 
-    async def accept_witnesses(self, names: Iterable[str]) -> None:
+    async def accept_witnesses(self, witnesses: str) -> None:
         """Sets which standbys may confirm commits. A later reading shows whether it worked."""
-        setting = f"ALTER SYSTEM SET synchronous_standby_names = '{any_one_of(names)}'"
+        setting = f"ALTER SYSTEM SET synchronous_standby_names = '{witnesses}'"
         await self._tell(setting, "SELECT pg_reload_conf(), pg_sleep(0.02)", _UNCONFIRMED, _NUDGE)
 
     async def pad_log(self, size: int) -> None:

@@ -5,12 +5,13 @@ from typing import Literal
 
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.postgres.disk import Disk, quoted
+from enbanc.store.postgres.servers import NODES_SETTING
 from enbanc.wire import address
 
 SHARED = {"max_connections": 400, "max_wal_senders": 10, "wal_keep_size": "1GB"}
 """Patroni insists on setting these. A standby needs the first two at least as high as its primary."""
 SCOPE = "store"
-"""Patroni's name for the three nodes."""
+"""Patroni's name for the store."""
 
 Duty = Literal["primary", "standby", "slow standby"]
 _Values = Mapping[str, object]
@@ -39,14 +40,19 @@ _CHECKPOINTS: Mapping[Duty, _Values] = {
 }
 
 
-def any_one_of(witnesses: Iterable[str]) -> str:
-    """The standbys that may confirm a commit. It is never empty, which would mean that one disk is enough."""
-    return "ANY 1 ({})".format(", ".join(f'"{name}"' for name in sorted(witnesses) or ["nobody"]))
+def any_of(count: int, witnesses: Iterable[str]) -> str:
+    """A commit waits for the first `count` of these standbys to answer, and so for the nearest."""
+    return "ANY {} ({})".format(count, ", ".join(f'"{name}"' for name in sorted(witnesses)))
+
+
+NOBODY = any_of(1, ["nobody"])
+"""An empty setting would mean that one disk is enough."""
 
 
 class Settings:
     def __init__(self, config: StoreConfig, bind: str, disk: Disk) -> None:
         self.duty: Duty = "standby"
+        self.nodes = ""
         self._disk = disk
         self._fixed = SHARED | {
             "listen_addresses": bind,
@@ -55,7 +61,7 @@ class Settings:
             "wal_log_hints": "on",
             "wal_compression": "on",
             "max_standby_streaming_delay": "500ms",  # a node cannot vote until it has replayed its log
-            "synchronous_standby_names": any_one_of([]),
+            "synchronous_standby_names": NOBODY,
             "wal_receiver_status_interval": "1s",
             "wal_retrieve_retry_interval": "100ms",
             "wal_sender_timeout": "10s",
@@ -92,9 +98,9 @@ class Settings:
             self._disk.write(self._disk.settings / name, text)
         self.assume("standby")
 
-    def assume(self, duty: Duty) -> None:
-        """It takes effect when PostgreSQL next reloads."""
-        values = {**self._fixed, **_CHECKPOINTS[duty]}
+    def assume(self, duty: Duty, nodes: str = "") -> None:
+        """It takes effect when PostgreSQL next reloads. Clients read `nodes` to follow the members."""
+        values = {**self._fixed, **_CHECKPOINTS[duty], NODES_SETTING: nodes}
         text = "".join(f"{name} = {quoted(value)}\n" for name, value in values.items())
         self._disk.write(self._disk.settings / "next.conf", text).replace(self._disk.settings / _OURS)
-        self.duty = duty
+        self.duty, self.nodes = duty, nodes

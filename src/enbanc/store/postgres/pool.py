@@ -30,6 +30,8 @@ class Pool:
         self._first_share = _YIELDS_AT if yielding else None
         self._room = Room()
         self._giving_back: asyncio.Task[None] | None = None
+        self._following: asyncio.Task[None] | None = None
+        self._followed_at = time.monotonic()
         self._crowded_until = 0.0
         self._returned = asyncio.Event()
         self.primary: Primary | None = None
@@ -77,8 +79,10 @@ class Pool:
         else:
             if connection in self._lent:
                 self._lent.remove(connection)
-                self._idle[connection] = time.monotonic()
+                self._idle[connection] = now = time.monotonic()
                 self._wake()
+                if now - self._followed_at > self._servers.follow_s and not self._following:
+                    self._following = asyncio.create_task(self._follow())
         finally:
             alarm.cancel()
             self._overdue.discard(loan)
@@ -87,8 +91,22 @@ class Pool:
 
     def close(self) -> None:
         self._adopt(None)
-        if self._giving_back:
-            self._giving_back.cancel()
+        for task in self._giving_back, self._following:
+            if task:
+                task.cancel()
+
+    async def _follow(self) -> None:
+        """A pool that never has to search must still hear of new servers, before the old ones are gone."""
+        try:
+            with contextlib.suppress(*LOST, Unfit):
+                async with self.borrow() as connection:
+                    try:
+                        await self._servers.follow(connection, primary=True)
+                    except LOST:  # That must cost no statement that is under way.
+                        self._lent.discard(connection)
+                        connection.terminate()
+        finally:
+            self._following, self._followed_at = None, time.monotonic()
 
     def _has_spare(self) -> bool:
         return len(self._idle) + len(self._lent) > _NEEDED

@@ -19,6 +19,7 @@ from cryptography import x509
 
 from enbanc.sockets import open_socket
 from enbanc.store.errors import StoreError
+from enbanc.store.postgres import moves
 from enbanc.wire import address
 from enbanc.wire.identity.certificates import revoked_grants
 from enbanc.wire.identity.credentials import CERTIFICATE, KEY, REVOCATIONS, TRUST
@@ -32,6 +33,8 @@ TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::in
 """SQL for a primary's timeline, which every promotion raises."""
 CROWDED_S = 1.0
 """How often a node looks for room on a crowded server."""
+NODES_SETTING = "enbanc.nodes"
+"""In which each node of the replicated store lists the members, once they have changed."""
 
 _POLL_S = 0.1
 _CONNECT_S = 3.0
@@ -248,6 +251,8 @@ class Nodes(abc.ABC):
     """What to say when no statement succeeds."""
     reuse_s = math.inf
     """For how long after its last use a connection is sure to be kept by its server."""
+    follow_s = math.inf
+    """How often to ask the primary which servers there are."""
 
     def __init__(self, nodes: Sequence[str]) -> None:
         self._troubles = dict.fromkeys(nodes, "no answer yet")
@@ -258,6 +263,9 @@ class Nodes(abc.ABC):
 
     async def vouch(self, connection: Connection) -> None:  # noqa: B027
         """Raises `Unfit` unless what has just been committed would outlast a failover."""
+
+    async def follow(self, connection: Connection, *, primary: bool) -> None:  # noqa: B027
+        """Learns from this server which others there are."""
 
     async def timeline(self, connection: Connection) -> int:
         """0 for a standby."""
@@ -272,17 +280,22 @@ class Nodes(abc.ABC):
 
         Raises `Unfit` only at the start: to a running node, that is one more outage to wait out.
         """
-        searches = [
-            asyncio.create_task(self._await_primary(node, newer_than, dial or self.dial))
-            for node in self._troubles
-        ]
+        searches: dict[str, asyncio.Task[Primary]] = {}
+        found: set[asyncio.Task[Primary]] = set()
         try:
-            found, _ = await asyncio.wait(searches, return_when=asyncio.FIRST_COMPLETED)
+            while not found:
+                for node in self._troubles:
+                    if node not in searches:
+                        asking = self._await_primary(node, newer_than, dial or self.dial)
+                        searches[node] = asyncio.create_task(asking)
+                found, _ = await asyncio.wait(
+                    searches.values(), timeout=2 * _POLL_S, return_when=asyncio.FIRST_COMPLETED
+                )
             primary = found.pop().result()
             self._has_served = True
             return primary
         finally:
-            for search in searches:
+            for search in searches.values():
                 if not search.cancel():
                     search.exception()
 
@@ -294,6 +307,7 @@ class Nodes(abc.ABC):
                 while True:
                     timeline = await self.timeline(connection)
                     self._troubles[node] = "the primary" if timeline else "a standby"
+                    await self.follow(connection, primary=timeline > newer_than)
                     if timeline > newer_than:
                         return Primary(node, timeline)
                     await asyncio.sleep(_POLL_S)
@@ -312,12 +326,28 @@ class Nodes(abc.ABC):
 class Servers(Nodes):
     """The replicated store's."""
 
-    silence = "no two store nodes answered"
+    silence = "too few store nodes answered"
+    follow_s = 1.0
 
     def __init__(self, nodes: Sequence[str], identity: Path) -> None:
-        super().__init__(nodes)
+        super().__init__(moves.recall(nodes, identity))
         tls(identity)
+        self._configured = nodes
+        self._announced = ""
         self._identity = identity
 
     async def dial(self, node: str) -> Connection:
         return await dial(node, self._identity)
+
+    async def follow(self, connection: Connection, *, primary: bool) -> None:
+        """A standby may be out of date, so its word only adds places to look."""
+        [listed] = await glance(connection, f"SELECT current_setting('{NODES_SETTING}', true)", _CONNECT_S)
+        if not listed or listed == self._announced:
+            return
+        troubles = {node: self._troubles.get(node, "no answer yet") for node in listed.split(",")}
+        self._troubles = troubles if primary else self._troubles | troubles
+        if primary:
+            self._announced = listed
+            await asyncio.shield(
+                asyncio.to_thread(moves.remember, self._configured, self._identity, list(troubles))
+            )

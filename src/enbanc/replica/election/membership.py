@@ -1,0 +1,111 @@
+"""A node's record of the store's members: kept on its disk, learnt from others, changed by the primary."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from typing import NoReturn
+
+import msgspec
+import structlog
+from msgspec.structs import replace
+
+from enbanc.files import write_private
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.election import rules as election
+from enbanc.replica.election.member import RIVALS, Member
+from enbanc.replica.election.members import Members
+from enbanc.replica.health.status import POLL_S, Peers, newest_members
+from enbanc.replica.postgres.disk import Disk
+
+_RETRY_S = 2.0
+
+log = structlog.get_logger()
+
+
+class _Kept(msgspec.Struct):
+    members: Members
+    lists: frozenset[frozenset[str]]
+    """Each list of nodes that it has been started with or has heard of. Settings may lag by any of them."""
+    removed: bool
+
+
+def recall(config: StoreConfig, disk: Disk) -> Members:
+    """What the disk says, unless `nodes` has been edited to something new, as when all have moved."""
+    kept = _read(disk)
+    if kept and (kept.removed or frozenset(config.nodes) in kept.lists):
+        return kept.members
+    return Members.of(config.nodes)
+
+
+def _read(disk: Disk) -> _Kept | None:
+    """A record that cannot be read is no worse than an old disk, for which elections allow."""
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode(disk.members.read_bytes(), type=_Kept)
+    return None
+
+
+class Membership:
+    """`peers.members` changes only once it is on the disk."""
+
+    def __init__(self, config: StoreConfig, disk: Disk, peers: Peers) -> None:
+        self._config = config
+        self._disk = disk
+        self._peers = peers
+        self._lock = asyncio.Lock()
+        self._lists = {frozenset(config.nodes), *(kept.lists if (kept := _read(disk)) else ())}
+
+    async def follow(self) -> NoReturn:
+        while True:
+            heard = newest_members(self._peers.current().values(), self._peers.members)
+            await asyncio.sleep(POLL_S / 2 if await self.adopt(heard) else _RETRY_S)
+
+    async def adopt(self, members: Members) -> bool:
+        async with self._lock:
+            if members.version <= self._peers.members.version:
+                return True
+            if (ours := await self._disk.lineage()) and members.system not in ("", ours.system):
+                log.error(RIVALS)
+                return False
+            return await self._keep(members)
+
+    async def begin(self, member: Member, wanted: Sequence[str]) -> bool:
+        """Whether this node is primary, and is now bringing these members about."""
+        async with self._lock:
+            members, reading = self._peers.members, member.reading
+            if not (reading and member.reign and member.index in members.electorate):
+                return False
+            await self._issue(members.towards(wanted, reading.timeline))
+            return self._peers.members.addresses(self._peers.members.wanted) == set(wanted)
+
+    async def lead(self, member: Member) -> NoReturn:
+        """As primary, takes a change to its end, whoever began it."""
+        while True:
+            await asyncio.sleep(POLL_S)
+            async with self._lock:
+                members, reading, mark = self._peers.members, member.reading, member.witnesses.mark
+                if not (reading and member.reign and mark):
+                    continue
+                if (mark.members, mark.position.timeline) == (members.version, reading.timeline):
+                    heard = self._peers.current() | {member.index: member.status()}
+                    places = {n: s.position for n, s in heard.items() if s.role in ("primary", "standby")}
+                    known = {n: heard[n].members for n in election.holders(mark.position, places)}
+                    holders = {n: theirs.version for n, theirs in known.items() if theirs}
+                    await self._issue(members.advanced(reading.timeline, holders))
+
+    async def _issue(self, members: Members) -> None:
+        if members != self._peers.members and (ours := await self._disk.lineage()):
+            await self._keep(replace(members, system=ours.system))
+
+    async def _keep(self, members: Members) -> bool:
+        self._lists |= {frozenset(members.addresses(each)) for each in (members.voters, members.wanted)}
+        kept = _Kept(members, frozenset(self._lists), members.index(self._config.node) is None)
+        try:
+            await asyncio.to_thread(write_private, self._disk.members, msgspec.json.encode(kept))
+        except OSError as error:
+            log.error("this node cannot record a change of members", reason=str(error))
+            return False
+        self._peers.follow(members)
+        voters, wanted = (",".join(sorted(members.addresses(n))) for n in (members.voters, members.wanted))
+        step = "joint" if members.joint else "learning" if members.changing else "settled"
+        log.info("members", step=step, voters=voters, wanted=wanted)
+        return True

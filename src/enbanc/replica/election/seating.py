@@ -1,0 +1,152 @@
+"""How a node comes by its seat in etcd, and how the seats follow the store's members."""
+
+import asyncio
+import contextlib
+import random
+import secrets
+import shutil
+import time
+from typing import NoReturn
+
+import structlog
+
+from enbanc.replica.config import StoreConfig
+from enbanc.replica.election.etcd import Etcd, EtcdError, OtherNodes
+from enbanc.replica.election.member import Estranged, Member
+from enbanc.replica.election.parking import Parking
+from enbanc.replica.health import fitness
+from enbanc.replica.health.status import POLL_S, Peers, Status
+from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.programs import Process
+
+_SEATS_S = 2.0
+_REPEAT_S = 30.0
+
+log = structlog.get_logger()
+
+
+class Seating:
+    """It lasts for one seat."""
+
+    def __init__(self, config: StoreConfig, etcd: Etcd, peers: Peers, parking: Parking) -> None:
+        self.status = Status(name=config.name)
+        self.resumed_at: int | None = None
+        self._config = config
+        self._etcd = etcd
+        self._peers = peers
+        self._parking = parking
+        self._seats: set[str] = set()
+        """The nodes that were last seen to have one."""
+        self._said_at: dict[str, float] = {}
+
+    @property
+    def strays(self) -> set[str]:
+        return self._seats.difference(self._peers.members.nodes.values())
+
+    def dependant(self) -> str | None:
+        """Another node with a seat, if those have a majority only together with this one."""
+        running = self._seats.intersection(self._running())
+        return min(running) if running and len(running) == len(self._seats) // 2 else None
+
+    async def index(self) -> int:
+        """Waits until this node is a member."""
+        while (index := self._peers.members.index(self._config.node)) is None:
+            self.status = Status(name=self._config.name, role="waiting")
+            self._refuse("This node is no member: take it in with `enbanc store members`, or stop it.")
+            await asyncio.sleep(POLL_S)
+        return index
+
+    async def join(self, index: int, disk: Disk) -> Process:
+        """Resumes, takes a seat in the running cluster or, if all voters are waiting, founds a new one."""
+        log.info("waiting for the other store nodes")
+        waiting = Status(name=self._config.name, role="waiting", ticket=secrets.token_hex(8))
+        founders: tuple[str, ...] | None = None
+        while founders is None:
+            self._require_index(index)
+            if parked := await self._parking.resume():
+                log.info("resuming where this node stopped")
+                self.resumed_at, self._seats = parked.lsn, set(self._peers.members.nodes.values())
+                break
+            self.status = waiting
+            try:
+                self._shun_old_nodes()
+                founders = await self._find_seat(index)
+            except Estranged as error:
+                self._refuse(str(error))
+            except OtherNodes:
+                self._refuse(fitness.OTHER_NODES)
+            if founders is None:
+                await asyncio.sleep(POLL_S / 2)
+        else:
+            shutil.rmtree(disk.etcd, ignore_errors=True)
+        self._parking.forget()
+        self.status = Status(name=self._config.name, founders=founders or ())
+        return self._etcd.start(disk, self._seats, self.status.founders)
+
+    def check(self, index: int) -> None:
+        """Raises if this seat is of no more use."""
+        self._shun_old_nodes()
+        if self._peers.members.index(self._config.node) is not None:  # or the others will unseat it in turn
+            self._require_index(index)
+        heard, spent = self._peers.current().items(), ("", *self.status.founders)
+        restarted = {self._peers.nodes[node] for node, peer in heard if peer.ticket not in spent}
+        if 2 * len(restarted & self._seats) >= len(self._seats):
+            raise Estranged("too many other store nodes have restarted")
+
+    async def guard(self, member: Member) -> NoReturn:
+        """Unseats those that are no members. The primary also unseats the silent that are coming or going.
+
+        A seat that nobody fills counts against the majority.
+        """
+        silent: set[str] = set()
+        while True:
+            due = time.monotonic() + _SEATS_S
+            await asyncio.sleep(POLL_S)
+            while time.monotonic() < due and not self.strays:  # noqa: ASYNC110
+                await asyncio.sleep(POLL_S)
+            with contextlib.suppress(EtcdError):
+                seats = await self._etcd.seats()
+                self._seats, members, heard = set(seats), self._peers.members, self._peers.current()
+                passing = (members.voters ^ members.wanted) - {member.index}
+                before, silent = silent, members.addresses(passing - heard.keys())
+                agreed = {node for node, peer in heard.items() if peer.members in (None, members)}
+                if not members.quorum({member.index, *agreed}):
+                    continue
+                for node in self.strays | (silent & before & self._seats if member.reign else set()):
+                    log.warning("removing a member of etcd", node=node)
+                    await self._etcd.unseat(seats[node])
+                    self._seats.remove(node)
+
+    async def _find_seat(self, index: int) -> tuple[str, ...] | None:
+        members, heard = self._peers.members, self._peers.current()
+        lists = (peer.members for peer in heard.values() if peer.members)
+        if any(theirs.version == members.version and theirs != members for theirs in lists):
+            raise OtherNodes
+        agreed = {node: peer for node, peer in heard.items() if peer.members in (None, members)}
+        waiting = {node: each.ticket for node, each in (agreed | {index: self.status}).items() if each.ticket}
+        founders = next((peer.founders for peer in heard.values() if self.status.ticket in peer.founders), ())
+        if founders or (index in members.electorate and members.electorate <= waiting.keys()):
+            self._seats = members.addresses(members.electorate)
+            return founders or tuple(waiting[node] for node in sorted(members.electorate))
+        if running := self._running():
+            with contextlib.suppress(EtcdError):
+                nodes = members.nodes.values()
+                self._seats = await self._etcd.take_seat(random.choice(running), nodes, running)
+                return ()
+        return None
+
+    def _running(self) -> list[str]:
+        return [self._peers.nodes[n] for n, peer in self._peers.current().items() if peer.role != "waiting"]
+
+    def _require_index(self, index: int) -> None:
+        if self._peers.members.index(self._config.node) != index:
+            raise Estranged("this node's place among the members has changed")
+
+    def _shun_old_nodes(self) -> None:
+        if any(peer.too_old for peer in self._peers.current().values()):
+            raise Estranged(fitness.TOO_OLD)
+
+    def _refuse(self, reason: str) -> None:
+        if reason not in self._said_at or time.monotonic() > self._said_at[reason] + _REPEAT_S:
+            self._said_at[reason] = time.monotonic()
+            log.error(f"not joining. {reason}", nodes=",".join(self._peers.members.nodes.values()))
