@@ -16,8 +16,9 @@ from enbanc.wire.frames import CONTROL, HEARTBEAT, PING, PONG, PREAMBLE, Deframe
 from enbanc.wire.identity.certificates import Identity, public_pem
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Revocations
+from enbanc.wire.ticks import TICK_S, until_tick
 
-BEAT_S = 0.25
+BEAT_S = TICK_S
 _PATIENT_S = 4.0
 """With such a timeout a heartbeat goes only at every other beat, which is under the least timeout that a peer
 may have. So a firm's link that carries only reports needs none."""
@@ -148,7 +149,7 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self._transport = cast(asyncio.Transport, transport)  # the loop has set TCP_NODELAY
         self.peer = address.join(*(transport.get_extra_info("peername") or ("", 0))[:2])
         self.write(PREAMBLE)
-        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+        self._timer = asyncio.get_running_loop().call_later(until_tick(), self._beat)
         if self.guard:
             der = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
             certificate = x509.load_der_x509_certificate(der)
@@ -213,7 +214,7 @@ class Channel(asyncio.Protocol, Generic[_Message]):
             self.close(f"the peer sent nothing for {self.timeout_s:g} s")
             return
         self.quiet_s += BEAT_S
-        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+        self._timer = asyncio.get_running_loop().call_later(until_tick(), self._beat)
         if self.wants_echo():
             self.ping()
         elif self._silent_s >= (2 * BEAT_S if self.timeout_s >= _PATIENT_S else BEAT_S):

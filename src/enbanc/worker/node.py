@@ -52,6 +52,7 @@ from enbanc.wire.link import (
 )
 from enbanc.wire.reuse import Erased, Published, Reused
 from enbanc.wire.texts import Part, Sought
+from enbanc.wire.ticks import until_tick
 from enbanc.wire.window import Window
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
@@ -166,7 +167,7 @@ class Worker:
 
     async def _follow_settings(self) -> NoReturn:
         while True:
-            await asyncio.sleep(_FOLLOW_S)
+            await asyncio.sleep(until_tick(_FOLLOW_S))
             before = self.holdings.offers
             await self.holdings.follow(self._listed, self._in_use(), time.monotonic())
             if self.holdings.offers != before:
@@ -278,7 +279,7 @@ class Worker:
             self.scorer.texts.tick(time.monotonic())
             if self.caches.has_chores:
                 self.asked.set()
-            await asyncio.sleep(_REPORT_S)
+            await asyncio.sleep(until_tick(_REPORT_S))
             self._send_reports()
 
     def _send_reports(self) -> None:

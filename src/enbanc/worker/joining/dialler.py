@@ -17,9 +17,10 @@ from enbanc.wire.capabilities import Capability
 from enbanc.wire.channel import Channel
 from enbanc.wire.dialling import Backoff, connect
 from enbanc.wire.link import Coordinators
+from enbanc.wire.ticks import until_tick
 from enbanc.worker.joining.routes import Route, Routes
 
-_TICK_S, _CALM_TICK_S = 0.05, 0.2
+_SEEKING_S = 0.05
 _HEAD_START_S = 1.0
 """What the likeliest routes get before the others are tried, and a dial before another is made beside it."""
 _UNWANTED_S = 3.0
@@ -79,7 +80,7 @@ class Dialler:
                     self._calls[call.channel] = call
                     call.task = group.create_task(self._call(call, self._backoffs[route]))
                 sought = time.monotonic() - max(self._wanted_at.values(), default=0) < _UNWANTED_S
-                await asyncio.sleep(_TICK_S if sought else _CALM_TICK_S)
+                await asyncio.sleep(_SEEKING_S if sought else until_tick())
 
     def _sound(self) -> list[_Call]:
         """Those being dialled, and the links that are not silent.
