@@ -1,4 +1,10 @@
-"""A worker's copy of one coordinator's trees, and what it has yet to score in them."""
+"""A worker's copy of one coordinator's trees, and what it has yet to score in them.
+
+A worker wakes with cold caches, where one call to NumPy costs as much as a kernel's walk over all the slots.
+So each step is one kernel. See journal/workers-cpu.md.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,39 +15,84 @@ from enbanc.forest.errors import ProtocolError
 from enbanc.forest.scores import Head, model_tag
 from enbanc.forest.trees import NONE, Forest, following
 from enbanc.forest.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import Model
 from enbanc.wire.leases import DRAFTS
 from enbanc.worker.twins.books import BLANK, BOOK
 
 
+class Demands(NamedTuple):
+    """The arrays are by slot."""
+
+    unscored: I64
+    unread: I64
+    """The tokens that must be read before those nodes are scored."""
+    new: Flags
+    tokens: int
+    """Of both kinds, in all."""
+    awaited: int
+    """The tokens that twins owe of the sessions that this server is to score."""
+    awaited_under_way: int
+
+
 @kernel
-def _demands(nodes: Records, slots: Records, mine: Flags, waits: Flags) -> tuple[I64, I64]:
+def _demands(
+    nodes: Records, slots: Records, mine: Flags, waits: Flags
+) -> tuple[I64, I64, Flags, int, int, int]:
     unscored, unread = np.zeros(len(slots), np.int64), np.zeros(len(slots), np.int64)
+    new, awaited, under_way = np.empty(len(slots), np.bool_), 0, 0
     for node in nodes:
         if node["size"] and node["scored"] != node["level"]:
             slot = node["slot"]
             unscored[slot] += mine[slot] or (slots[slot]["opened"] > 0 and node["parent"] == NONE)
     for index, slot in enumerate(slots):
-        unread[index] = max(slot["size"] - 1 - slot["read"], 0)
+        unread[index], new[index] = max(slot["size"] - 1 - slot["read"], 0), slot["opened"] > 0
         if waits[index]:
             unscored[index] = unread[index] = 0
-    return unscored, unread
+            owed = (slot["size"] - slot["read"]) * mine[index]
+            awaited, under_way = awaited + owed, under_way + owed * (not new[index])
+    return unscored, unread, new, unscored.sum() + unread.sum(), awaited, under_way
+
+
+@lean_kernel
+def _highest_added(edits: I64) -> int:
+    highest = 0
+    for edit in edits:
+        highest = max(highest, edit[3] * (edit[0] == ADD))
+    return highest
 
 
 @kernel
-def _claim(nodes: Records, slots: Records, mine: Flags, served: Flags, drafts: bool) -> I64:
-    wanted, count = np.empty(len(nodes), np.int64), 0
+def _survey(slots: Records, roles: U8, in_use: Flags) -> tuple[I64, Flags, int, int, int, int]:
+    """Brings `in_use` up to date. Returns the slots where it changed, and then `Mirror`'s `mine` and counts."""
+    changed, mine = np.empty(len(slots), np.int64), np.empty(len(slots), np.bool_)
+    changes = sessions = scored = homes = held = 0
     for index, slot in enumerate(slots):
-        ready = served[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
+        is_open, mine[index] = slot["size"] > 0, roles[index] >= STAND_IN
+        if in_use[index] != is_open:
+            in_use[index], changed[changes], changes = is_open, index, changes + 1
+        sessions, scored = sessions + is_open, scored + mine[index]
+        if roles[index] == HOME:
+            homes, held = homes + 1, held + (slot["size"] + DRAFTS) * is_open
+    return changed[:changes], mine, sessions, scored, homes, held
+
+
+@kernel
+def _claim(
+    nodes: Records, slots: Records, mine: Flags, waits: Flags, served: Flags, drafts: bool
+) -> tuple[I64, I64, I64]:
+    wanted, count = np.empty((3, len(nodes)), np.int64), 0
+    for index, slot in enumerate(slots):
+        ready = served[index] and not waits[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
         node = slot["root"] if ready and (mine[index] or slot["opened"]) else NONE
         while node != NONE:
             if nodes[node]["scored"] != nodes[node]["level"]:
                 nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
-                wanted[count] = node
+                wanted[0, count] = node
+                wanted[1, count], wanted[2, count] = nodes[node]["digest"], nodes[node]["level"]
                 count += 1
             node = following(nodes, slot["root"], node) if mine[index] and drafts else NONE
-    return wanted[:count]
+    return wanted[0, :count], wanted[1, :count], wanted[2, :count]
 
 
 class Mirror:
@@ -58,8 +109,12 @@ class Mirror:
         """How many of their tokens are overdue."""
         self.rests = False
         """Whether it only keeps copies, and has needed nothing since it last changed. Passes then skip it."""
-        self.homes = 0
-        """How many of its sessions have their home here."""
+        self.in_use: Flags = np.zeros(0, np.bool_)
+        """By slot, as of the last work that it followed to the end."""
+        self.changed: list[int] = []
+        """The slots that this work opened or closed."""
+        self.sessions = self.scored = self.homes = 0
+        """How many sessions it has, how many this server scores, and how many have their home here."""
         self.held = 0
         """The room that those take."""
         self.urgencies: F64 = np.zeros(0)
@@ -88,39 +143,26 @@ class Mirror:
         if len(numbers) % 4:
             raise ProtocolError("an edit is cut short")
         edits = numbers.reshape(-1, 4)
-        self._check(edits[edits[:, 0] == ADD, 3])
+        self._check(_highest_added(edits))
         self.forest.edit(edits)
         for question in work.follow_ups:
-            self._check(np.array(question.named, np.int64))
+            self._check(max(question.named, default=0))
             self.forest.follow_up(question)
         self._head = self._head._replace(serial=work.serial)
         self.owes, self.rests = self.owes or work.awaited, False
-        self.mine, self.homes = roles >= STAND_IN, int(np.count_nonzero(roles == HOME))
-        sizes = self.forest.slots["size"][roles == HOME]
-        self.held = int((sizes[sizes > 0] + DRAFTS).sum())
+        survey = _survey(self.forest.slots, roles, in_use := grown(self.in_use, len(roles)))
+        changed, self.mine, self.sessions, self.scored, self.homes, self.held = survey
+        self.in_use, self.changed = in_use, changed.tolist()
 
-    def demands(self) -> tuple[I64, I64]:
-        """For each slot, the nodes to score, and the tokens that must be read first."""
-        return _demands(self.forest.nodes, self.forest.slots, self.mine, self.waits)
+    def demands(self) -> Demands:
+        return Demands(*_demands(self.forest.nodes, self.forest.slots, self.mine, self.waits))
 
-    def awaited(self) -> tuple[int, int]:
-        """The tokens that twins owe of the sessions that it is to score: in all, and of those under way."""
-        if not (waiting := self.waits & self.mine).any():
-            return 0, 0
-        slots = self.forest.slots[waiting]
-        unread = slots["size"] - slots["read"]
-        return int(unread.sum()), int(unread[slots["opened"] == 0].sum())
+    def claim(self, served: Flags, *, drafts: bool) -> tuple[I64, I64, I64]:
+        """Every node of those slots that can be scored now and has not been, with its digest and level.
 
-    def claim(self, served: Flags) -> I64:
-        """Every node of those slots that can be scored now and has not been, parents first.
-
-        They count as scored.
+        Parents come first. They count as scored.
         """
-        return _claim(self.forest.nodes, self.forest.slots, self.mine, served & ~self.waits, True)
-
-    def claim_roots(self, served: Flags) -> I64:
-        """As `claim`, but no drafts."""
-        return _claim(self.forest.nodes, self.forest.slots, self.mine, served & ~self.waits, False)
+        return _claim(self.forest.nodes, self.forest.slots, self.mine, self.waits, served, drafts)
 
     def next_head(self) -> Head:
         self._head, self.owes = self._head._replace(number=self._head.number + 1), False
@@ -128,11 +170,11 @@ class Mirror:
 
     def _open(self, opening: Open) -> None:
         prefix = varint.unpack(opening.prefix)
-        self._check(prefix)
+        self._check(prefix.max(initial=0))
         if opening.terms.room > self.model.context:
             raise ProtocolError(f"{opening.terms.room} tokens do not fit the model's context")
         self.forest.open(opening.slot, opening.root, opening.terms, prefix)
 
-    def _check(self, tokens: I64) -> None:
-        if tokens.max(initial=0) >= self.model.vocabulary.size:
+    def _check(self, token: int) -> None:
+        if token >= self.model.vocabulary.size:
             raise ProtocolError("a token is not in the vocabulary")

@@ -7,6 +7,7 @@ reading. The other sessions get their next token but no drafts, and new prompts 
 import numpy as np
 
 from enbanc.decoding.arrays import F64, I64, Flags
+from enbanc.jit import kernel
 from enbanc.tuning import Tuning
 
 _PAUSED = 8.0
@@ -15,6 +16,14 @@ _READINGS = 3
 """The length of such a pass, in usual readings. The other sessions get a token in every second pass."""
 _PROMPTS = 1 / 16
 """The share on top of that for new prompts, so that short ones still begin."""
+
+
+@kernel
+def _sort(unread: I64, new: Flags, urgency: F64, few: float) -> tuple[Flags, Flags, int]:
+    """Of the sessions under way: those that lack only `few` tokens, those that wait, and what these lack."""
+    slight = ~new & (unread <= few)
+    waiting = ~new & ~slight & (urgency >= _PAUSED)
+    return slight, waiting, (unread * waiting).sum()
 
 
 class Recovery:
@@ -27,9 +36,8 @@ class Recovery:
 
         A recovery begins when more waits than one such pass can read, and lasts until nothing does.
         """
-        room, slight = _READINGS * reading, ~new & (unread <= self._few)
-        waiting = ~new & ~slight & (urgency >= _PAUSED)
-        self._under_way = bool(unread[waiting].sum() > (0 if self._under_way else room))
+        room, (slight, waiting, lacking) = _READINGS * reading, _sort(unread, new, urgency, self._few)
+        self._under_way = lacking > (0 if self._under_way else room)
         if not self._under_way:
             return None
         order, reads = np.argsort(-urgency / (unread + self._few), kind="stable"), unread * slight

@@ -5,12 +5,13 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from enbanc.decoding.arrays import I64
+from enbanc.decoding.arrays import I64, Flags
 from enbanc.decoding.blend import UNIFORM
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.scores import Head
 from enbanc.forest.trees import Forest
 from enbanc.forest.work import Terms, Work
+from enbanc.jit import kernel, lean_kernel
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
@@ -30,6 +31,25 @@ from enbanc.worker.twins.exchange import Exchange
 
 _LEAST_TOKEN_S = 1e-9
 """So that a backlog shows before any pass has been timed."""
+
+
+@lean_kernel
+def _left(nodes: I64, unread: I64, reads: I64, served: Flags, drafts: bool) -> int:
+    """The tokens that a pass leaves for later ones."""
+    left = 0
+    for at in range(len(nodes)):
+        left += unread[at] - reads[at] + nodes[at] * (reads[at] < unread[at] or not (served[at] and drafts))
+    return left
+
+
+@kernel
+def _readers(unread: I64, new: Flags, reads: I64) -> tuple[I64, int]:
+    """The slots that are read, and how much that leaves unread of the sessions under way.
+
+    The longest come first, so that of sessions with one prompt the others can borrow all that is read.
+    """
+    slots = np.flatnonzero(reads)
+    return slots[np.argsort(-reads[slots], kind="mergesort")], ((unread - reads) * ~new).sum()
 
 
 class Scorer:
@@ -54,12 +74,12 @@ class Scorer:
 
     @property
     def sessions(self) -> int:
-        return sum(int(np.count_nonzero(mirror.forest.slots["size"])) for mirror in self._mirrors.values())
+        return sum(mirror.sessions for mirror in self._mirrors.values())
 
     @property
     def in_use(self) -> set[int]:
         """The feeds that have a session here."""
-        return {feed for feed, mirror in self._mirrors.items() if mirror.forest.slots["size"].any()}
+        return {feed for feed, mirror in self._mirrors.items() if mirror.sessions}
 
     @property
     def homes(self) -> int:
@@ -102,8 +122,8 @@ class Scorer:
         except ProtocolError:
             self._orphan(feed)
             raise
-        if mirror.forest.slots["size"].any():
-            self._gathering.note(feed, int(np.count_nonzero(mirror.mine)), awaited=work.awaited)
+        if mirror.sessions:
+            self._gathering.note(feed, mirror.scored, awaited=work.awaited)
         else:
             self._gathering.leave(feed)
         self.caches.follow(feed, mirror)
@@ -137,36 +157,32 @@ class Scorer:
         for feed, mirror in self._mirrors.items():
             if not mirror.rests:
                 demand = mirror.demands()
-                if mirror.owes or mirror.mine.any() or demand[0].any() or demand[1].any():
+                if mirror.owes or mirror.scored or demand.tokens:
                     feeds[feed] = mirror
                     demands.append(demand)
                 else:
                     idle.append(mirror)
-        if not (mirrors := feeds.values()):
+        mirrors = feeds.values()
+        if not (any(demand.tokens for demand in demands) or any(mirror.owes for mirror in mirrors)):
             return None
-        nodes, unread = map(np.concatenate, zip(*demands, strict=True))
-        if not (nodes.any() or unread.any() or any(mirror.owes for mirror in mirrors)):
-            return None
+        nodes, unread, new = map(np.concatenate, zip(*(demand[:3] for demand in demands), strict=True))
         reading = self._budget.reading(
             min(mirror.model.read_tokens for mirror in mirrors), self._meter.token_s
         )
         urgencies = np.concatenate([mirror.urgencies for mirror in mirrors])
-        new = np.concatenate([mirror.forest.slots["opened"] > 0 for mirror in mirrors])
         if (reads := self._recovery.reads(unread, new, urgencies, reading)) is None:
             (reads, served), drafts = self._budget.fit(nodes, unread, new, urgencies, reading), True
         else:
             served, drafts = np.ones(len(nodes), np.bool_), False
-        left = int((unread - reads).sum() + nodes[~served | (reads < unread) | (not drafts)].sum())
-        awaited = {mirror: mirror.awaited() for mirror in mirrors}
-        left += sum(tokens for tokens, _ in awaited.values())
+        left = _left(nodes, unread, reads, served, drafts) + sum(demand.awaited for demand in demands)
         backlog_s = left * max(self._meter.token_s, _LEAST_TOKEN_S)
         work, start, load = Pass(self._disclosure), 0, self.load
-        for feed, mirror in feeds.items():
+        for (feed, mirror), demand in zip(feeds.items(), demands, strict=True):
             part = slice(start, start := start + len(mirror.mine))
-            self._read(work, mirror, reads[part])
-            chosen = mirror.claim(served[part]) if drafts else mirror.claim_roots(served[part])
-            if mirror.owes or nodes[part].any() or unread[part].any():  # Even an empty answer shows life.
-                behind = (unread[part] - reads[part])[~new[part]].sum() + awaited[mirror][1]
+            if mirror.owes or demand.tokens:  # Even an empty answer shows life.
+                order, behind = _readers(demand.unread, demand.new, own := reads[part])
+                self._read(work, mirror, own, order.tolist())
+                chosen, behind = mirror.claim(served[part], drafts=drafts), behind + demand.awaited_under_way
                 head = mirror.next_head()._replace(
                     warm=bool(behind <= reading / len(self._mirrors)),
                     backlog_s=backlog_s,
@@ -179,10 +195,9 @@ class Scorer:
         self._running, work.chores = (work.tokens, now), self.caches.take_chores()
         return work
 
-    def _read(self, work: Pass, mirror: Mirror, reads: I64) -> None:
+    def _read(self, work: Pass, mirror: Mirror, reads: I64, order: list[int]) -> None:
         forest = mirror.forest
-        # The longest first, so that of sessions with one prompt the others can borrow all that is read.
-        for slot in sorted(np.flatnonzero(reads).tolist(), key=lambda slot: -reads[slot]):
+        for slot in order:
             self.caches.lend(mirror, slot)
             row = forest.slots[slot]
             unread = int(row["size"] - 1 - row["read"])
@@ -197,11 +212,9 @@ class Scorer:
             (tokens, started), self._running = self._running, None
             self._meter.record(tokens, now - started)
 
-    def _share(self, feed: int, mirror: Mirror, chosen: I64, head: Head) -> Share:
-        forest = mirror.forest
-        questions = self._disclosure.questions(forest, chosen, mirror.model.vocabulary.size)
-        digests, levels = (forest.nodes[name][chosen].astype(np.int64) for name in ("digest", "level"))
-        return Share(feed, mirror.model, head, chosen, digests, levels, questions)
+    def _share(self, feed: int, mirror: Mirror, chosen: tuple[I64, I64, I64], head: Head) -> Share:
+        questions = self._disclosure.questions(mirror.forest, chosen[0], mirror.model.vocabulary.size)
+        return Share(feed, mirror.model, head, *chosen, questions)
 
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)

@@ -113,10 +113,8 @@ class Caches:
 
     def follow(self, feed: int, mirror: Mirror) -> None:
         """Take note of the slots that the mirror's last edits opened or closed."""
-        in_use = mirror.forest.slots["size"] > 0
-        before = grown(self._in_use.get(mirror, in_use[:0]), len(in_use))[: len(in_use)]
+        in_use, changed = mirror.in_use, mirror.changed
         self._in_use[mirror] = in_use
-        changed = np.flatnonzero(in_use != before).tolist()
         for slot in changed:
             place = _Place(mirror, slot)
             if in_use[slot]:

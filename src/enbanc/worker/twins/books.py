@@ -105,6 +105,15 @@ def subscribe(slots: Records, books: Records, wants: Records, twin: int, feed: i
     return found
 
 
+@lean_kernel
+def is_due(slots: Records, books: Records, least: int) -> bool:
+    """Whether any twin lacks that many of a session's states."""
+    for index, slot in enumerate(slots):
+        if slot["size"] and books[index]["asker"] != NONE and slot["read"] - books[index]["sent"] >= least:
+            return True
+    return False
+
+
 @kernel
 def due_runs(
     slots: Records, books: Records, tokens: I32, room: I64, least: int
@@ -112,7 +121,8 @@ def due_runs(
     """What to send now, within each twin's `room`, which is used up. Those that lack least go first,
     but none that lacks under `least`.
 
-    Returns the runs as the twins and as the model take them, and for each its twin and feed as one number.
+    Returns the runs as the twins and as the model take them, parcel after parcel. Then a row for each parcel:
+    its twin, feed, tokens, first run and end.
     """
     runs, stretches, count = np.empty(len(slots), RUN), np.empty(len(slots), STRETCH), 0
     places, lacking = np.empty(len(slots), np.int64), np.zeros(len(slots), np.int64)
@@ -132,7 +142,25 @@ def due_runs(
         stretch["handle"], stretch["trunk"] = slot["handle"], slot["start"]
         stretch["start"], stretch["end"] = run["start"], run["end"]
         places[count], count = book["feed"] << 6 | book["asker"], count + 1
-    return runs[:count], stretches[:count], places[:count]
+    order = np.argsort(places[:count], kind="mergesort")
+    parcels, last = np.zeros((count, 5), np.int64), -1
+    for index, at in enumerate(order):
+        if not index or places[at] != places[order[index - 1]]:
+            last += 1
+            parcels[last, 0], parcels[last, 1], parcels[last, 3] = places[at] & 63, places[at] >> 6, index
+        parcels[last, 2] += runs[at]["end"] - runs[at]["start"]
+        parcels[last, 4] = index + 1
+    return runs[order], stretches[order], parcels[: last + 1]
+
+
+@lean_kernel
+def add_up(runs: Records, tokens: int) -> bool:
+    """Whether there are any runs, each has tokens, and together they have that many."""
+    for run in runs:
+        if run["start"] < 0 or run["end"] <= run["start"] or run["end"] - run["start"] > tokens:
+            return False
+        tokens -= run["end"] - run["start"]
+    return len(runs) > 0 and tokens == 0
 
 
 @kernel
@@ -172,5 +200,7 @@ def warm(slots: Records, tokens: I32) -> None:
     wants = choose(slots, books, sources, np.zeros(len(slots), np.bool_), 1, 0.0, 1.0)[2]
     subscribe(slots, books, wants, 0, 0)
     runs, stretches, _ = due_runs(slots, books, tokens, np.ones(1, np.int64), 1)
+    is_due(slots, books, 1)
+    add_up(runs, 0)
     accept(slots, books, tokens, runs, 0.0)
     Stretches(tokens, stretches).spelt()

@@ -99,11 +99,7 @@ class Exchange:
             states = np.frombuffer(parcel.states, parcel.dtype).reshape(parcel.shape)
         except (TypeError, ValueError):
             raise ProtocolError("a twin's states are not of the size that it says") from None
-        sizes = runs["end"] - runs["start"]
-        whole = (
-            states.ndim and sizes.sum() == len(states) and (sizes > 0).all() and sizes.max() <= len(states)
-        )
-        if not whole or runs["start"].min() < 0 or len(twin.arrived) >= _MOST_WAITING:
+        if not (states.ndim and books.add_up(runs, len(states))) or len(twin.arrived) >= _MOST_WAITING:
             raise ProtocolError("a twin's states are not those of its runs")
         twin.arrived.append((parcel, runs, states, arrived_at))
 
@@ -140,10 +136,12 @@ class Exchange:
         if due := now >= self._sent_at + self._tuning.state_every_s:
             self._sent_at = now
         chores: list[Chore] = []
-        for mirror in (mirror for mirror in self._mirrors.values() if not mirror.rests):
-            for _ in range(_MOST_PARCELS):
-                if not self._fill_parcels(mirror, 1 if due else books.SLIGHT, chores):
-                    break
+        least = 1 if due else books.SLIGHT
+        for mirror in self._mirrors.values():
+            if not mirror.rests and books.is_due(mirror.forest.slots, mirror.books, least):
+                for _ in range(_MOST_PARCELS):
+                    if not self._fill_parcels(mirror, least, chores):
+                        break
         return chores
 
     def beats(
@@ -170,16 +168,24 @@ class Exchange:
         room, most = np.zeros(MAX_TWINS, np.int64), -(-_PARCEL_BYTES // (mirror.model.state_bytes or 1))
         for number, twin in self._twins.items():
             room[number] = min(twin.window.room // units, most, math.ceil(twin.window.size / _PARTS / units))
-        runs, stretches, places = books.due_runs(forest.slots, mirror.books, forest.tokens, room, least)
-        for place in set(places.tolist()):
-            twin, chosen = self._twins[place & 63], places == place
-            part = Stretches(forest.tokens, stretches[chosen])
-            twin.window.spend((size := part.size) * units)
-            chores.append(
-                partial(_pack, mirror.model, part, place >> 6, mirror.serial, runs[chosen], twin.packed)
+        runs, stretches, parcels = books.due_runs(forest.slots, mirror.books, forest.tokens, room, least)
+        more = False
+        for number, feed, size, first, end in parcels.tolist():
+            twin, part = self._twins[number], Stretches(forest.tokens, stretches[first:end])
+            twin.window.spend(size * units)
+            parcel = Parcel(
+                mirror.model.fingerprint,
+                feed,
+                mirror.serial,
+                runs[first:end].tobytes(),
+                "|u1",
+                (size, 0),
+                b"",
             )
+            chores.append(partial(_pack, mirror.model, part, parcel, twin.packed))
             twin.unsent.append(size * units)
-        return not room[places & 63].all()
+            more = more or not room[number]
+        return more
 
     def _ask(self, number: int, model: str, feed: int, wants: Records) -> None:
         self._twins[number].wants.append(Wants(model, feed, wants.tobytes()))
@@ -214,7 +220,7 @@ class Exchange:
                 stretches, used, stops = books.accept(forest.slots, mirror.books, forest.tokens, runs, now)
                 if len(stretches):
                     part = Stretches(forest.tokens, stretches)
-                    self.taken += (size := part.size)
+                    self.taken += (size := int(np.count_nonzero(used)))
                     yield partial(
                         self._absorb, twin, mirror, part, states if size == len(used) else states[used]
                     )
@@ -232,15 +238,11 @@ def _units(state_bytes: int) -> int:
     return max(-(-state_bytes // _UNIT_BYTES), 1)
 
 
-def _pack(
-    model: Model, part: Stretches, feed: int, serial: int, runs: Records, packed: deque[Parcel]
-) -> None:
-    """Each mark of the window needs its parcel. One with no bytes makes the twin read the texts instead."""
-    states = np.empty((part.size, 0), np.uint8)
+def _pack(model: Model, part: Stretches, parcel: Parcel, packed: deque[Parcel]) -> None:
+    """Each mark of the window needs its parcel. One left empty makes the twin read the texts instead."""
     try:
         states = model.export(part)
-    finally:
         data = states.tobytes() if states.nbytes <= MAX_IN_BEAT else states.ravel().view(np.uint8).data
-        packed.append(
-            Parcel(model.fingerprint, feed, serial, runs.tobytes(), states.dtype.str, states.shape, data)
-        )
+        parcel.dtype, parcel.shape, parcel.states = states.dtype.str, states.shape, data
+    finally:
+        packed.append(parcel)
