@@ -77,10 +77,11 @@ def _unpack(words: _Words, length: int, sizes: I64, numbers: I64) -> bool:
     return length - bit < 8 and seen < 1 << 31
 
 
-def pack(numbers: I64, sizes: I64) -> bytes:
+@kernel
+def pack(numbers: I64, sizes: I64) -> U8:
     """Encode numbers from 0 to 2 ** 31 - 1, which lie in columns of those sizes."""
     words = np.zeros(_MOST_BYTES * (len(numbers) + len(sizes)) // 8 + 2, np.uint64)
-    return words.view(np.uint8)[: (_pack(numbers, sizes, words) + 7) // 8].tobytes()
+    return words.view(np.uint8)[: (_pack(numbers, sizes, words) + 7) // 8]
 
 
 @kernel

@@ -21,7 +21,8 @@ SCORED, CAPPED, MODEL_FAILED = range(3)
 """A position's outcome. Unless it was scored, its list is empty."""
 REMARK = np.dtype([("outcome", "u1"), ("missing", "<i8")])
 """`missing` is the mass outside the top K of a row that the firm rebuilt. Blank remarks are not sent."""
-_REMARK_AT = np.dtype([("row", "<u4"), ("remark", REMARK)])
+_REMARK_AT = np.dtype([("row", "<u4"), *REMARK.descr])
+_REMARK_BYTES = _REMARK_AT.itemsize
 
 _CUTOFF_SHIFT, _CUTOFF_BIAS = 43, 1023 - 16 << 9
 """A cut-off travels as a 16-bit float with nine bits of mantissa. It spans 2 ** -16 to 2 ** 112."""
@@ -153,15 +154,29 @@ def _remarked(remarks: Records, order: I64) -> I64:
     return rows[:count]
 
 
+@kernel
+def _pack(
+    nodes: I64, digests: I64, levels: I64, ends: I64, entries: I64, cutoffs: F64, remarks: Records
+) -> tuple[U8, U8, int, int]:
+    """The rows with the remarks after them, the numbers, and how many tokens and remarks there are."""
+    count, total, order = len(nodes), ends[-1], np.argsort(nodes)
+    remarked, remarks_at = _remarked(remarks, order), count * _ROW_BYTES
+    front = np.empty(remarks_at + len(remarked) * _REMARK_BYTES, np.uint8)
+    rows, sent = np.frombuffer(front[:remarks_at], _LIST), np.frombuffer(front[remarks_at:], _REMARK_AT)
+    for at, row in enumerate(remarked):
+        sent[at]["row"], remark = row, remarks[order[row]]
+        sent[at]["outcome"], sent[at]["missing"] = remark["outcome"], remark["missing"]
+    numbers = np.empty(3 * (count + total), np.int64)
+    distinct = _split(
+        Columns(nodes, digests, levels, Lists(ends, entries, cutoffs), remarks), order, rows, numbers
+    )
+    return front, rice.pack(numbers, _sizes(count, total, distinct)), distinct, len(remarked)
+
+
 def encode(head: Head, columns: Columns) -> bytes:
-    count, total = len(columns.nodes), int(columns.lists.ends[-1])
-    rows, numbers = np.empty(count, _LIST), np.empty(3 * (count + total), np.int64)
-    order = np.argsort(columns.nodes)
-    distinct, remarked = _split(columns, order, rows, numbers), _remarked(columns.remarks, order)
-    remarks = np.array([(row, columns.remarks[order[row]]) for row in remarked], _REMARK_AT)
-    packed = rice.pack(numbers, _sizes(count, total, distinct))
-    sizes = count, total, distinct, len(remarks)
-    return b"".join((_HEAD.pack(*head, *sizes), rows.tobytes(), remarks.tobytes(), packed))
+    front, numbers, distinct, remarks = _pack(*columns[:3], *columns.lists, columns.remarks)
+    sizes = len(columns.nodes), columns.lists.ends.item(-1), distinct, remarks
+    return _HEAD.pack(*head, *sizes) + front.tobytes() + numbers.tobytes()
 
 
 def decode(payload: bytes) -> tuple[Head, Columns]:
@@ -174,7 +189,7 @@ def decode(payload: bytes) -> tuple[Head, Columns]:
         remarks = np.zeros(count, REMARK)
         if remarked:
             sent = np.frombuffer(payload, _REMARK_AT, remarked, remarks_at)
-            remarks[sent["row"]] = sent["remark"]
+            remarks[sent["row"]] = sent[["outcome", "missing"]]
     except (struct.error, ValueError, IndexError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
     head = Head._make(fields)

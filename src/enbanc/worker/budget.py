@@ -11,6 +11,7 @@ from collections import deque
 import numpy as np
 
 from enbanc.decoding.arrays import F64, I64, Flags
+from enbanc.jit import lean_kernel
 from enbanc.tuning import Tuning
 
 _PASSES = 32
@@ -21,6 +22,17 @@ nearly half of its time on prompts anyway, and would otherwise take seconds to c
 _LONG_WAIT, _ELDEST_SHARE = 4096, 1 / 4
 """From this urgency, which a first token has after about 2 s, the most urgent prompt gets this share of each
 pass's reading. By urgency for each token alone, a long prompt's wait would have no bound."""
+
+
+@lean_kernel
+def _totals(nodes: I64, unread: I64, new: Flags, reading: int) -> tuple[int, int, int]:
+    """The prompts' tokens, the nodes that one pass's reading could reach, and all tokens of both kinds."""
+    queued = ready = total = 0
+    for at in range(len(nodes)):
+        queued += unread[at] * new[at]
+        ready += nodes[at] * (unread[at] <= reading)
+        total += unread[at] + nodes[at]
+    return queued, ready, total
 
 
 class Budget:
@@ -37,17 +49,17 @@ class Budget:
 
         `new` marks the sessions whose unread tokens are a prompt.
         """
-        tuning, prompts = self._tuning, unread * new
-        queued = int(prompts.sum())
+        tuning, (queued, ready, total) = self._tuning, _totals(nodes, unread, new, reading)
         hurried = min(int(tuning.read_share * queued), _MOST_HURRIED * reading)
         allowance = min(
             queued, max(math.ceil(tuning.least_reading * reading), hurried, int(queued / tuning.drain_passes))
         )
-        self._demands.append(int(nodes[unread <= reading].sum()) + allowance)
+        self._demands.append(ready + allowance)
         reserved = reading * (queued > tuning.pile_up * reading)  # for the sessions under way
         budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading, allowance + reserved)
-        if queued == allowance and unread.sum() + nodes.sum() <= budget:
+        if queued == allowance and total <= budget:
             return unread, np.ones(len(nodes), np.bool_)
+        prompts = unread * new
         waited, own = urgency * (prompts > 0), np.zeros_like(unread)
         if waited[eldest := waited.argmax()] >= _LONG_WAIT:
             own[eldest] = share = min(int(prompts[eldest]), int(_ELDEST_SHARE * allowance))
