@@ -91,6 +91,13 @@ async def test_nothing_is_sent_to_a_stranger_at_a_twins_address(firm: Firm, stra
     assert not any(isinstance(each, Linked) for each in own.told)
 
 
+async def test_a_failed_dial_names_a_twin_and_no_coordinator(firm: Firm, capsys) -> None:
+    host, port = firm.addresses[1].split(":")
+    async with await asyncio.start_server(lambda _, writer: writer.close(), host, port):
+        firm.start(0)
+        await until(lambda: "no twin answers there" in "".join(capsys.readouterr()))
+
+
 def test_the_list_must_have_this_servers_own_address() -> None:
     with pytest.raises(ConfigError, match="no address for this server"):
         WorkerConfig(firm="a", identity="", models=["m"], coordinators=["c:1"], server=1, twins=["a:1"])

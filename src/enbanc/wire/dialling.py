@@ -14,6 +14,7 @@ import structlog
 from enbanc.sockets import open_socket
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
+from enbanc.wire.identity.credentials import Role
 from enbanc.wire.proxies import DIRECT, proxy_for
 
 _CONNECT_S = 2.0
@@ -75,7 +76,8 @@ async def _greet(
         ) from None
     except (OSError, UnicodeError) as error:
         cause = "no answer" if isinstance(error, TimeoutError) else str(error) or "it hung up"
-        raise OSError(f"TLS: {target} accepts, but no coordinator answers there ({cause})") from None
+        peer = "twin" if channel.guard and channel.guard.roles == (Role.FIRM,) else "coordinator"
+        raise OSError(f"TLS: {target} accepts, but no {peer} answers there ({cause})") from None
 
 
 class Backoff:
