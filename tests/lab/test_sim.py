@@ -65,6 +65,17 @@ def test_the_planner_keeps_the_firms_nearly_full_and_stays_under_the_roofline():
     assert 0.75 * best < np.median(speeds(40)) < 1 / (40 * 100e-6)
 
 
+def test_the_roofline_has_copies_read_only_what_their_port_cannot_carry():
+    def best(servers, **options):
+        firm = Firm(rtt_ms=30, pass_ms=20, position_us=100, servers=servers, **options)
+        return roofline(Scenario(Conditions((firm,) * 3), costs=FREE), certain(3), 40 * servers, 1, 100).speed
+
+    stalls = {"stalls_per_s": 0.1, "stall_ms": (8000, 9000)}
+    none, slow, quick = (best(2, lan_gbit_s=rate, **stalls) for rate in (0, 5, 25))
+    assert 1.2 * none < slow < quick / 1.2
+    assert quick == pytest.approx(best(1))
+
+
 def test_the_same_seed_gives_the_same_run_and_stalls_slow_it():
     firm = Firm(rtt_ms=30, pass_ms=20, stall_rate=0.05, stall_ms=(200, 800))
     first, again, other = (speeds(4, firm, seed=seed).tolist() for seed in (1, 1, 2))

@@ -3,7 +3,8 @@
 A tree of every node above some chance yields so many tokens for so many nodes, which the recording tells.
 The firms take their injected time for those and for the prompts, in one group of sessions or in two that
 overlap. A stalled firm changes some of the guesses made without it, and what was built on them is lost.
-A firm's servers divide the sessions, and hide their stalls if a second one reads each session too.
+A firm's servers divide the sessions, and hide their stalls if a second one keeps a copy of each.
+It takes what states its port can carry meanwhile, and reads the rest.
 The slowest 1% cannot be faster than the mean.
 """
 
@@ -47,16 +48,23 @@ def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: fl
     square_s2 = (shortest**2 + shortest * longest + longest**2) / 3
     pass_s, trip_s = max(f.pass_ms for f in firms) / 1e3, max(f.rtt_ms for f in firms) / 1e3
     token_s = max(firm.position_us for firm in firms) / 1e6
+    state_s = max(max(firm.state_us for firm in firms) / 1e6, 1e-12)
     upload_s = len(firms) * scenario.costs.list_bytes * 8e-6 / (conditions.ingress_mbit_s or math.inf)
 
     options = []
     for (tokens, nodes), copies in itertools.product(
         _trees(_chances(scores[-1], written)), range(min(servers, 2))
     ):
-        work_s = lanes / servers * token_s * (nodes + read * tokens + copies * (1 + read) * tokens)
+        work_s = lanes / servers * token_s * (nodes + read * tokens)
+        copies_s = lanes / servers * token_s * copies * (1 + read) * tokens
         for groups in range(1, min(lanes, 2) + 1):
             round_s = max(
-                groups * pass_s + work_s, trip_s + pass_s + work_s / groups, lanes * nodes * upload_s, 1e-6
+                _with_copies(groups * pass_s + work_s, copies_s, token_s / state_s),
+                _with_copies(
+                    trip_s + pass_s + work_s / groups, copies_s / groups, token_s / state_s / groups
+                ),
+                lanes * nodes * upload_s,
+                1e-6,
             )
             stalls = np.array([firm.stall_rate * groups / round_s + firm.stalls_per_s for firm in firms])
             stalls *= not copies
@@ -65,6 +73,11 @@ def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: fl
             last_s = _longest_wait(stalls, shortest, longest)
             options.append(Roofline(round_s / tokens, rollbacks_s, (round_s / 2 + last_s) / length))
     return min(options, key=sum)
+
+
+def _with_copies(round_s: float, reading_s: float, spared: float) -> float:
+    """A round's length with the copies' reading, of which each second of the port spares `spared` seconds."""
+    return max(round_s, (round_s + reading_s) / (1 + spared))
 
 
 def _chances(drafted: F64, written: np.typing.NDArray[np.intp]) -> F64:
