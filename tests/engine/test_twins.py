@@ -189,6 +189,16 @@ def test_a_server_that_returns_empty_is_filled_by_state():
     rig.assert_ends_right()
 
 
+def test_a_twin_with_room_for_three_sessions_reads_their_texts_and_serves_all_in_turns():
+    rig = Linked(max_tokens=30)
+    rig.engine.limit(1, 1200)
+    rig.rounds(4)
+    assert rig.scorers[1].sessions <= 3
+    rig.engine.detach(0)
+    rig.assert_ends_right(links=[1, 2, 3])
+    assert rig.reads[1] >= (SESSIONS - 3) * (PROMPT - 1)
+
+
 def test_with_few_sessions_both_score_and_still_only_one_reads():
     rig = Linked(sessions=3)
     rig.rounds(10)

@@ -26,7 +26,7 @@ from enbanc.worker.mirror import Mirror
 from enbanc.worker.twins import books
 
 _UNIT_BYTES = 128 << 10
-"""A window counts a token once for each of these, so at most 2 GiB is on its way to a twin."""
+"""A window counts a token once for each of these, so at most 3 GiB is on its way to a twin."""
 _PARCEL_BYTES, _MOST_PARCELS = 16 << 20, 16
 """Of a mirror's states for one twin in one sending. Packing them delays a pass's answers."""
 _PARTS = 4
@@ -36,18 +36,21 @@ _MOST_WAITING = 4096
 _EARLY_S = 0.6
 """The longest that a parcel waits for its mirror to hear of its tokens."""
 _ACKNOWLEDGE_S = 0.4
-"""Acknowledgements wait this long for a beat that goes anyway."""
+"""Acknowledgements wait this long for a beat that goes anyway, unless they free `_PRESSING` of the window."""
+_PRESSING = 2048
 
 
 @dataclass(slots=True, eq=False)
 class _Twin:
-    window: Window = field(default_factory=lambda: Window(least=256, first=8192, most=16384, target_s=0.3))
+    window: Window = field(default_factory=lambda: Window(least=256, first=8192, most=24576, target_s=0.3))
     shunned_until: float = -math.inf
     """Its states did not fit the model."""
     its_wants: list[Wants] = field(default_factory=list)
     arrived: list[tuple[Parcel, Records, States, float]] = field(default_factory=list)
     taken: list[float] = field(default_factory=list)
     """When each of the parcels that it has finished with arrived."""
+    freed: int = 0
+    """What those have spent of its window."""
     wants: list[Wants] = field(default_factory=list)
     unsent: deque[int] = field(default_factory=deque)
     """What each parcel that has yet to go has spent of the window."""
@@ -55,7 +58,8 @@ class _Twin:
     """The model's thread adds to it. This, `wants` and `taken` go with the next beat."""
 
     def has_news(self, now: float) -> bool:
-        return bool(self.wants or self.packed or (self.taken and now - self.taken[0] > _ACKNOWLEDGE_S))
+        owed = self.taken and (self.freed >= _PRESSING or now - self.taken[0] > _ACKNOWLEDGE_S)
+        return bool(self.wants or self.packed or owed)
 
 
 class Exchange:
@@ -159,7 +163,7 @@ class Exchange:
                 twin.window.mark(now, twin.unsent.popleft())
             waited = [min(max(now - arrived_at, 0), 3600) for arrived_at in twin.taken]
             beat = Beat(next_s if number == watcher else None, waited, twin.wants, packed)
-            twin.taken, twin.wants = [], []
+            twin.taken, twin.freed, twin.wants = [], 0, []
             yield number, beat
 
     def _fill_parcels(self, mirror: Mirror, least: int, chores: list[Chore]) -> bool:
@@ -217,6 +221,7 @@ class Exchange:
                 continue
             else:
                 forest, mirror.rests = mirror.forest, False
+                twin.freed += len(states) * _units(mirror.model.state_bytes)
                 stretches, used, stops = books.accept(forest.slots, mirror.books, forest.tokens, runs, now)
                 if len(stretches):
                     part = Stretches(forest.tokens, stretches)
