@@ -141,8 +141,6 @@ async def _serve(config: WorkerConfig, root: bytes, options: argparse.Namespace)
         if flows and not config.server and (slots["read"] - mirror.books["sent"]).sum() < _BACKLOG:
             turn = (turn + 1) % _SESSIONS
             slots["read"][turn] += min(round(options.gbit_s / 8e-9 * lasted_s / model.state_bytes), _BACKLOG)
-        if phase > -1:  # These texts wait long to be read, which would have their requests repeated.
-            mirror.books["moved_at"] = began
         twins.deliver()
         chores = exchange.take(began, 1.0), exchange.give(began)
         twins.begin_pass(lasted_s)
