@@ -28,6 +28,7 @@ from enbanc.config import WorkerConfig
 from enbanc.decoding.arrays import F32, I32
 from enbanc.forest.work import NO_SOURCE, Terms
 from enbanc.lab.ports import Ports
+from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model, States, Stretches
 from enbanc.tuning import Tuning
 from enbanc.wire.identity.authority import Authority
@@ -171,7 +172,8 @@ async def _watch(note: Callable[[float], None]) -> None:
 
 
 def _server(config: WorkerConfig, root: bytes, options: argparse.Namespace) -> Result:
-    setswitchinterval(0.0005)  # as a worker does
+    setswitchinterval(0.0005)  # This and the next are as in a worker.
+    keep_freed_memory()
     return uvloop.run(_serve(config, root, options))
 
 
