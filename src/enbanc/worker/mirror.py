@@ -64,7 +64,7 @@ def _highest_added(edits: I64) -> int:
 
 @kernel
 def _survey(slots: Records, roles: U8, in_use: Flags) -> tuple[I64, Flags, int, int, int, int]:
-    """Brings `in_use` up to date. Returns the slots where it changed, and then `Mirror`'s `mine` and counts."""
+    """Brings `in_use` up to date. Returns the slots where it changed, then `Mirror`'s `mine` and counts."""
     changed, mine = np.empty(len(slots), np.int64), np.empty(len(slots), np.bool_)
     changes = sessions = scored = homes = held = 0
     for index, slot in enumerate(slots):

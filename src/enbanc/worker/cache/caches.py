@@ -14,7 +14,6 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I32, Flags
-from enbanc.forest.arena import grown
 from enbanc.forest.prefixes import shared_length
 from enbanc.forest.work import Tagged
 from enbanc.models.base import Model
