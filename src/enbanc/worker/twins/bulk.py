@@ -160,7 +160,6 @@ class Inflow(_Pipes):
 
     async def _run(self, index: int, plain: socket.socket) -> NoReturn:
         own, its = socket.socketpair()
-        its.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _STEP)  # or the two would take turns
         with (thread := _Thread()).serving(own):
             for each in (plain, its):
                 thread.resources.enter_context(each)

@@ -16,7 +16,7 @@ import threading
 from enbanc.wire.identity.credentials import Credentials, Role
 
 SIZE = struct.Struct("<Q")
-_PIECE = 512 << 10
+_PIECE = 128 << 10
 
 
 def fill(source: socket.socket, space: memoryview, flags: int = 0) -> memoryview:
