@@ -82,5 +82,3 @@ It misses damage to the top layer alone, and a sender that computed the last tok
 ## Not done
 
 - Networks of 10 and 5 Gbit/s were not timed. The tests show only that a slow one ends in reading.
-- A server that returns is filled at about half of its port's rate.
-- The simulator's roofline still assumes that copies read.

@@ -66,4 +66,12 @@ That is under 1% of the reading that makes those states. At 10 Gbit/s it would b
 ## A wrong guess
 
 Early runs cost up to 13 CPU s/GB, and I blamed the lock. Counting showed that only 37% of what was sent was used. A request that is repeated for want of progress makes the sender start again from there, so on a full link
-what is on its way goes twice. The benchmark now keeps requests from being repeated, since it measures the transport. Its figure of 84% used, in both runs above, counts what is still on its way at the end as unused.
+what is on its way goes twice. For the runs above, the benchmark kept requests from being repeated. Its figure of 84% used, in both runs above, counts what is still on its way at the end as unused.
+
+## With requests repeated
+
+A repeated request no longer restarts the sender, so the benchmark lets them be, and 93 to 97% of what is sent is used. It also has a worker's allocator settings now. The aim is still not shown.
+On eight cores that others used too, at a load of 35, a pair carried 6.4 Gbit/s for 1.2 + 2.7 CPU s/GB. Passes took 7 and 3% more CPU time, and 45 and 40% longer.
+
+I tried a buffer of 4 MiB between a decrypter and its reader, with pieces of 512 KiB and those allocator settings. At a load of about 100 the receiver used 1.95 and 1.35 CPU s/GB with them, and 1.49 and 2.00 without.
+That shows nothing, so the buffer and the pieces were not kept.

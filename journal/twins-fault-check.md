@@ -60,6 +60,24 @@ With both, the filling takes about as long, but leaves the model free. It is sti
 A request that is repeated makes the sender start again, which may explain the rest. That was not measured here.
 
 With two servers, one that had 4 MiB for its caches could not take over: 29 of 32 streams paused until the other was back.
+I take that for a lack of room: a server with room for three sessions reads and serves all in turns, as `tests/engine/test_twins.py` now shows. That run was not repeated.
+
+### Keeping the port full
+
+`tests/worker/test_filling.py` fills 200,000 tokens on simulated time, with the real exchange and port. The port alone needs 8.4 s.
+Each cell has the seconds when the sender is the receiver's watcher, and so gets every beat, and when it is not.
+
+| Passes of sender and receiver, ms | 70, 40 | 120, 120 | 200, 200 |
+| --- | --- | --- | --- |
+| e3bc456, where a repeated request no longer restarts the sender | 8.6, 9.0 | 8.8, 10.8 | 9.4, 13.6 |
+| Only a larger window: 24,576 tokens, from 16,384 at first | 8.6, 8.6 | 8.7, 9.1 | 8.8, 10.4 |
+| Only acknowledging at once | 8.6, 8.6 | 8.8, 8.8 | 9.4, 9.4 |
+| Up to 24,576, and acknowledging at once from 2,048 (chosen) | 8.6, 8.6 | 8.8, 8.8 | 9.2, 9.2 |
+
+I had guessed that parcels' wait for the coordinator's work mattered. A lag of 250 ms changed nothing.
+On real processes, in one small filling, a server that returned took 19,000 tokens in its second second, of the port's 23,800, and was then nearly full. It also read 21,000 meanwhile, and I did not find out why.
+
+If the twin is lost after t seconds, what is left must be read: (200,000 − 23,800 t) × 60 µs. That is 12 s at once, 3.4 s after 6, and under 1.5 s after 7.4, before the passes' other work.
 
 ## Wrong values are believed
 
